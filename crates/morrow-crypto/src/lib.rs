@@ -1,0 +1,1 @@
+//! Threshold BLS share verification, Ed25519 and hashing.
