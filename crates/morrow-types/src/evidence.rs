@@ -1,0 +1,118 @@
+//! Misbehavior, and the proofs of it that a third party can verify from genesis alone.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::Verifier;
+use serde::Serialize;
+
+use crate::{Network, ValidatorIndex, Vote};
+
+/// Something that an honest validator never sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Offense {
+    /// A vote with an invalid signature share.
+    InvalidShare,
+    /// A vote with an invalid identity signature.
+    InvalidIdentity,
+    /// Two votes that conflict.
+    ConflictingVotes,
+    /// A certificate that does not verify.
+    ForgedCertificate,
+    /// A batch with a wrong digest or an invalid transfer signature.
+    InvalidBatch,
+    /// An erasure-coded fragment that does not match its Merkle root.
+    InvalidFragment,
+    /// Block data that does not match its certified header.
+    InvalidBlock,
+    /// A message that does not decode, or that breaks a stated limit.
+    MalformedMessage,
+}
+
+impl Offense {
+    /// Returns the lower-case name, for logs and metric labels.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::InvalidShare => "invalid-share",
+            Self::InvalidIdentity => "invalid-identity",
+            Self::ConflictingVotes => "conflicting-votes",
+            Self::ForgedCertificate => "forged-certificate",
+            Self::InvalidBatch => "invalid-batch",
+            Self::InvalidFragment => "invalid-fragment",
+            Self::InvalidBlock => "invalid-block",
+            Self::MalformedMessage => "malformed-message",
+        }
+    }
+}
+
+/// A transferable proof. It rests on identity signatures, because a quorum of shares is enough
+/// to compute any other validator's share.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Evidence {
+    /// `signer` put its identity signature on an invalid share.
+    InvalidShare { signer: ValidatorIndex, vote: Vote },
+    /// `signer` put its identity signature on two votes that conflict.
+    ConflictingVotes {
+        signer: ValidatorIndex,
+        first: Vote,
+        second: Vote,
+    },
+}
+
+/// A reason why evidence proves nothing.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum EvidenceError {
+    #[error("a vote does not carry the identity signature of validator {0} for this network")]
+    NotSigned(ValidatorIndex),
+    #[error("the shares of validator {0} are valid")]
+    ValidShares(ValidatorIndex),
+    #[error("the two votes of validator {0} do not conflict")]
+    NoConflict(ValidatorIndex),
+}
+
+impl Evidence {
+    /// Returns the accused validator.
+    pub fn get_signer(&self) -> ValidatorIndex {
+        match self {
+            Self::InvalidShare { signer, .. } | Self::ConflictingVotes { signer, .. } => *signer,
+        }
+    }
+
+    /// Returns the offense that the evidence claims.
+    pub fn get_offense(&self) -> Offense {
+        match self {
+            Self::InvalidShare { .. } => Offense::InvalidShare,
+            Self::ConflictingVotes { .. } => Offense::ConflictingVotes,
+        }
+    }
+
+    /// Checks that the evidence proves its offense.
+    pub fn verify(&self, network: &Network, verifier: &dyn Verifier) -> Result<(), EvidenceError> {
+        let signer = self.get_signer();
+        let check_identity = |vote: &Vote| {
+            let statement = vote.subject.to_vote_statement(network);
+            if network.contains(signer)
+                && verifier.verify_identity(signer.0, &statement, &vote.shares)
+            {
+                return Ok(statement);
+            }
+            Err(EvidenceError::NotSigned(signer))
+        };
+        match self {
+            Self::InvalidShare { vote, .. } => {
+                if verifier.verify_shares(signer.0, &check_identity(vote)?, &vote.shares) {
+                    return Err(EvidenceError::ValidShares(signer));
+                }
+            }
+            Self::ConflictingVotes { first, second, .. } => {
+                check_identity(first)?;
+                check_identity(second)?;
+                if !first.subject.conflicts_with(&second.subject) {
+                    return Err(EvidenceError::NoConflict(signer));
+                }
+            }
+        }
+        Ok(())
+    }
+}

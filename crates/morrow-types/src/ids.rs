@@ -1,0 +1,111 @@
+//! Newtypes for views, heights and validators.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The smallest network that tolerates one fault.
+pub const MIN_VALIDATORS: usize = 4;
+/// The largest supported network.
+pub const MAX_VALIDATORS: usize = 300;
+
+macro_rules! define_number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl $name {
+            /// Adds `count`, saturating, because peers choose these values.
+            pub fn plus(self, count: $inner) -> Self {
+                Self(self.0.saturating_add(count))
+            }
+
+            /// Subtracts `count`, saturating at zero.
+            pub fn minus(self, count: $inner) -> Self {
+                Self(self.0.saturating_sub(count))
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_number! {
+    /// One Simplex iteration. View 0 is genesis.
+    View(u64)
+}
+define_number! {
+    /// A position in the finalized chain. Height 0 is genesis.
+    Height(u64)
+}
+define_number! {
+    /// A validator's position in genesis, from 0. It also names the validator's lane.
+    ValidatorIndex(u16)
+}
+
+impl ValidatorIndex {
+    /// Returns the index for use with slices.
+    pub fn as_usize(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// A set of validator indexes below [`MAX_VALIDATORS`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ValidatorSet {
+    words: [u64; MAX_VALIDATORS.div_ceil(64)],
+    count: u16,
+}
+
+impl ValidatorSet {
+    /// Adds `index` and returns whether it was absent.
+    pub fn insert(&mut self, index: ValidatorIndex) -> bool {
+        let is_new = !self.contains(index);
+        self.words[index.as_usize() / 64] |= 1 << (index.0 % 64);
+        self.count += u16::from(is_new);
+        is_new
+    }
+
+    /// Returns whether `index` is in the set.
+    pub fn contains(&self, index: ValidatorIndex) -> bool {
+        let word = self.words.get(index.as_usize() / 64);
+        word.is_some_and(|word| word & (1 << (index.0 % 64)) != 0)
+    }
+
+    /// Returns the number of members.
+    pub fn len(&self) -> usize {
+        usize::from(self.count)
+    }
+
+    /// Returns whether the set has no member.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Iterates over the members in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        let set = *self;
+        (0..MAX_VALIDATORS as u16)
+            .map(ValidatorIndex)
+            .filter(move |index| set.contains(*index))
+            .take(set.len())
+    }
+}
+
+impl FromIterator<ValidatorIndex> for ValidatorSet {
+    fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(indexes: I) -> Self {
+        let mut set = Self::default();
+        for index in indexes {
+            set.insert(index);
+        }
+        set
+    }
+}

@@ -1,0 +1,51 @@
+//! The values that validators, clients and disks exchange, with their canonical encoding.
+//!
+//! The encoding is Borsh: little-endian integers, `u32` length prefixes and one-byte enum tags.
+
+mod batch;
+mod block;
+mod evidence;
+mod genesis;
+mod header;
+mod ids;
+mod merkle;
+mod message;
+mod network;
+mod receipt;
+mod record;
+mod transfer;
+mod transfer_list;
+mod vote;
+
+pub use batch::{Batch, BatchId, Fragment, HashedBatch, MAX_BATCH_BYTES};
+pub use block::{BlockBody, BlockChunk, BlockPart, DurableBlock, Finality, MAX_CHUNK_BYTES};
+pub use evidence::{Evidence, EvidenceError, Offense};
+pub use genesis::{
+    DevelopmentKeys, GENESIS_FORMAT_VERSION, Genesis, GenesisError, KeyOrigin, Member, Parameters,
+};
+pub use header::{CertifiedHeader, LogHeader, Proposal, hash_lane_indexes};
+pub use ids::{Height, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorIndex, ValidatorSet, View};
+pub use merkle::{MerkleTree, compute_path_root, hash_leaf};
+pub use message::{Channel, Message, Progress, RestartAnswer, WIRE_FORMAT_VERSION};
+pub use network::{IdAge, MAX_ID_LEAD_MS, Network, get_fault_count, get_quorum};
+pub use receipt::{ProofError, Receipt};
+pub use record::{Checkpoint, DataRecord, LogRecord, Restored, WindowBlock};
+pub use transfer::{
+    Currency, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Transfer, TransferError, TransferFields,
+    TransferId, TransferKey, TransferRef,
+};
+pub use transfer_list::TransferList;
+pub use vote::{Certificate, Subject, Vote};
+
+/// Returns the canonical encoding of `value`.
+pub fn encode<T: borsh::BorshSerialize>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("serialization into a Vec fails only above u32::MAX elements")
+}
+
+/// Hashes `value` under a `domain` that names its type.
+pub(crate) fn hash_value<T: borsh::BorshSerialize>(
+    domain: &str,
+    value: &T,
+) -> morrow_crypto::Digest {
+    morrow_crypto::hash_parts(&[&encode(&(domain, value))])
+}

@@ -1,0 +1,75 @@
+//! The Merkle tree of RFC 6962, over SHA-256.
+//!
+//! Built level by level: a node without a sibling moves up unchanged, which gives the same root as
+//! the RFC's recursive split.
+
+use morrow_crypto::{Digest, hash_parts};
+
+/// Hashes one leaf.
+pub fn hash_leaf(bytes: &[u8]) -> Digest {
+    hash_parts(&[&[0], bytes])
+}
+
+fn hash_node(left: &Digest, right: &Digest) -> Digest {
+    hash_parts(&[&[1], &left.0, &right.0])
+}
+
+/// All levels of a tree, from the leaf hashes to the root.
+#[derive(Clone, Debug)]
+pub struct MerkleTree {
+    levels: Vec<Vec<Digest>>,
+}
+
+impl MerkleTree {
+    /// Builds the tree over leaf hashes, or over one level of another tree.
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let parents = level.chunks(2).map(|pair| match pair {
+                [left, right] => hash_node(left, right),
+                _ => pair[0],
+            });
+            levels.push(parents.collect());
+        }
+        Self { levels }
+    }
+
+    /// Returns the root, which is the hash of no bytes for an empty tree.
+    pub fn get_root(&self) -> Digest {
+        let root = self.levels.last().and_then(|level| level.first());
+        root.copied().unwrap_or_else(|| hash_parts(&[]))
+    }
+
+    /// Returns the roots of the subtrees of `2^level` leaves.
+    pub fn get_level(&self, level: usize) -> &[Digest] {
+        &self.levels[level.min(self.levels.len() - 1)]
+    }
+
+    /// Returns the siblings from leaf `index` up to the root.
+    pub fn get_path(&self, index: usize) -> Vec<Digest> {
+        let mut path = Vec::with_capacity(self.levels.len());
+        for (depth, level) in self.levels.iter().enumerate() {
+            path.extend(level.get((index >> depth) ^ 1));
+        }
+        path
+    }
+}
+
+/// Returns the root that `path` implies, or `None` if its length does not fit `index` of `count`.
+pub fn compute_path_root(leaf: Digest, index: u32, count: u32, path: &[Digest]) -> Option<Digest> {
+    if index >= count {
+        return None;
+    }
+    let (mut node, mut index, mut count) = (leaf, index, count);
+    let mut siblings = path.iter();
+    while count > 1 {
+        if index % 2 == 1 {
+            node = hash_node(siblings.next()?, &node);
+        } else if index + 1 < count {
+            node = hash_node(&node, siblings.next()?);
+        }
+        index /= 2;
+        count = count.div_ceil(2);
+    }
+    siblings.next().is_none().then_some(node)
+}

@@ -1,0 +1,135 @@
+//! What validators send each other. The link authenticates the sender.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::Digest;
+
+use crate::{
+    Batch, BatchId, BlockChunk, Certificate, Fragment, Height, MAX_CHUNK_BYTES, Proposal, View,
+    Vote,
+};
+
+/// The version of the peer protocol.
+pub const WIRE_FORMAT_VERSION: u32 = 1;
+
+/// The two connections between a pair of validators, so that votes never queue behind data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    /// Small messages on the consensus path.
+    Control,
+    /// Transfers.
+    Bulk,
+}
+
+impl Channel {
+    /// Returns the limit on one encoded message.
+    pub fn get_max_message_bytes(self) -> usize {
+        match self {
+            Self::Control => 64 * 1024,
+            Self::Bulk => MAX_CHUNK_BYTES + 8 * 1024,
+        }
+    }
+}
+
+/// A validator's unproven claim about its position. It only selects what peers send back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// The current view.
+    pub view: View,
+    /// The highest finalized view.
+    pub finalized_view: View,
+    /// The highest durable block.
+    pub durable_height: Height,
+}
+
+/// What a peer knows that a starting validator may have forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RestartAnswer {
+    /// The query's nonce, which ties the answer to this start.
+    pub nonce: [u8; 16],
+    /// Whether the peer has itself lost state and not yet set its floor.
+    pub is_recovering: bool,
+    /// The certificate that opened the peer's current view.
+    pub certificate: Option<Arc<Certificate>>,
+    /// The latest consensus vote that the peer holds from the starting validator.
+    pub vote: Option<Vote>,
+}
+
+/// A peer message. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Message {
+    /// Sent by an idle or stalled validator. A peer that is ahead answers with its certificates.
+    Heartbeat(Progress),
+    /// From the validator at `rank` of the proposal's view. Rank 0 is the leader.
+    Propose { rank: u8, proposal: Arc<Proposal> },
+    /// The sender's own vote.
+    Vote(Vote),
+    /// A certificate of any kind.
+    Certificate(Arc<Certificate>),
+    /// The sender expects a proposal without further delay, in every view up to this one.
+    Ready(View),
+    /// Asks for the certificates of views `first..=last`.
+    GetCertificates { first: View, last: View },
+    /// Asks for a certified proposal.
+    GetProposal { view: View, digest: Digest },
+    /// Answers `GetProposal`.
+    Proposal(Arc<Proposal>),
+    /// A batch of the sender's own lane.
+    Batch(Arc<Batch>),
+    /// From the lane's owner to the validator at the fragment's index, and from that one to all.
+    Fragment(Arc<Fragment>),
+    /// The sender has synced these batches and their unordered ancestors, and will keep them.
+    Report(Arc<[BatchId]>),
+    /// Asks for a reported or finalized batch.
+    GetBatch(BatchId),
+    /// Answers `GetBatch`.
+    FetchedBatch(Arc<Batch>),
+    /// Asks for the transfers of a durable block, from `position` on.
+    GetBlock { height: Height, position: u32 },
+    /// Answers `GetBlock`.
+    BlockChunk(Arc<BlockChunk>),
+    /// Answers `GetBlock` for a block that is missing, damaged or pruned.
+    BlockUnavailable(Height),
+    /// Sent at every start, until enough peers have answered.
+    RestartQuery { nonce: [u8; 16] },
+    /// Answers `RestartQuery`.
+    RestartAnswer(Arc<RestartAnswer>),
+}
+
+impl Message {
+    /// Returns the connection that carries the message.
+    pub fn get_channel(&self) -> Channel {
+        match self {
+            Self::Batch(_) | Self::Fragment(_) | Self::FetchedBatch(_) | Self::BlockChunk(_) => {
+                Channel::Bulk
+            }
+            _ => Channel::Control,
+        }
+    }
+
+    /// Returns the lower-case name of the message kind, for metrics and traces.
+    pub fn get_kind_name(&self) -> &'static str {
+        match self {
+            Self::Heartbeat(_) => "heartbeat",
+            Self::Propose { .. } => "propose",
+            Self::Vote(_) => "vote",
+            Self::Certificate(_) => "certificate",
+            Self::Ready(_) => "ready",
+            Self::GetCertificates { .. } => "get-certificates",
+            Self::GetProposal { .. } => "get-proposal",
+            Self::Proposal(_) => "proposal",
+            Self::Batch(_) => "batch",
+            Self::Fragment(_) => "fragment",
+            Self::Report(_) => "report",
+            Self::GetBatch(_) => "get-batch",
+            Self::FetchedBatch(_) => "fetched-batch",
+            Self::GetBlock { .. } => "get-block",
+            Self::BlockChunk(_) => "block-chunk",
+            Self::BlockUnavailable(_) => "block-unavailable",
+            Self::RestartQuery { .. } => "restart-query",
+            Self::RestartAnswer(_) => "restart-answer",
+        }
+    }
+}

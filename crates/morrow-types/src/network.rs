@@ -1,0 +1,99 @@
+//! Values derived from genesis: thresholds, signing domains and the time range of an id.
+
+use std::ops::RangeInclusive;
+
+use morrow_crypto::{Digest, ThresholdSignature};
+
+use crate::{Parameters, ValidatorIndex, encode};
+
+/// How long before its creation time a transfer can be ordered, to allow for client clocks.
+pub const MAX_ID_LEAD_MS: u64 = 30_000;
+
+/// The validator set never changes in this format version.
+const EPOCH: u64 = 0;
+
+/// Returns f, the number of Byzantine validators that `validator_count` validators tolerate.
+pub fn get_fault_count(validator_count: usize) -> usize {
+    validator_count.saturating_sub(1) / 3
+}
+
+/// Returns n - f. Two sets of 2f + 1 need not share an honest validator unless n = 3f + 1.
+pub fn get_quorum(validator_count: usize) -> usize {
+    validator_count - get_fault_count(validator_count)
+}
+
+/// How a block timestamp relates to the range in which a transfer can be ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdAge {
+    /// Only a later block can order the transfer.
+    TooEarly,
+    /// The block can order the transfer.
+    Current,
+    /// Neither this block nor a later one can order the transfer.
+    Expired,
+}
+
+/// The public constants of one network.
+#[derive(Clone, Copy, Debug)]
+pub struct Network {
+    /// The genesis digest. It is also the parent of the first proposal and the first log header.
+    pub id: Digest,
+    /// n.
+    pub validator_count: usize,
+    /// The number of shares in a certificate.
+    pub quorum: usize,
+    /// Protocol settings.
+    pub parameters: Parameters,
+    /// `seed(0)`.
+    pub initial_seed: ThresholdSignature,
+}
+
+impl Network {
+    /// Returns f + 1, the size of the smallest set that must contain an honest validator.
+    pub fn get_honest_threshold(&self) -> usize {
+        get_fault_count(self.validator_count) + 1
+    }
+
+    /// Returns whether `index` names a validator.
+    pub fn contains(&self, index: ValidatorIndex) -> bool {
+        index.as_usize() < self.validator_count
+    }
+
+    /// Iterates over all validator indexes.
+    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.validator_count as u16).map(ValidatorIndex)
+    }
+
+    /// Returns the prefix of every signed message of `kind`: the kind, the network and the epoch.
+    pub fn get_domain(&self, kind: &str) -> Vec<u8> {
+        encode(&(kind, &self.id, EPOCH))
+    }
+
+    /// Returns the prefix of a transfer's signed bytes.
+    pub fn get_transfer_domain(&self) -> Vec<u8> {
+        self.get_domain("morrow/v1/transfer")
+    }
+
+    /// Returns the block timestamps that can order an id created at `created_ms`.
+    pub fn get_id_range(&self, created_ms: u64) -> RangeInclusive<u64> {
+        let end = created_ms.saturating_add(self.parameters.transfer_lifetime_ms);
+        created_ms.saturating_sub(MAX_ID_LEAD_MS)..=end
+    }
+
+    /// Compares `timestamp_ms` with the range of an id created at `created_ms`.
+    pub fn get_id_age(&self, created_ms: u64, timestamp_ms: u64) -> IdAge {
+        let range = self.get_id_range(created_ms);
+        if timestamp_ms < *range.start() {
+            IdAge::TooEarly
+        } else if timestamp_ms > *range.end() {
+            IdAge::Expired
+        } else {
+            IdAge::Current
+        }
+    }
+
+    /// Returns the oldest timestamp of a block that can hold an id still current at `timestamp_ms`.
+    pub fn get_window_start_ms(&self, timestamp_ms: u64) -> u64 {
+        timestamp_ms.saturating_sub(self.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS)
+    }
+}

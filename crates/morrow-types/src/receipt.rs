@@ -1,0 +1,67 @@
+//! The offline proof that a transfer is final and durable.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::{CertificateVerifier, Digest};
+
+use crate::{CertifiedHeader, Height, Network, Transfer, compute_path_root, hash_leaf};
+
+/// A reason to refuse a receipt or a block.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ProofError {
+    #[error("the durability certificate of height {0} is not valid for this network")]
+    InvalidCertificate(Height),
+    #[error(
+        "the Merkle path does not place the transfer at position {position} of height {height}"
+    )]
+    InvalidPath { height: Height, position: u32 },
+    #[error("the transfers of height {0} do not match the count and Merkle root in its header")]
+    WrongTransfers(Height),
+}
+
+/// Proves that `transfer` is in a block that a quorum has synced with its finalization.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    /// The block's header and durability certificate.
+    pub certified: CertifiedHeader,
+    /// The transfer's position in the block, from 0.
+    pub position: u32,
+    /// The siblings from the transfer's leaf up to the header's Merkle root.
+    pub path: Vec<Digest>,
+    /// The ordered transfer.
+    pub transfer: Transfer,
+}
+
+impl Receipt {
+    /// Returns the transfer's sequence number in the log.
+    pub fn get_sequence(&self) -> u64 {
+        self.certified
+            .header
+            .first_sequence
+            .saturating_add(u64::from(self.position))
+    }
+
+    /// Verifies the Merkle path and the certificate.
+    pub fn verify(
+        &self,
+        network: &Network,
+        verifier: &dyn CertificateVerifier,
+    ) -> Result<(), ProofError> {
+        self.verify_path()?;
+        self.certified.verify(network, verifier)
+    }
+
+    /// Verifies the Merkle path alone, for a caller that has already verified `certified`.
+    pub fn verify_path(&self) -> Result<(), ProofError> {
+        let header = &self.certified.header;
+        let leaf = hash_leaf(self.transfer.to_ref().as_bytes());
+        let root = compute_path_root(leaf, self.position, header.transfer_count, &self.path);
+        if root == Some(header.transfers_root) {
+            return Ok(());
+        }
+        Err(ProofError::InvalidPath {
+            height: header.height,
+            position: self.position,
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! The contract between the validator and its storage: what is written, and what a start reads.
+//!
+//! The vote log and the data log are synced independently, so that a vote never waits for data.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Batch, Certificate, CertifiedHeader, DurableBlock, Evidence, Height, Proposal, Subject,
+    TransferKey, View,
+};
+
+/// An entry of the vote log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LogRecord {
+    /// The validator votes only in views above this one; `None` marks lost state, and it casts no
+    /// vote. The latest of these is never pruned. A new network's log holds `Some(View(0))`.
+    VoteFloor(Option<View>),
+    /// Records of views below this one are no longer needed. The highest of these is never pruned.
+    PruneFloor(View),
+    /// The validator's own consensus vote. Signing is deterministic, so the subject is enough.
+    Vote(Subject),
+    /// A proposal that the validator voted for or that is finalized.
+    Proposal(Arc<Proposal>),
+    /// A verified consensus certificate.
+    Certificate(Arc<Certificate>),
+}
+
+impl LogRecord {
+    /// Returns the view that decides when the record can be pruned. Floors have none.
+    pub fn get_view(&self) -> Option<View> {
+        match self {
+            Self::VoteFloor(_) | Self::PruneFloor(_) => None,
+            Self::Vote(subject) => subject.get_view(),
+            Self::Proposal(proposal) => Some(proposal.view),
+            Self::Certificate(certificate) => certificate.subject.get_view(),
+        }
+    }
+}
+
+/// An entry of the data log.
+#[derive(Clone, Debug)]
+pub enum DataRecord {
+    /// A verified batch. It must be restored until a stored block orders its index.
+    Batch(Arc<Batch>),
+    /// A durable block. Live blocks come in height order, and each batch that their parts name was
+    /// written or restored before. Fetched blocks name no batch, come in any order, and replace a
+    /// damaged copy.
+    Block(Arc<DurableBlock>),
+    /// A proof of misbehavior. The validator writes at most one per offender and offense.
+    Evidence(Evidence),
+}
+
+/// The sequencer's state after a durable block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The block's header and certificate.
+    pub certified: CertifiedHeader,
+    /// Every lane's ordered index after the block.
+    pub lane_indexes: Vec<u64>,
+}
+
+/// The keys of one block of the duplicate window, in any order.
+#[derive(Clone, Debug)]
+pub struct WindowBlock {
+    /// The block's height.
+    pub height: Height,
+    /// The block's timestamp.
+    pub timestamp_ms: u64,
+    /// The keys of its transfers.
+    pub keys: Vec<TransferKey>,
+}
+
+/// What storage holds at a start. All of it is synced. The default is a missing data directory.
+#[derive(Debug, Default)]
+pub struct Restored {
+    /// The vote log in write order. It holds no `VoteFloor` if it was missing or damaged.
+    pub log: Vec<LogRecord>,
+    /// The highest stored block.
+    pub checkpoint: Option<Checkpoint>,
+    /// Consecutive blocks from the checkpoint downward. They end with height 1, with the first
+    /// block older than [`crate::Network::get_window_start_ms`] of the checkpoint, or above a gap.
+    pub window: Vec<WindowBlock>,
+    /// Heights below the checkpoint that are neither stored intact nor pruned by retention.
+    pub missing: Vec<RangeInclusive<Height>>,
+    /// Batches whose index is above their lane's index in the checkpoint.
+    pub batches: Vec<Arc<Batch>>,
+    /// All stored evidence.
+    pub evidence: Vec<Evidence>,
+}
