@@ -2,6 +2,11 @@
 
 use std::fmt;
 
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as vectorized;
+use commonware_parallel::Sequential;
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use zeroize::Zeroize;
 
 use crate::{PublicKey, Signature};
@@ -57,11 +62,83 @@ pub struct SignedMessage<'a> {
 
 /// Checks one signature.
 pub fn verify_signature(item: &SignedMessage) -> bool {
+    if has_small_order(&item.key) {
+        return false;
+    }
+    match FramedMessage::parse(item) {
+        Some(framed) => framed
+            .key
+            .verify(framed.domain, framed.body, &framed.signature),
+        None => verify_unframed(item),
+    }
+}
+
+/// Returns whether [`verify_signature`] holds for every item, except with probability 2^-128.
+/// `entropy` must be fresh and secret.
+///
+/// Only messages that start with a one-byte length and a domain of that length are batched.
+pub fn verify_signature_batch(items: &[SignedMessage], entropy: [u8; 32]) -> bool {
+    if items.len() < MIN_BATCH_SIZE {
+        return items.iter().all(verify_signature);
+    }
+    let mut batch = Vec::with_capacity(items.len());
+    for item in items {
+        if has_small_order(&item.key) {
+            return false;
+        }
+        match FramedMessage::parse(item) {
+            Some(framed) => batch.push(framed),
+            None if verify_unframed(item) => {}
+            None => return false,
+        }
+    }
+    batch.is_empty()
+        || vectorized::VerifyingKey::verify_batch(
+            &mut ChaCha20Rng::from_seed(entropy),
+            &batch,
+            |_, framed| BatchEntry {
+                namespace: framed.domain,
+                message: framed.body,
+                public_key: &framed.key,
+                signature: &framed.signature,
+            },
+            &Sequential,
+        )
+}
+
+/// Below this count, single checks cost less than a batch.
+const MIN_BATCH_SIZE: usize = 4;
+
+/// The vectorized library verifies only `varint(domain length) || domain || body`, so a message
+/// is split into the parts that the library joins into the same bytes.
+struct FramedMessage<'a> {
+    key: vectorized::VerifyingKey,
+    signature: vectorized::Signature,
+    domain: &'a [u8],
+    body: &'a [u8],
+}
+
+impl<'a> FramedMessage<'a> {
+    fn parse(item: &SignedMessage<'a>) -> Option<Self> {
+        let (&length, rest) = item
+            .message
+            .split_first()
+            .filter(|(length, _)| **length < 0x80)?;
+        let (domain, body) = rest.split_at_checked(length.into())?;
+        Some(Self {
+            key: DecodeExt::decode(Copying(&item.key.0[..])).ok()?,
+            signature: DecodeExt::decode(Copying(&item.signature.0[..])).ok()?,
+            domain,
+            body,
+        })
+    }
+}
+
+fn verify_unframed(item: &SignedMessage) -> bool {
     let signature = ed25519_zebra::Signature::from_bytes(&item.signature.0);
-    !has_small_order(&item.key)
-        && ed25519_zebra::VerificationKey::try_from(item.key.0)
-            .and_then(|key| key.verify(&signature, item.message))
-            .is_ok()
+    ed25519_zebra::VerificationKey::try_from(item.key.0)
+        .and_then(|key| key.verify(&signature, item.message))
+        .is_ok()
 }
 
 /// Every encoding of the y coordinate of a point whose order divides 8: 0, 1, p - 1, the two

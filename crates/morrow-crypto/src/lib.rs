@@ -1,17 +1,48 @@
 //! Threshold BLS share verification, Ed25519 and hashing for Morrow.
+//!
+//! A validator signs votes with a [`ShareSigner`], gathers the votes of each round in a
+//! [`ShareCollector`], and runs the collector's jobs on a [`KeySet`]. A client needs only a
+//! [`GroupVerifier`]. The threshold logic is generic over a [`Curve`].
+//!
+//! `docs/cryptography.md` has the equations and the soundness arguments.
 
+mod batch;
+mod bls;
+mod certificate;
 mod collector;
+mod curve;
+mod dealer;
 mod ed25519;
 mod hash;
-#[allow(dead_code)]
 mod job;
+mod key_set;
+mod keys;
+mod lagrange;
+mod polynomial;
+mod proof;
+mod round;
+mod signer;
+#[cfg(feature = "simulation")]
+mod simulation;
 mod traits;
+mod transcript;
 mod wire;
 
+pub use bls::{Bls, G1, G2, PortableBls, SIGNATURE_CIPHERSUITE, Scalar};
+pub use certificate::GroupVerifier;
 pub use collector::{RoundProgress, ShareCollector};
-pub use ed25519::{SignedMessage, SigningKey, verify_signature};
+pub use curve::{Curve, Element, Field, Group};
+pub use dealer::{Dealing, deal_keys};
+pub use ed25519::{SignedMessage, SigningKey, verify_signature, verify_signature_batch};
 pub use hash::hash_parts;
 pub use job::{RejectReason, Rejected, ShareJob, ShareOutcome, ShareWork, VerifiedShare};
+pub use key_set::KeySet;
+pub use keys::{KeyError, MAX_VALIDATOR_COUNT, SecretShare};
+pub use lagrange::Interpolator;
+pub use polynomial::Polynomial;
+pub use signer::ShareSigner;
+#[cfg(feature = "simulation")]
+pub use simulation::{Forger, Model, Weakening};
 pub use traits::{CertificateVerifier, Signer, Verifier};
 pub use wire::{
     CombinedSignature, Digest, GroupKey, ParseBytesError, PublicKey, PublicShare, ShareBytes,

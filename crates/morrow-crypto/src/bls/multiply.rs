@@ -1,0 +1,160 @@
+//! Variable-time multi-scalar multiplication, written once for every arithmetic back end.
+//!
+//! It uses only complete additions, doublings and the endomorphism. The result is therefore one
+//! well-defined curve point on every back end, also for inputs outside the subgroup.
+
+use super::{
+    native::CurvePoint,
+    split::{Split, get_digit},
+};
+
+/// A table entry and its sign.
+pub struct Addend<'a, E> {
+    pub entry: &'a E,
+    pub is_negated: bool,
+}
+
+/// Complete arithmetic on `LANE_COUNT` independent points of the curve of `P`.
+pub trait Backend<P: CurvePoint>: Copy {
+    const LANE_COUNT: usize;
+    /// One point of a table.
+    type Entry;
+    /// One point per lane.
+    type Vector;
+
+    fn get_identity(self) -> Self::Vector;
+    fn double(self, vector: &mut Self::Vector);
+    fn apply_endomorphism(self, vector: &mut Self::Vector);
+    /// Adds `addends[i]` to lane i. There are at most `LANE_COUNT` addends.
+    fn add_lanes(self, vector: &mut Self::Vector, addends: &[Addend<Self::Entry>]);
+    /// Adds every addend to some lane.
+    fn add_all(self, vector: &mut Self::Vector, addends: &[Addend<Self::Entry>]);
+    /// Returns the multiples `0..row_length` of each point in turn.
+    fn compute_multiples(self, points: &[P::Affine], row_length: usize) -> Vec<Self::Entry>;
+    fn extract_lanes(self, vector: &Self::Vector) -> Vec<P>;
+}
+
+/// One row of small multiples per point.
+pub struct Table<E> {
+    entries: Vec<E>,
+    window_bits: u32,
+}
+
+/// A table row times a scalar.
+pub struct Term<'a, E> {
+    row: &'a [E],
+    scalar: Split,
+}
+
+impl<E> Table<E> {
+    pub fn new<P: CurvePoint>(
+        backend: impl Backend<P, Entry = E>,
+        points: &[P::Affine],
+        window_bits: u32,
+    ) -> Self {
+        Self {
+            entries: backend.compute_multiples(points, get_row_length(window_bits)),
+            window_bits,
+        }
+    }
+
+    pub fn get_term(&self, point_index: usize, scalar: Split) -> Term<'_, E> {
+        let row_length = get_row_length(self.window_bits);
+        Term {
+            row: &self.entries[point_index * row_length..][..row_length],
+            scalar,
+        }
+    }
+}
+
+fn get_row_length(window_bits: u32) -> usize {
+    (1 << (window_bits - 1)) + 1
+}
+
+impl<'a, E> Term<'a, E> {
+    fn get_window_bits(&self) -> u32 {
+        (self.row.len() - 1).ilog2() + 1
+    }
+
+    fn get_addend(&self, half: i128, bit: u32) -> Addend<'a, E> {
+        let digit = get_digit(half, bit, self.get_window_bits());
+        Addend {
+            entry: &self.row[digit.unsigned_abs() as usize],
+            is_negated: digit < 0,
+        }
+    }
+}
+
+/// Straus's method over scalars whose halves fit in `bit_count` signed bits.
+/// The terms of one column have the same window, and go to `add_column` together.
+fn accumulate<P: CurvePoint, B: Backend<P>>(
+    backend: B,
+    columns: &[&[Term<B::Entry>]],
+    bit_count: u32,
+    add_column: impl Fn(B, &mut B::Vector, &[Addend<B::Entry>]),
+) -> Vec<P> {
+    let mut sum = backend.get_identity();
+    let mut addends = Vec::new();
+    let is_due = |column: &[Term<_>], bit: u32| {
+        column
+            .first()
+            .is_some_and(|term| bit.is_multiple_of(term.get_window_bits()))
+    };
+    // Adding the high halves, applying the endomorphism φ and adding the low halves also applies φ
+    // to the earlier sum. Two more applications undo that, since φ³ is the identity.
+    let mut has_started = false;
+    for bit in (0..bit_count).rev() {
+        if has_started {
+            backend.double(&mut sum);
+        }
+        if !columns.iter().any(|column| is_due(column, bit)) {
+            continue;
+        }
+        has_started = true;
+        backend.apply_endomorphism(&mut sum);
+        for get_half in [|scalar: Split| scalar.high, |scalar: Split| scalar.low] {
+            backend.apply_endomorphism(&mut sum);
+            for column in columns.iter().filter(|column| is_due(column, bit)) {
+                addends.clear();
+                addends.extend(
+                    column
+                        .iter()
+                        .map(|term| term.get_addend(get_half(term.scalar), bit)),
+                );
+                add_column(backend, &mut sum, &addends);
+            }
+        }
+    }
+    backend.extract_lanes(&sum)
+}
+
+/// Returns the sum of `terms`, which have the same window.
+pub fn sum_terms<P: CurvePoint, B: Backend<P>>(
+    backend: B,
+    terms: &[Term<B::Entry>],
+    bit_count: u32,
+) -> P {
+    let lanes = accumulate(backend, &[terms], bit_count, B::add_all);
+    lanes.iter().fold(P::default(), |sum, lane| sum.add(lane))
+}
+
+/// Returns, for each i, the sum of `column[i]` over the equally long `columns`.
+pub fn sum_rows<P: CurvePoint, B: Backend<P>, const N: usize>(
+    backend: B,
+    columns: [&[Term<B::Entry>]; N],
+    bit_count: u32,
+) -> Vec<P> {
+    let row_count = columns[0].len();
+    let mut sums = Vec::with_capacity(row_count);
+    for start in (0..row_count).step_by(B::LANE_COUNT) {
+        let rows = start..row_count.min(start + B::LANE_COUNT);
+        let lanes = accumulate(
+            backend,
+            &columns.map(|column| &column[rows.clone()]),
+            bit_count,
+            B::add_lanes,
+        );
+        sums.extend(&lanes[..rows.len()]);
+    }
+    sums
+}

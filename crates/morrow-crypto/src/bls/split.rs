@@ -1,0 +1,75 @@
+//! Scalars as `low + high * λ`, and their signed digits.
+
+use super::Scalar;
+use crate::curve::Weight;
+
+/// λ = z² - 1, where z is the curve parameter. The group order is λ² + λ + 1.
+pub const EIGENVALUE: u128 = 0xac45_a401_0001_a402_0000_0000_ffff_ffff;
+
+/// The scalar `low + high * λ`.
+#[derive(Clone, Copy, Debug)]
+pub struct Split {
+    pub low: i128,
+    pub high: i128,
+}
+
+impl Split {
+    /// Both halves have a magnitude of at most λ / 2 + 2. Variable-time.
+    pub fn from_scalar(scalar: Scalar) -> Self {
+        let integer = scalar.to_integer();
+        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(integer.b.as_chunks().0[half]));
+        let (mut quotient, mut remainder) = (0u128, high);
+        for bit in (0..128).rev() {
+            let has_carry = remainder >> 127 == 1;
+            remainder = remainder << 1 | (low >> bit & 1);
+            let is_divisible = has_carry | (remainder >= EIGENVALUE);
+            remainder = remainder.wrapping_sub(EIGENVALUE * u128::from(is_divisible));
+            quotient = quotient << 1 | u128::from(is_divisible);
+        }
+        if remainder > EIGENVALUE / 2 {
+            remainder = remainder.wrapping_sub(EIGENVALUE);
+            quotient += 1;
+        }
+        // (λ + 1) λ = -1 modulo the group order.
+        if quotient > EIGENVALUE / 2 {
+            quotient = quotient.wrapping_sub(EIGENVALUE + 1);
+            remainder = remainder.wrapping_sub(1);
+        }
+        Self {
+            low: remainder as i128,
+            high: quotient as i128,
+        }
+    }
+
+    /// Returns `[a, b]` with 64-bit halves and `self = a + 2^64 b`.
+    pub fn split_words(self) -> [Self; 2] {
+        let bottom = Self {
+            low: (self.low as i64).into(),
+            high: (self.high as i64).into(),
+        };
+        let top = Self {
+            low: (self.low - bottom.low) >> 64,
+            high: (self.high - bottom.high) >> 64,
+        };
+        [bottom, top]
+    }
+}
+
+impl From<Weight> for Split {
+    fn from(weight: Weight) -> Self {
+        Self {
+            low: weight.low.into(),
+            high: weight.high.into(),
+        }
+    }
+}
+
+/// Returns the Booth digit of `value` at `bit`, of magnitude at most `2^(window_bits - 1)`.
+///
+/// A `value` that fits in `n` signed bits is the sum of `digit * 2^bit` over the multiples of
+/// `window_bits` below `n`.
+pub fn get_digit(value: i128, bit: u32, window_bits: u32) -> i32 {
+    let unused_bits = i32::BITS - window_bits;
+    let window = ((value >> bit) as i32) << unused_bits >> unused_bits;
+    window + i32::from(bit > 0 && value >> (bit - 1) & 1 == 1)
+}

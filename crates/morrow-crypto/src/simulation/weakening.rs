@@ -1,0 +1,67 @@
+//! Naive designs, each replacing one component of a key set.
+
+use crate::{
+    Curve, Field, KeySet,
+    curve::Weight,
+    round::{Candidate, JobRun, ShareCheckFn},
+};
+
+/// A naive design. Those that replace the share check also treat suspects as ordinary voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Weakening {
+    /// The batch has no random weights, so offsetting shares pass.
+    SummedBatch,
+    /// A certificate's two signatures are summed, so anyone can move an offset between them.
+    SummedCertificate,
+    /// No share is checked, so one invalid share leaves its round without a certificate.
+    UnverifiedInterpolation,
+    /// A failed batch is halved recursively, so the cost grows with the number of invalid shares.
+    Bisection,
+}
+
+impl<C: Curve> KeySet<C> {
+    /// Replaces one defence.
+    #[must_use]
+    pub fn weaken(mut self, weakening: Weakening) -> Self {
+        match weakening {
+            Weakening::SummedBatch => self.replace_share_check(check_plain_sum),
+            Weakening::Bisection => self.replace_share_check(check_by_bisection),
+            Weakening::UnverifiedInterpolation => {
+                self.replace_share_check(|_, candidates| vec![true; candidates.len()])
+            }
+            Weakening::SummedCertificate => {
+                self.certificate_key.derive_seed_weight = |_, _, _| C::Scalar::from_u64(1);
+                self
+            }
+        }
+    }
+
+    pub(crate) fn replace_share_check(mut self, check_shares: ShareCheckFn<C>) -> Self {
+        self.replaced_share_check = Some(check_shares);
+        self
+    }
+}
+
+fn check_plain_sum<C: Curve>(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
+    if run.check_weighted_batch(
+        candidates,
+        &vec![Weight::ONE; candidates.len()],
+        Weight::ONE,
+    ) {
+        return vec![true; candidates.len()];
+    }
+    JobRun::check_proofs(run, candidates)
+}
+
+fn check_by_bisection<C: Curve>(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
+    let is_valid = run.check_random_batch(candidates);
+    if is_valid || candidates.len() == 1 {
+        return vec![is_valid; candidates.len()];
+    }
+    let (left, right) = candidates.split_at(candidates.len() / 2);
+    [
+        check_by_bisection(run, left),
+        check_by_bisection(run, right),
+    ]
+    .concat()
+}
