@@ -5,6 +5,7 @@
 mod batch;
 mod block;
 mod evidence;
+mod file;
 mod genesis;
 mod header;
 mod ids;
@@ -20,6 +21,7 @@ mod vote;
 pub use batch::{Batch, BatchId, Fragment, HashedBatch, MAX_BATCH_BYTES};
 pub use block::{BlockBody, BlockChunk, BlockPart, DurableBlock, Finality, MAX_CHUNK_BYTES};
 pub use evidence::{Evidence, EvidenceError, Offense};
+pub use file::{FileError, FileErrorCause, MAX_TEXT_FILE_BYTES, read_text_file};
 pub use genesis::{
     DevelopmentKeys, GENESIS_FORMAT_VERSION, Genesis, GenesisError, KeyOrigin, Member, Parameters,
 };

@@ -1,0 +1,116 @@
+//! Reads the text files that people edit and exchange, genesis above all.
+
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use morrow_crypto::{GroupVerifier, KeyError};
+
+use crate::{Genesis, GenesisError};
+
+/// The limit on a file that is read whole. A genesis of 300 validators has about 120 KiB.
+pub const MAX_TEXT_FILE_BYTES: u64 = 16 * 1024 * 1024;
+
+/// A file that cannot be used. The source names the cause.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot load {}", path.display())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// Why it was refused.
+    #[source]
+    pub cause: FileErrorCause,
+}
+
+/// Why a file was refused.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum FileErrorCause {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the file is larger than the limit of {MAX_TEXT_FILE_BYTES} bytes")]
+    TooLarge,
+    #[error("the file is not UTF-8 text")]
+    NotUtf8,
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+}
+
+/// Reads UTF-8 text without its byte order mark. Line ends are left to the parser.
+pub fn read_text_file(path: &Path) -> Result<String, FileError> {
+    add_path(path, read_text(path))
+}
+
+impl Genesis {
+    /// Reads and validates a genesis file. Also returns the verifier of its certificates.
+    pub fn load(path: &Path) -> Result<(Self, GroupVerifier), FileError> {
+        add_path(path, read_text(path).and_then(|text| Self::parse(&text)))
+    }
+
+    /// Parses and validates the text of a genesis file.
+    pub fn parse(text: &str) -> Result<(Self, GroupVerifier), FileErrorCause> {
+        let genesis: Self = serde_json::from_str(text)?;
+        let verifier = GroupVerifier::new(&genesis.threshold.get_group_key())?;
+        genesis.validate(&verifier)?;
+        Ok((genesis, verifier))
+    }
+
+    /// Returns the text of the genesis file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a genesis has only string keys") + "\n"
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, FileErrorCause> {
+    let mut bytes = Vec::new();
+    let mut file = std::fs::File::open(path)?.take(MAX_TEXT_FILE_BYTES + 1);
+    if file.read_to_end(&mut bytes)? as u64 > MAX_TEXT_FILE_BYTES {
+        return Err(FileErrorCause::TooLarge);
+    }
+    let mut text = String::from_utf8(bytes).map_err(|_| FileErrorCause::NotUtf8)?;
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
+}
+
+fn add_path<T>(path: &Path, result: Result<T, FileErrorCause>) -> Result<T, FileError> {
+    result.map_err(|cause| FileError {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Bls;
+
+    use super::*;
+    use crate::Parameters;
+
+    fn load_bytes(bytes: &[u8]) -> Result<Genesis, FileErrorCause> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        let result = Genesis::load(file.path());
+        result.map(|(genesis, _)| genesis).map_err(|e| e.cause)
+    }
+
+    #[test]
+    fn load_accepts_byte_order_mark_and_crlf() {
+        let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+        let text = format!("\u{feff}{}\r\n", genesis.to_json().replace('\n', "\r\n"));
+        assert_eq!(load_bytes(text.as_bytes()).unwrap(), genesis);
+    }
+
+    #[test]
+    fn load_refuses_unsafe_quorum_and_utf16() {
+        let (genesis, _) = Genesis::deal::<Bls>(6, 3, Parameters::default(), [1; 32]);
+        let result = load_bytes(genesis.to_json().as_bytes());
+        assert!(matches!(result, Err(FileErrorCause::Genesis(_))));
+        let result = load_bytes(b"\xff\xfe{\0}\0");
+        assert!(matches!(result, Err(FileErrorCause::NotUtf8)));
+    }
+}

@@ -1,0 +1,65 @@
+//! The `morrow` command line.
+//!
+//! Standard output holds results, and only JSON with `--json`. Logs and progress go to standard
+//! error. Exit codes: 0 success, 1 the work or a check failed, 2 bad usage.
+
+mod logging;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Declares each subcommand. `commands/NAME.rs` provides `Arguments`, whose doc comment is the help
+/// text, and `fn run(Arguments) -> anyhow::Result<()>`.
+macro_rules! define_commands {
+    ($($(#[$condition:meta])* $variant:ident => $module:ident,)*) => {
+        mod commands {
+            $($(#[$condition])* pub mod $module;)*
+        }
+
+        #[derive(Subcommand)]
+        enum Command {
+            $($(#[$condition])* $variant(commands::$module::Arguments),)*
+        }
+
+        impl Command {
+            fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $($(#[$condition])* Self::$variant(arguments) => commands::$module::run(arguments),)*
+                }
+            }
+        }
+    };
+}
+
+define_commands! {
+    Completions => completions,
+}
+
+/// A Byzantine fault tolerant ordering engine for settlement networks.
+#[derive(Parser)]
+#[command(name = "morrow", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: logging::Arguments,
+}
+
+fn main() -> ExitCode {
+    let command_line = CommandLine::parse();
+    logging::initialize(&command_line.logging);
+    match command_line.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output::report_error(&error),
+    }
+}
+
+#[test]
+fn command_line_definition_is_consistent() {
+    <CommandLine as clap::CommandFactory>::command().debug_assert();
+}
