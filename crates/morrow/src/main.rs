@@ -3,6 +3,7 @@
 //! Standard output holds results, and only JSON with `--json`. Logs and progress go to standard
 //! error. Exit codes: 0 success, 1 the work or a check failed, 2 bad usage.
 
+mod commands;
 mod logging;
 mod output;
 
@@ -17,10 +18,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// text, and `fn run(Arguments) -> anyhow::Result<()>`.
 macro_rules! define_commands {
     ($($(#[$condition:meta])* $variant:ident => $module:ident,)*) => {
-        mod commands {
-            $($(#[$condition])* pub mod $module;)*
-        }
-
         #[derive(Subcommand)]
         enum Command {
             $($(#[$condition])* $variant(commands::$module::Arguments),)*
