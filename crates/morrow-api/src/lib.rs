@@ -1,0 +1,44 @@
+//! The client API of a validator: the gRPC schema, its limits, conversions to and from
+//! `morrow-types`, and the node list file.
+//!
+//! Conversions check shapes and lengths only. Proofs are verified by `morrow-client`.
+
+mod answer;
+#[cfg(feature = "grpc")]
+mod block_receipts;
+#[cfg(feature = "grpc")]
+mod convert;
+mod nodes;
+
+use std::time::Duration;
+
+pub use answer::{Answer, BusyReason, Inclusion};
+#[cfg(feature = "grpc")]
+pub use block_receipts::{OrderedSubmission, decode_block_receipts, encode_block_receipts};
+#[cfg(feature = "grpc")]
+pub use convert::{DecodeError, encode_results};
+pub use nodes::{
+    ClientCredentials, NODES_FILE_NAME, NODES_FORMAT_VERSION, Node, NodeList, NodeListError,
+};
+
+/// The generated messages, client and server of `proto/morrow/v1/morrow.proto`.
+#[cfg(feature = "grpc")]
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod proto {
+    tonic::include_proto!("morrow.v1");
+}
+
+/// The encoded `FileDescriptorSet` of the schema, for gRPC reflection.
+#[cfg(feature = "grpc")]
+pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptor_set");
+
+/// The longest encoded request.
+pub const MAX_REQUEST_BYTES: usize = 1024 * 1024;
+/// The longest encoded response.
+pub const MAX_RESPONSE_BYTES: usize = 2 * 1024 * 1024;
+/// The most submissions or receipts in one stream message.
+pub const MAX_MESSAGE_ENTRIES: usize = 4096;
+/// The most siblings in a Merkle path, because positions have 32 bits.
+pub const MAX_PATH_LENGTH: usize = 32;
+/// The time between heartbeats on a submit stream.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
