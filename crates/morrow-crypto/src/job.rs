@@ -48,6 +48,11 @@ impl ShareJob {
     pub fn is_late(&self) -> bool {
         self.quorum.is_none()
     }
+
+    /// Returns the statement that the job's votes sign.
+    pub fn get_statement(&self) -> &Arc<Statement> {
+        &self.statement
+    }
 }
 
 /// Omits `entropy`, which is secret.
@@ -74,6 +79,12 @@ impl ShareOutcome {
     /// Returns the operations that the job ran.
     pub fn get_work(&self) -> &ShareWork {
         &self.work
+    }
+
+    /// Iterates over the votes that count as verified after the job, with their signers.
+    pub fn iter_verified(&self) -> impl Iterator<Item = (u16, &Arc<SignedShares>)> {
+        let votes = self.votes.verified.iter();
+        votes.map(|share| (share.0.signer, &share.0.shares))
     }
 }
 
