@@ -1,0 +1,65 @@
+//! A bounded first-in first-out cache.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::error::Result;
+
+pub(crate) struct Cache<K, V> {
+    capacity: usize,
+    contents: Mutex<Contents<K, V>>,
+}
+
+struct Contents<K, V> {
+    values: BTreeMap<K, V>,
+    /// Keys and their weights, oldest first.
+    queue: VecDeque<(K, usize)>,
+    total_weight: usize,
+}
+
+impl<K: Copy + Ord, V: Clone> Cache<K, V> {
+    pub fn new(capacity: usize) -> Self {
+        let contents = Mutex::new(Contents {
+            values: BTreeMap::new(),
+            queue: VecDeque::new(),
+            total_weight: 0,
+        });
+        Self { capacity, contents }
+    }
+
+    /// Returns the cached value, or calls `load` without holding the lock.
+    pub fn get_or_load(
+        &self,
+        key: K,
+        weight: usize,
+        load: impl FnOnce() -> Result<V>,
+    ) -> Result<V> {
+        if let Some(value) = self.lock().values.get(&key) {
+            return Ok(value.clone());
+        }
+        let value = load()?;
+        let mut contents = self.lock();
+        if contents.values.insert(key, value.clone()).is_none() {
+            contents.queue.push_back((key, weight));
+            contents.total_weight += weight;
+        }
+        while contents.total_weight > self.capacity
+            && let Some((key, weight)) = contents.queue.pop_front()
+        {
+            contents.values.remove(&key);
+            contents.total_weight -= weight;
+        }
+        Ok(value)
+    }
+
+    pub fn clear(&self) {
+        let mut contents = self.lock();
+        contents.values.clear();
+        contents.queue.clear();
+        contents.total_weight = 0;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Contents<K, V>> {
+        self.contents.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

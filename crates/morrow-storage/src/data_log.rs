@@ -1,0 +1,221 @@
+//! The log of batches, blocks and evidence.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use morrow_types::{Batch, BatchId, DataRecord, DurableBlock, Evidence, Height, encode};
+
+use crate::block_writer::write_block;
+use crate::error::{Poisonable, Result, ignore_damage};
+use crate::evidence::write_evidence;
+use crate::frame::{FrameKind, Location};
+use crate::index::{IndexEntry, write_index};
+use crate::layout::SegmentStart;
+use crate::log_file::LogFile;
+use crate::manifest::{FirstFiles, Manifest, get_segment_name};
+use crate::recovery::Replay;
+use crate::retention::{delete_pruned_files, find_first_retained};
+use crate::store::Store;
+
+/// Leaves room for a block of 3 GiB within 32-bit offsets.
+const MAX_SEGMENT_BYTES: u32 = 1 << 30;
+/// An unordered batch this many segments old is copied forward, so that it cannot stop retention.
+const MAX_BATCH_AGE_SEGMENTS: u32 = 4;
+
+/// The writer of the data log.
+pub struct DataLog(Poisonable<Writer>);
+
+impl DataLog {
+    /// Continues after `replay`, whose highest block has `lane_indexes`.
+    pub(crate) fn resume(
+        store: Arc<Store>,
+        replay: Replay,
+        lane_indexes: Vec<u64>,
+        evidence: &[Evidence],
+    ) -> Result<Self> {
+        let height = store.get_catalog().height;
+        let segment = match replay.last_file {
+            Some(file) => file,
+            None => create_segment(&store, replay.next_segment, height, &replay.batches)?,
+        };
+        let evidence = (!evidence.is_empty()).then(|| write_evidence(&store.directory, evidence));
+        let mut writer = Writer {
+            store,
+            segment,
+            evidence: evidence.transpose()?,
+            batches: replay.batches,
+            height,
+            lane_indexes,
+            unsynced_blocks: Vec::new(),
+            unindexed_blocks: BTreeMap::new(),
+            bytes_since_manifest: 0,
+            first_files: replay.first_files,
+        };
+        writer.write_manifest()?;
+        Ok(Self(Poisonable::new(writer)))
+    }
+
+    /// Appends `record`, which is durable and readable after the next [`DataLog::sync`].
+    pub fn append(&mut self, record: &DataRecord) -> Result<()> {
+        self.0.run(|writer| writer.append(record))
+    }
+
+    /// Makes all appended records durable and readable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.0.run(Writer::sync)
+    }
+}
+
+struct Writer {
+    store: Arc<Store>,
+    segment: LogFile,
+    evidence: Option<LogFile>,
+    /// The batches above `lane_indexes`.
+    batches: BTreeMap<BatchId, Location>,
+    /// The highest appended block.
+    height: u64,
+    lane_indexes: Vec<u64>,
+    unsynced_blocks: Vec<(u64, IndexEntry)>,
+    /// The synced blocks that are not in the index files yet.
+    unindexed_blocks: BTreeMap<u64, IndexEntry>,
+    bytes_since_manifest: u64,
+    first_files: FirstFiles,
+}
+
+impl Writer {
+    fn append(&mut self, record: &DataRecord) -> Result<()> {
+        if self.segment.get_end() >= self.store.options.segment_bytes.min(MAX_SEGMENT_BYTES) {
+            self.start_segment()?;
+        }
+        let start = self.segment.get_end();
+        match record {
+            DataRecord::Batch(batch) => {
+                if is_unordered(&batch.id, &self.lane_indexes)
+                    && !self.batches.contains_key(&batch.id)
+                {
+                    self.append_batch(batch)?;
+                }
+            }
+            DataRecord::Block(block) => self.append_block(block)?,
+            DataRecord::Evidence(evidence) => self.append_evidence(evidence)?,
+        }
+        self.bytes_since_manifest += u64::from(self.segment.get_end() - start);
+        Ok(())
+    }
+
+    /// Writes the batch's canonical encoding without first copying its transfers.
+    fn append_batch(&mut self, batch: &Batch) -> Result<()> {
+        let transfers = batch.transfers.as_bytes();
+        let prefix = encode(&(batch.id, batch.parent, transfers.len() as u32));
+        let location = self
+            .segment
+            .append(FrameKind::Batch, &[&prefix, transfers])?;
+        self.batches.insert(batch.id, location);
+        Ok(())
+    }
+
+    fn append_block(&mut self, block: &DurableBlock) -> Result<()> {
+        let height = block.certified.header.height.0;
+        if height < self.store.get_catalog().first_height {
+            return Ok(());
+        }
+        let entry = write_block(&mut self.segment, &self.batches, block)?;
+        self.unsynced_blocks.push((height, entry));
+        if height > self.height {
+            self.height = height;
+            self.lane_indexes.clone_from(&block.lane_indexes);
+            self.batches
+                .retain(|id, _| is_unordered(id, &block.lane_indexes));
+        }
+        Ok(())
+    }
+
+    fn append_evidence(&mut self, evidence: &Evidence) -> Result<()> {
+        let file = match &mut self.evidence {
+            Some(file) => file,
+            none => none.insert(write_evidence(&self.store.directory, &[])?),
+        };
+        file.append_value(FrameKind::Evidence, evidence).map(drop)
+    }
+
+    /// Syncs the current segment first, so that only the last segment can have a torn tail.
+    fn start_segment(&mut self) -> Result<()> {
+        self.segment.sync()?;
+        let number = self.segment.get_segment() + 1;
+        self.segment = create_segment(&self.store, number, self.height, &self.batches)?;
+        let is_old = |location: &Location| number - location.segment > MAX_BATCH_AGE_SEGMENTS;
+        let old_batches = self.batches.extract_if(.., |_, location| is_old(location));
+        for (_, location) in old_batches.collect::<Vec<_>>() {
+            if let Some(batch) = ignore_damage(self.store.read_value(FrameKind::Batch, location))? {
+                self.append_batch(&batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.segment.sync()?;
+        if let Some(file) = &mut self.evidence {
+            file.sync()?;
+        }
+        for (height, entry) in self.unsynced_blocks.drain(..) {
+            self.store.get_catalog_mut().insert_block(height, entry);
+            self.unindexed_blocks.insert(height, entry);
+        }
+        let options = &self.store.options;
+        if self.bytes_since_manifest >= options.manifest_interval_bytes
+            || self.unindexed_blocks.len() >= options.manifest_interval_blocks
+        {
+            self.write_manifest()?;
+        }
+        Ok(())
+    }
+
+    /// Writes the index and the manifest, and applies retention. The segment must be synced.
+    fn write_manifest(&mut self) -> Result<()> {
+        let store = &self.store;
+        write_index(&store.directory, &self.unindexed_blocks)?;
+        self.unindexed_blocks.clear();
+        self.bytes_since_manifest = 0;
+        let first_height = find_first_retained(store)?.unwrap_or(1);
+        let mut catalog = store.get_catalog_mut();
+        catalog.prune_blocks(first_height);
+        catalog.trim_entries();
+        let manifest = Manifest {
+            segment: self.segment.get_segment(),
+            offset: self.segment.get_end(),
+            first_files: self.first_files,
+            first_height: catalog.first_height,
+            held: catalog
+                .held
+                .iter()
+                .map(|r| (*r.start(), *r.end()))
+                .collect(),
+            batches: self.batches.clone(),
+        };
+        drop(catalog);
+        manifest.write(&store.directory)?;
+        self.first_files = delete_pruned_files(store, self.first_files, manifest.segment)?;
+        Ok(())
+    }
+}
+
+pub(crate) fn is_unordered(id: &BatchId, lane_indexes: &[u64]) -> bool {
+    id.index > lane_indexes.get(id.lane.as_usize()).copied().unwrap_or(0)
+}
+
+fn create_segment(
+    store: &Store,
+    number: u32,
+    height: u64,
+    batches: &BTreeMap<BatchId, Location>,
+) -> Result<LogFile> {
+    let oldest_batch_segment = batches.values().map(|location| location.segment).min();
+    let start = SegmentStart {
+        height: Height(height),
+        oldest_referenced_segment: oldest_batch_segment.unwrap_or(number),
+        first_height: Height(store.get_catalog().first_height),
+    };
+    let fill = |file: &mut LogFile| file.append_value(FrameKind::SegmentStart, &start).map(drop);
+    LogFile::create(&store.directory, &get_segment_name(number), number, 0, fill)
+}

@@ -1,0 +1,184 @@
+//! A [`Disk`] bound to one validator: file names in errors, and the header of each log file.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::Digest;
+use morrow_types::{ValidatorIndex, encode};
+use rustix::io::Errno;
+
+use crate::error::{Result, ignore_damage};
+use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
+use crate::{Disk, DiskFile, DiskSpace, StorageError};
+
+/// The version of the files in a data directory.
+pub const STORAGE_FORMAT_VERSION: u32 = 1;
+
+const MAGIC: [u8; 8] = *b"MORROWDB";
+pub(crate) const FILE_HEADER_BYTES: usize = 46 + CHECKSUM_BYTES;
+const DIRECTORY_NAME: &str = "the data directory";
+
+/// Every format version keeps this layout, so that a newer file is not mistaken for a damaged one.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FileHeader {
+    magic: [u8; 8],
+    version: u32,
+    network: Digest,
+    validator: ValidatorIndex,
+}
+
+#[derive(Clone)]
+pub(crate) struct Directory {
+    disk: Arc<dyn Disk>,
+    network: Digest,
+    /// `None` for a reader that accepts any validator's directory and writes nothing.
+    validator: Option<ValidatorIndex>,
+}
+
+impl Directory {
+    pub fn new(
+        disk: impl Disk + 'static,
+        network: Digest,
+        validator: Option<ValidatorIndex>,
+    ) -> Self {
+        Self {
+            disk: Arc::new(disk),
+            network,
+            validator,
+        }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.validator.is_some()
+    }
+
+    pub fn open_file(&self, name: &str) -> Result<Option<File>> {
+        let handle = add_context(self.disk.open_file(name), "open", name)?;
+        Ok(handle.map(|handle| File::new(name, handle)))
+    }
+
+    pub fn create_file(&self, name: &str) -> Result<File> {
+        let handle = add_context(self.disk.create_file(name), "create", name)?;
+        Ok(File::new(name, handle))
+    }
+
+    pub fn rename_file(&self, file: &mut File, name: &str) -> Result<()> {
+        add_context(self.disk.rename_file(&file.name, name), "replace", name)?;
+        file.name = name.into();
+        Ok(())
+    }
+
+    pub fn remove_file(&self, name: &str) -> Result<()> {
+        add_context(self.disk.remove_file(name), "remove", name)
+    }
+
+    pub fn list_files(&self) -> Result<Vec<String>> {
+        add_context(self.disk.list_files(), "list", DIRECTORY_NAME)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        add_context(self.disk.sync_directory(), "sync", DIRECTORY_NAME)
+    }
+
+    pub fn get_space(&self) -> Result<DiskSpace> {
+        add_context(self.disk.get_space(), "measure", DIRECTORY_NAME)
+    }
+
+    pub fn encode_header(&self) -> Vec<u8> {
+        let header = FileHeader {
+            magic: MAGIC,
+            version: STORAGE_FORMAT_VERSION,
+            network: self.network,
+            validator: self.validator.unwrap_or_default(),
+        };
+        add_checksum(0, encode(&header))
+    }
+
+    /// Returns whether the header is intact. An intact header of another owner is an error.
+    pub fn check_header(&self, file: &File) -> Result<bool> {
+        let mut bytes = [0; FILE_HEADER_BYTES];
+        let header = ignore_damage(file.read_at(0, &mut bytes))?
+            .and_then(|()| FileHeader::try_from_slice(strip_checksum(0, &bytes)?).ok())
+            .filter(|header| header.magic == MAGIC);
+        let Some(header) = header else {
+            return Ok(false);
+        };
+        let file = file.name.to_string();
+        if header.version != STORAGE_FORMAT_VERSION {
+            let version = header.version;
+            return Err(StorageError::UnsupportedVersion { file, version });
+        }
+        if header.network != self.network {
+            return Err(StorageError::WrongNetwork {
+                file,
+                actual: header.network,
+                expected: self.network,
+            });
+        }
+        match self.validator {
+            Some(expected) if expected != header.validator => Err(StorageError::WrongValidator {
+                file,
+                actual: header.validator,
+                expected,
+            }),
+            _ => Ok(true),
+        }
+    }
+}
+
+/// An open file whose errors carry its name.
+#[derive(Clone)]
+pub(crate) struct File {
+    pub name: Arc<str>,
+    handle: Arc<dyn DiskFile>,
+}
+
+impl File {
+    fn new(name: &str, handle: Arc<dyn DiskFile>) -> Self {
+        let name = name.into();
+        Self { name, handle }
+    }
+
+    /// Reports a short file and an unreadable sector as damage.
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        match self.handle.read_at(offset, buffer) {
+            Err(cause)
+                if cause.kind() == ErrorKind::UnexpectedEof
+                    || Errno::from_io_error(&cause) == Some(Errno::IO) =>
+            {
+                Err(self.to_damage_error(offset))
+            }
+            result => add_context(result, "read", &self.name),
+        }
+    }
+
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        add_context(self.handle.write_at(offset, bytes), "write", &self.name)
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        add_context(self.handle.get_length(), "measure", &self.name)
+    }
+
+    pub fn set_length(&self, length: u64) -> Result<()> {
+        add_context(self.handle.set_length(length), "truncate", &self.name)
+    }
+
+    pub fn preallocate(&self, length: u64) -> Result<()> {
+        add_context(self.handle.preallocate(length), "preallocate", &self.name)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        add_context(self.handle.sync(), "sync", &self.name)
+    }
+
+    pub fn to_damage_error(&self, offset: u64) -> StorageError {
+        let file = self.name.to_string();
+        StorageError::DamagedFile { file, offset }
+    }
+}
+
+fn add_context<T>(result: io::Result<T>, operation: &'static str, name: &str) -> Result<T> {
+    result.map_err(|cause| StorageError::from_io(operation, name, cause))
+}

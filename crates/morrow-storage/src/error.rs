@@ -1,0 +1,92 @@
+//! The crate's error type.
+
+use std::io;
+use std::path::PathBuf;
+
+use morrow_crypto::Digest;
+use morrow_types::{Height, ValidatorIndex};
+
+use crate::STORAGE_FORMAT_VERSION;
+
+pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+
+/// A storage failure. Any error from a log must stop the process.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum StorageError {
+    #[error("cannot {operation} {file}: {cause}")]
+    Io {
+        operation: &'static str,
+        file: String,
+        cause: io::Error,
+    },
+    #[error("data directory {} is locked by another process", .0.display())]
+    Locked(PathBuf),
+    #[error(
+        "the data directory already holds {0}; initializing it again could cause a second vote"
+    )]
+    AlreadyInitialized(String),
+    #[error("{file} belongs to network {actual}, expected {expected}")]
+    WrongNetwork {
+        file: String,
+        actual: Digest,
+        expected: Digest,
+    },
+    #[error("{file} belongs to validator {actual}, expected {expected}")]
+    WrongValidator {
+        file: String,
+        actual: ValidatorIndex,
+        expected: ValidatorIndex,
+    },
+    #[error(
+        "{file} has format version {version}; this build reads version {STORAGE_FORMAT_VERSION}"
+    )]
+    UnsupportedVersion { file: String, version: u32 },
+    /// The driver passes the height to the validator, which fetches the block again.
+    #[error("the stored block at height {0} is damaged")]
+    Damaged(Height),
+    /// Reads of blocks report this as [`StorageError::Damaged`].
+    #[error("{file} is missing, truncated or damaged at offset {offset}")]
+    DamagedFile { file: String, offset: u64 },
+    #[error("a record of {bytes} bytes exceeds the size limit of {file}")]
+    TooLarge { file: String, bytes: usize },
+    #[error("the log is unusable after a failed write or sync")]
+    Poisoned,
+}
+
+impl StorageError {
+    pub(crate) fn from_io(operation: &'static str, file: &str, cause: io::Error) -> Self {
+        Self::Io {
+            operation,
+            file: file.to_owned(),
+            cause,
+        }
+    }
+}
+
+/// Converts damage to `None`, for a caller that can continue without the value.
+pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(StorageError::Damaged(_) | StorageError::DamagedFile { .. }) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Holds a writer until its first error. After a failed sync the kernel may drop the dirty pages
+/// and report the next sync as successful, so a retry would confirm lost data.
+pub(crate) struct Poisonable<T>(Option<T>);
+
+impl<T> Poisonable<T> {
+    pub fn new(writer: T) -> Self {
+        Self(Some(writer))
+    }
+
+    pub fn run(&mut self, operation: impl FnOnce(&mut T) -> Result<()>) -> Result<()> {
+        let result = operation(self.0.as_mut().ok_or(StorageError::Poisoned)?);
+        if result.is_err() {
+            self.0 = None;
+        }
+        result
+    }
+}

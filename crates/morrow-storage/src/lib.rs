@@ -1,0 +1,43 @@
+//! A validator's vote log and block store, over a [`Disk`].
+//!
+//! The crate has no thread, clock or randomness, so the node and the simulator run the same code.
+//! `docs/storage.md` describes the files.
+
+mod block_writer;
+mod cache;
+mod data_log;
+mod directory;
+mod disk;
+mod error;
+mod evidence;
+mod file_disk;
+mod frame;
+mod index;
+mod layout;
+mod log_file;
+mod lookup;
+mod manifest;
+#[cfg(feature = "simulation")]
+mod memory;
+mod open;
+mod options;
+mod reader;
+mod recovery;
+mod retention;
+mod scrub;
+mod store;
+mod vote_log;
+
+pub use data_log::DataLog;
+pub use directory::STORAGE_FORMAT_VERSION;
+pub use disk::{Disk, DiskFile, DiskSpace};
+pub use error::StorageError;
+pub use file_disk::FileDisk;
+pub use lookup::{Lookup, Resolution};
+#[cfg(feature = "simulation")]
+pub use memory::{DiskFault, MemoryDisk};
+pub use open::{Opened, initialize, open, open_reader, read_evidence};
+pub use options::{Options, SpaceLevel};
+pub use reader::BlockReader;
+pub use scrub::ScrubCursor;
+pub use vote_log::VoteLog;

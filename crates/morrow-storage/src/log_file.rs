@@ -1,0 +1,252 @@
+//! An append-only file of frames: `file header | watermark | frames`.
+//!
+//! The watermark is the offset up to which a sync has completed. It is overwritten after each sync
+//! and becomes durable with the next, so it never overstates. An invalid frame below it is damage,
+//! and one at or above it is a torn tail.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_types::encode;
+
+use crate::StorageError;
+use crate::directory::{Directory, FILE_HEADER_BYTES, File};
+use crate::error::{Result, ignore_damage};
+use crate::frame::{
+    CHECKSUM_BYTES, FRAME_HEADER_BYTES, FrameHeader, FrameKind, Location, MAX_PAYLOAD_BYTES,
+    add_checksum, strip_checksum,
+};
+
+const WATERMARK_OFFSET: u64 = FILE_HEADER_BYTES as u64;
+const WATERMARK_BYTES: usize = 4 + CHECKSUM_BYTES;
+pub(crate) const FIRST_FRAME_OFFSET: u32 = (FILE_HEADER_BYTES + WATERMARK_BYTES) as u32;
+/// From this size on, a system call costs less than a copy into the buffer.
+const DIRECT_WRITE_BYTES: usize = 32 << 10;
+const MAX_BUFFER_BYTES: usize = 256 << 10;
+
+pub(crate) struct LogFile {
+    file: File,
+    segment: u32,
+    /// The bytes that precede `end` and are not yet written.
+    buffer: Vec<u8>,
+    end: u32,
+    synced_end: u32,
+}
+
+impl LogFile {
+    /// Atomically and durably replaces the file `name` with one whose frames `fill` appends.
+    pub fn create(
+        directory: &Directory,
+        name: &str,
+        segment: u32,
+        preallocated_bytes: u64,
+        fill: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Self> {
+        let temporary_name = format!("{name}.tmp");
+        directory.remove_file(&temporary_name)?;
+        let file = directory.create_file(&temporary_name)?;
+        file.preallocate(preallocated_bytes)?;
+        file.write_at(0, &directory.encode_header())?;
+        let mut log = Self::new(file, segment, FIRST_FRAME_OFFSET);
+        fill(&mut log)?;
+        log.flush()?;
+        log.write_watermark()?;
+        log.file.sync()?;
+        directory.rename_file(&mut log.file, name)?;
+        directory.sync()?;
+        Ok(log)
+    }
+
+    /// Trims the torn tail that `scan` found, and makes the frames before it durable.
+    pub fn resume(file: File, segment: u32, scan: &Scan) -> Result<Self> {
+        // After a failed sync the page cache can hold clean pages that never reached the disk.
+        // Only writing them again makes the next sync cover them.
+        let mut buffer = Vec::new();
+        for offset in (scan.watermark..scan.end).step_by(MAX_BUFFER_BYTES) {
+            buffer.resize(MAX_BUFFER_BYTES.min((scan.end - offset) as usize), 0);
+            file.read_at(offset.into(), &mut buffer)?;
+            file.write_at(offset.into(), &buffer)?;
+        }
+        file.set_length(scan.end.into())?;
+        file.sync()?;
+        let mut log = Self::new(file, segment, scan.end);
+        log.write_watermark()?;
+        Ok(log)
+    }
+
+    fn new(file: File, segment: u32, end: u32) -> Self {
+        Self {
+            file,
+            segment,
+            buffer: Vec::new(),
+            end,
+            synced_end: end,
+        }
+    }
+
+    pub fn get_segment(&self) -> u32 {
+        self.segment
+    }
+
+    pub fn get_end(&self) -> u32 {
+        self.end
+    }
+
+    /// Appends a frame whose payload is the concatenation of `parts`, and returns its location.
+    pub fn append(&mut self, kind: FrameKind, parts: &[&[u8]]) -> Result<Location> {
+        let bytes: usize = parts.iter().map(|part| part.len()).sum();
+        let end = self.end as usize + FRAME_HEADER_BYTES + bytes;
+        if bytes > MAX_PAYLOAD_BYTES || u32::try_from(end).is_err() {
+            let file = self.file.name.to_string();
+            return Err(StorageError::TooLarge { file, bytes });
+        }
+        let location = Location {
+            segment: self.segment,
+            offset: self.end + FRAME_HEADER_BYTES as u32,
+            length: bytes as u32,
+        };
+        self.write(&FrameHeader::encode(kind, location, parts))?;
+        parts.iter().try_for_each(|part| self.write(part))?;
+        Ok(location)
+    }
+
+    pub fn append_value(
+        &mut self,
+        kind: FrameKind,
+        value: &impl BorshSerialize,
+    ) -> Result<Location> {
+        self.append(kind, &[&encode(value)])
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        if self.synced_end == self.end {
+            return Ok(());
+        }
+        self.flush()?;
+        self.file.sync()?;
+        self.write_watermark()
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let is_direct = bytes.len() >= DIRECT_WRITE_BYTES;
+        if is_direct || self.buffer.len() + bytes.len() > MAX_BUFFER_BYTES {
+            self.flush()?;
+        }
+        if is_direct {
+            self.file.write_at(self.end.into(), bytes)?;
+        } else {
+            self.buffer.extend_from_slice(bytes);
+        }
+        self.end += bytes.len() as u32;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if !self.buffer.is_empty() {
+            let offset = u64::from(self.end) - self.buffer.len() as u64;
+            self.file.write_at(offset, &self.buffer)?;
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
+    fn write_watermark(&mut self) -> Result<()> {
+        self.synced_end = self.end;
+        let watermark = add_checksum(WATERMARK_OFFSET, self.end.to_le_bytes().to_vec());
+        self.file.write_at(WATERMARK_OFFSET, &watermark)
+    }
+}
+
+/// The result of [`scan_frames`].
+pub(crate) struct Scan {
+    watermark: u32,
+    /// Where the next frame belongs. Offsets of synced frames are never reused.
+    end: u32,
+    /// Whether the file header or a synced frame is invalid.
+    pub is_damaged: bool,
+}
+
+/// Passes each valid frame from `start` on to `visit`. All bytes before `start` are synced.
+///
+/// A damaged frame header hides the frames up to the watermark. Searching for the next header would
+/// accept one that a client placed in a memo.
+pub(crate) fn scan_frames(
+    directory: &Directory,
+    file: &File,
+    segment: u32,
+    start: u32,
+    mut visit: impl FnMut(FrameKind, Location, &[u8]),
+) -> Result<Scan> {
+    let mut scan = Scan {
+        is_damaged: !directory.check_header(file)?,
+        watermark: read_watermark(file)?.unwrap_or(0).max(start),
+        end: start,
+    };
+    let limit = file.get_length()?.min(u32::MAX.into());
+    let mut payload = Vec::new();
+    loop {
+        let is_synced = scan.end < scan.watermark;
+        let Some((header, location)) = read_frame_header(file, segment, scan.end, limit)? else {
+            if !is_synced {
+                return Ok(scan);
+            }
+            (scan.end, scan.is_damaged) = (scan.watermark, true);
+            continue;
+        };
+        payload.resize(location.length as usize, 0);
+        let is_read = ignore_damage(file.read_at(location.offset.into(), &mut payload))?.is_some();
+        if is_read && header.matches(&payload) {
+            visit(header.kind, location, &payload);
+        } else if is_synced {
+            scan.is_damaged = true;
+        } else {
+            return Ok(scan);
+        }
+        scan.end = location.get_end() as u32;
+    }
+}
+
+/// Decodes every valid frame of the file `name`. Returns `None` if the file does not exist.
+pub(crate) fn read_values<T: BorshDeserialize>(
+    directory: &Directory,
+    name: &str,
+    expected_kind: FrameKind,
+) -> Result<Option<(Vec<T>, Scan)>> {
+    let Some(file) = directory.open_file(name)? else {
+        return Ok(None);
+    };
+    let (mut values, mut has_invalid_value) = (Vec::new(), false);
+    let visit = |kind, _, payload: &[u8]| match T::try_from_slice(payload) {
+        Ok(value) if kind == expected_kind => values.push(value),
+        _ => has_invalid_value = true,
+    };
+    let mut scan = scan_frames(directory, &file, 0, FIRST_FRAME_OFFSET, visit)?;
+    scan.is_damaged |= has_invalid_value;
+    Ok(Some((values, scan)))
+}
+
+fn read_watermark(file: &File) -> Result<Option<u32>> {
+    let mut bytes = [0; WATERMARK_BYTES];
+    let watermark = ignore_damage(file.read_at(WATERMARK_OFFSET, &mut bytes))?
+        .and_then(|()| strip_checksum(WATERMARK_OFFSET, &bytes));
+    Ok(watermark.and_then(|bytes| u32::try_from_slice(bytes).ok()))
+}
+
+/// Returns the valid header at `start` of a frame that ends at or before `limit`.
+fn read_frame_header(
+    file: &File,
+    segment: u32,
+    start: u32,
+    limit: u64,
+) -> Result<Option<(FrameHeader, Location)>> {
+    let mut bytes = [0; FRAME_HEADER_BYTES];
+    let is_read = ignore_damage(file.read_at(start.into(), &mut bytes))?;
+    Ok(is_read.and_then(|()| {
+        let mut location = Location {
+            segment,
+            offset: start.checked_add(FRAME_HEADER_BYTES as u32)?,
+            length: 0,
+        };
+        let header = FrameHeader::decode(location, &bytes)?;
+        location.length = header.length;
+        (location.get_end() <= limit).then_some((header, location))
+    }))
+}

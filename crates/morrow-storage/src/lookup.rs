@@ -1,0 +1,220 @@
+//! Finds a transfer by its sender and id, or proves that it was never ordered.
+
+use morrow_crypto::PublicKey;
+use morrow_types::{
+    MerkleTree, Receipt, Transfer, TransferId, TransferKey, TransferList, hash_leaf,
+};
+
+use crate::BlockReader;
+use crate::error::Result;
+use crate::index::IndexEntry;
+use crate::layout::{BlockHead, GROUP_TRANSFERS, PAGE_TRANSFERS, decode_key_entry};
+use crate::store::{LoadedHead, Store, to_damage_error};
+
+/// What the stored blocks say about one `(sender, id)`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a receipt is the common result")]
+pub enum Lookup {
+    /// The transfer is in the log.
+    Found(Receipt),
+    /// Every block of the id's range is held and lacks it, and a later block exists.
+    Expired,
+    /// No stored block has it, and the id's range is not over yet.
+    Pending,
+    /// A block that may be in the id's range is missing or damaged.
+    Incomplete,
+    /// Retention has removed a block that may be in the id's range.
+    Pruned,
+}
+
+/// The answer to a submitted transfer that is a duplicate or is past its lifetime.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// A transfer with the same contents is in the log.
+    Receipt(Receipt),
+    /// A transfer with the same sender and id but other contents is in the log.
+    Conflict(Receipt),
+    /// The transfer is not in the log and never will be.
+    Expired,
+    /// Retention has removed the blocks that would tell.
+    Pruned,
+    /// Storage cannot tell yet. The client should retry.
+    Unknown,
+}
+
+impl BlockReader {
+    /// Searches the blocks whose timestamps can order `id`.
+    pub fn find_transfer(&self, sender: &PublicKey, id: &TransferId) -> Result<Lookup> {
+        let search = Search {
+            store: &self.store,
+            sender,
+            id,
+            key: TransferKey::new(sender, id),
+        };
+        // Nearly every transfer is in one of the first blocks after its creation time.
+        let pivot = self
+            .store
+            .find_block_before(id.get_created_ms(), |height| {
+                self.store
+                    .read_block(height, |entry| Ok(entry.timestamp_ms))
+            })?;
+        let later = search.search_upward(pivot)?;
+        let (Some(pivot), false) = (pivot, matches!(later, Lookup::Found(_))) else {
+            return Ok(later);
+        };
+        Ok(match (search.search_downward(pivot)?, later) {
+            (Lookup::Expired, later) | (Lookup::Incomplete, later @ Lookup::Pruned) => later,
+            (earlier, _) => earlier,
+        })
+    }
+
+    /// Looks up `transfer` and compares its contents with the ordered ones.
+    pub fn resolve(&self, transfer: &Transfer) -> Result<Resolution> {
+        let transfer = transfer.to_ref();
+        let lookup = self.find_transfer(&transfer.get_sender(), &transfer.get_id())?;
+        Ok(match lookup {
+            Lookup::Found(receipt) => {
+                match receipt.transfer.to_ref().get_contents() == transfer.get_contents() {
+                    true => Resolution::Receipt(receipt),
+                    false => Resolution::Conflict(receipt),
+                }
+            }
+            Lookup::Expired => Resolution::Expired,
+            Lookup::Pruned => Resolution::Pruned,
+            Lookup::Pending | Lookup::Incomplete => Resolution::Unknown,
+        })
+    }
+}
+
+/// Each direction returns `Expired` only if it read consecutive heights up to a block at or beyond
+/// its end of the id's range. Timestamps increase with height, so no other block can matter.
+struct Search<'a> {
+    store: &'a Store,
+    sender: &'a PublicKey,
+    id: &'a TransferId,
+    key: TransferKey,
+}
+
+impl Search<'_> {
+    /// Searches the blocks above `pivot`, or all blocks if there is none.
+    fn search_upward(&self, pivot: Option<u64>) -> Result<Lookup> {
+        let range = self.store.network.get_id_range(self.id.get_created_ms());
+        let mut expected_height = pivot.unwrap_or(0) + 1;
+        let mut gap = None;
+        loop {
+            let catalog = self.store.get_catalog();
+            let next_height = catalog.find_next_held(expected_height);
+            if expected_height < catalog.first_height {
+                gap = Some(Lookup::Pruned);
+            } else if next_height.unwrap_or(catalog.height + 1) > expected_height {
+                gap.get_or_insert(Lookup::Incomplete);
+            }
+            drop(catalog);
+            let Some(height) = next_height else {
+                return Ok(gap.unwrap_or(Lookup::Pending));
+            };
+            match self.search_block(height)? {
+                Some((_, Some(receipt))) => return Ok(Lookup::Found(receipt)),
+                Some((timestamp_ms, None)) if timestamp_ms > *range.end() => {
+                    return Ok(gap.unwrap_or(Lookup::Expired));
+                }
+                Some(_) => {}
+                None => gap = Some(Lookup::Pruned),
+            }
+            expected_height = height + 1;
+        }
+    }
+
+    /// Searches the blocks from `pivot` downward.
+    fn search_downward(&self, pivot: u64) -> Result<Lookup> {
+        let range = self.store.network.get_id_range(self.id.get_created_ms());
+        let mut expected_height = pivot;
+        let mut result = Lookup::Expired;
+        while expected_height > 0 {
+            let catalog = self.store.get_catalog();
+            let Some(height) = catalog.find_previous_held(expected_height) else {
+                return Ok(match expected_height < catalog.first_height {
+                    true => Lookup::Pruned,
+                    false => Lookup::Incomplete,
+                });
+            };
+            drop(catalog);
+            if height != expected_height {
+                result = Lookup::Incomplete;
+            }
+            match self.search_block(height)? {
+                Some((_, Some(receipt))) => return Ok(Lookup::Found(receipt)),
+                Some((timestamp_ms, None)) if timestamp_ms <= *range.start() => break,
+                Some(_) => expected_height = height - 1,
+                None => return Ok(Lookup::Pruned),
+            }
+        }
+        Ok(result)
+    }
+
+    /// Returns the block's timestamp and any receipt, or `None` if the block was just pruned.
+    fn search_block(&self, height: u64) -> Result<Option<(u64, Option<Receipt>)>> {
+        self.store.read_block(height, |entry| {
+            Ok((entry.timestamp_ms, self.find_receipt(height, entry)?))
+        })
+    }
+
+    fn find_receipt(&self, height: u64, entry: IndexEntry) -> Result<Option<Receipt>> {
+        if !(entry.first_second..=entry.last_second).contains(&self.key.second) {
+            return Ok(None);
+        }
+        let loaded = self.store.load_head(height, entry)?;
+        let Some(position) = find_position(self.store, &loaded.head, &self.key)? else {
+            return Ok(None);
+        };
+        let receipt = read_receipt(self.store, &loaded, position)?;
+        let receipt = receipt.ok_or_else(|| to_damage_error(entry.head))?;
+        let transfer = receipt.transfer.to_ref();
+        let is_match = transfer.get_sender() == *self.sender && transfer.get_id() == *self.id;
+        Ok(is_match.then_some(receipt))
+    }
+}
+
+fn find_position(store: &Store, head: &BlockHead, key: &TransferKey) -> Result<Option<u32>> {
+    let page_count = head.pages.partition_point(|page| page.first_key <= *key);
+    let Some(page) = head.pages[..page_count].last() else {
+        return Ok(None);
+    };
+    store.read_key_page(page, |entries| {
+        let index = entries.binary_search_by_key(key, |entry| decode_key_entry(entry).0);
+        index.ok().map(|index| decode_key_entry(&entries[index]).1)
+    })
+}
+
+/// Joins the paths through the group, the page and the block. Returns `None` if they disagree.
+fn read_receipt(store: &Store, loaded: &LoadedHead, position: u32) -> Result<Option<Receipt>> {
+    let page_index = position as usize / PAGE_TRANSFERS;
+    let group_index = position as usize % PAGE_TRANSFERS / GROUP_TRANSFERS;
+    let transfer_index = position as usize % GROUP_TRANSFERS;
+    let Some(summary) = loaded.head.pages.get(page_index) else {
+        return Ok(None);
+    };
+    let page = store.read_tree_page(summary)?;
+    let extents: Vec<_> = page
+        .iter_extents()
+        .filter_map(|(index, extent)| (index / GROUP_TRANSFERS == group_index).then_some(extent))
+        .collect();
+    let Ok(transfers) = TransferList::decode(store.read_extents(&extents)?.into()) else {
+        return Ok(None);
+    };
+    let group_tree = MerkleTree::new(transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect());
+    let is_group_valid = page.group_roots.get(group_index) == Some(&group_tree.get_root());
+    let page_tree = MerkleTree::new(page.group_roots);
+    if !is_group_valid || page_tree.get_root() != summary.root {
+        return Ok(None);
+    }
+    let mut path = group_tree.get_path(transfer_index);
+    path.extend(page_tree.get_path(group_index));
+    path.extend(loaded.tree.get_path(page_index));
+    Ok(transfers.get(transfer_index).map(|transfer| Receipt {
+        certified: loaded.head.certified,
+        position,
+        path,
+        transfer: transfer.to_transfer(),
+    }))
+}

@@ -1,0 +1,80 @@
+//! A summary of the segments up to one offset, so that a start replays only what follows it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_types::BatchId;
+
+use crate::directory::Directory;
+use crate::error::Result;
+use crate::frame::{FrameKind, Location};
+use crate::layout::is_valid_height;
+use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, read_values};
+
+pub(crate) const MANIFEST_NAME: &str = "manifest";
+
+pub(crate) fn get_segment_name(number: u32) -> String {
+    format!("data-{number:010}.log")
+}
+
+pub(crate) fn parse_segment_name(name: &str) -> Option<u32> {
+    let digits = name.strip_prefix("data-")?.strip_suffix(".log")?;
+    digits.parse().ok()
+}
+
+/// The lowest numbers of the files that retention has not deleted.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FirstFiles {
+    pub segment: u32,
+    pub index: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Manifest {
+    /// The segment in which the replay starts.
+    pub segment: u32,
+    /// The offset at which the replay starts.
+    pub offset: u32,
+    pub first_files: FirstFiles,
+    /// The first retained height.
+    pub first_height: u64,
+    /// The inclusive ranges of heights that are stored and not known to be damaged.
+    pub held: Vec<(u64, u64)>,
+    /// The unordered batches.
+    pub batches: BTreeMap<BatchId, Location>,
+}
+
+impl Manifest {
+    /// Returns `None` if the file is missing or damaged.
+    pub fn read(directory: &Directory) -> Result<Option<Self>> {
+        let values = read_values::<Self>(directory, MANIFEST_NAME, FrameKind::Manifest)?;
+        let manifest = values.and_then(|(mut values, _)| values.pop());
+        Ok(manifest.filter(Self::is_valid))
+    }
+
+    /// Returns the manifest from which a replay reads every segment from `segment` on.
+    pub fn new(segment: u32) -> Self {
+        Self {
+            segment,
+            offset: FIRST_FRAME_OFFSET,
+            first_files: FirstFiles { segment, index: 0 },
+            first_height: 1,
+            held: Vec::new(),
+            batches: BTreeMap::new(),
+        }
+    }
+
+    pub fn write(&self, directory: &Directory) -> Result<()> {
+        let fill = |file: &mut LogFile| file.append_value(FrameKind::Manifest, self).map(drop);
+        LogFile::create(directory, MANIFEST_NAME, 0, 0, fill).map(drop)
+    }
+
+    fn is_valid(&self) -> bool {
+        let is_valid_range = |&(first, last): &(u64, u64)| {
+            self.first_height <= first && first <= last && is_valid_height(last)
+        };
+        self.offset >= FIRST_FRAME_OFFSET
+            && is_valid_height(self.first_height)
+            && self.held.iter().all(is_valid_range)
+    }
+}

@@ -1,0 +1,97 @@
+//! Creates and opens a data directory.
+
+use std::sync::Arc;
+
+use morrow_types::{Evidence, LogRecord, Network, Restored, ValidatorIndex, View};
+
+use crate::directory::Directory;
+use crate::error::Result;
+use crate::manifest::{MANIFEST_NAME, parse_segment_name};
+use crate::recovery::{replay_segments, restore_batches, restore_checkpoint, restore_window};
+use crate::store::Store;
+use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
+use crate::{BlockReader, DataLog, Disk, Options, StorageError, VoteLog, evidence};
+
+/// An open data directory. The disk is released when the last of its parts is dropped.
+pub struct Opened {
+    /// The writer of votes, proposals and certificates.
+    pub vote_log: VoteLog,
+    /// The writer of batches, blocks and evidence.
+    pub data_log: DataLog,
+    /// The reader of blocks.
+    pub reader: BlockReader,
+    /// What the validator starts from.
+    pub restored: Restored,
+}
+
+/// Creates the vote log of a validator that has never voted. Refuses a used directory.
+pub fn initialize(
+    disk: impl Disk + 'static,
+    network: &Network,
+    validator: ValidatorIndex,
+) -> Result<()> {
+    let directory = Directory::new(disk, network.id, Some(validator));
+    let is_store_file = |name: &String| {
+        [VOTE_LOG_NAME, MANIFEST_NAME].contains(&name.as_str())
+            || parse_segment_name(name).is_some()
+    };
+    if let Some(name) = directory.list_files()?.into_iter().find(is_store_file) {
+        return Err(StorageError::AlreadyInitialized(name));
+    }
+    VoteLog::create(directory, vec![LogRecord::VoteFloor(Some(View(0)))], 0).map(drop)
+}
+
+/// Opens a data directory, which may be empty. Everything that it restores is durable on return.
+pub fn open(
+    disk: impl Disk + 'static,
+    network: &Network,
+    validator: ValidatorIndex,
+    options: Options,
+) -> Result<Opened> {
+    let directory = Directory::new(disk, network.id, Some(validator));
+    // These reads precede all writes, so a directory of another owner or version stays unchanged.
+    let log = read_vote_log(&directory)?;
+    let evidence = evidence::read_evidence(&directory)?;
+    directory.sync()?;
+    let store = Arc::new(Store::new(directory.clone(), *network, options));
+    let mut replay = replay_segments(&store)?;
+    let checkpoint = restore_checkpoint(&store)?;
+    let (window, lane_indexes) = match &checkpoint {
+        Some(checkpoint) => (
+            restore_window(&store, checkpoint)?,
+            checkpoint.lane_indexes.clone(),
+        ),
+        None => Default::default(),
+    };
+    let batches = restore_batches(&store, &mut replay, &lane_indexes)?;
+    let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence)?;
+    let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
+    let reader = BlockReader { store };
+    let restored = Restored {
+        log,
+        checkpoint,
+        window,
+        missing: reader.get_missing(),
+        batches,
+        evidence,
+    };
+    Ok(Opened {
+        vote_log,
+        data_log,
+        reader,
+        restored,
+    })
+}
+
+/// Returns a reader of the blocks stored now. It writes nothing, so the validator may be running.
+pub fn open_reader(disk: impl Disk + 'static, network: &Network) -> Result<BlockReader> {
+    let directory = Directory::new(disk, network.id, None);
+    let store = Arc::new(Store::new(directory, *network, Options::default()));
+    replay_segments(&store)?;
+    Ok(BlockReader { store })
+}
+
+/// Returns all stored evidence. It writes nothing, so the validator may be running.
+pub fn read_evidence(disk: impl Disk + 'static, network: &Network) -> Result<Vec<Evidence>> {
+    evidence::read_evidence(&Directory::new(disk, network.id, None))
+}

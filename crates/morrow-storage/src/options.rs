@@ -1,0 +1,68 @@
+//! Operator settings and size limits.
+
+use crate::DiskSpace;
+
+const DEFAULT_STOP_FREE_BYTES: u64 = 256 << 20;
+
+/// Storage settings. They may change between runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// Prunes blocks that are this much older than the highest block, but never the duplicate
+    /// window. `None` keeps everything.
+    pub retention_ms: Option<u64>,
+    /// The free space below which the level is `Low`. `None` is 10% of the volume.
+    pub warn_free_bytes: Option<u64>,
+    /// The free space below which the level is `Exhausted`. `None` is 256 MiB, or 2% of a volume
+    /// for which that is less.
+    pub stop_free_bytes: Option<u64>,
+    /// The size at which a segment ends, at most 1 GiB. Retention deletes whole segments.
+    pub segment_bytes: u32,
+    /// The bytes written between manifests, which bound the replay at a start.
+    pub manifest_interval_bytes: u64,
+    /// The blocks written between manifests. Retention advances with each manifest.
+    pub manifest_interval_blocks: usize,
+    /// The preallocated size of the vote log.
+    pub vote_log_bytes: u32,
+    /// The limit on cached block heads.
+    pub cache_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            retention_ms: None,
+            warn_free_bytes: None,
+            stop_free_bytes: None,
+            segment_bytes: 256 << 20,
+            manifest_interval_bytes: 64 << 20,
+            manifest_interval_blocks: 256,
+            vote_log_bytes: 1 << 20,
+            cache_bytes: 16 << 20,
+        }
+    }
+}
+
+/// How the free space compares with the thresholds in [`Options`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpaceLevel {
+    /// Above both thresholds.
+    Sufficient,
+    /// The driver warns the operator.
+    Low,
+    /// The driver stops the validator, while a restart with a retention period still has room.
+    Exhausted,
+}
+
+impl Options {
+    /// Compares `space` with the thresholds.
+    pub fn get_space_level(&self, space: DiskSpace) -> SpaceLevel {
+        let default_stop_bytes = DEFAULT_STOP_FREE_BYTES.min(space.total_bytes / 50);
+        if space.free_bytes < self.stop_free_bytes.unwrap_or(default_stop_bytes) {
+            SpaceLevel::Exhausted
+        } else if space.free_bytes < self.warn_free_bytes.unwrap_or(space.total_bytes / 10) {
+            SpaceLevel::Low
+        } else {
+            SpaceLevel::Sufficient
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Rebuilds the catalog from the manifest and the frames after it, and reads what a start needs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use morrow_types::{Batch, BatchId, Checkpoint, WindowBlock};
+
+use crate::data_log::is_unordered;
+use crate::directory::File;
+use crate::error::{Result, ignore_damage};
+use crate::frame::{FrameKind, Location};
+use crate::index::{IndexEntry, write_index};
+use crate::layout::{BlockHead, SegmentStart, decode_key_entry};
+use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, scan_frames};
+use crate::manifest::{FirstFiles, Manifest, get_segment_name, parse_segment_name};
+use crate::scrub::verify_block;
+use crate::store::Store;
+
+/// The writer's state at the end of the segments.
+pub(crate) struct Replay {
+    pub batches: BTreeMap<BatchId, Location>,
+    pub first_files: FirstFiles,
+    /// The last segment, if the directory is writable and that segment is intact.
+    pub last_file: Option<LogFile>,
+    /// The lowest segment number that was never used.
+    pub next_segment: u32,
+}
+
+/// Fills the catalog. In a writable directory it also trims a torn tail and syncs what it finds.
+pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
+    let (manifest, last_known_segment) = read_manifest(store)?;
+    let mut catalog = store.get_catalog_mut();
+    catalog.first_height = manifest.first_height;
+    catalog.held = manifest.held.iter().map(|&(a, b)| a..=b).collect();
+    catalog.height = catalog.held.last().map_or(0, |range| *range.end());
+    drop(catalog);
+    let mut replay = Replay {
+        batches: manifest.batches,
+        first_files: manifest.first_files,
+        last_file: None,
+        next_segment: manifest.segment,
+    };
+    let mut offset = manifest.offset;
+    while replay.next_segment < u32::MAX {
+        let name = get_segment_name(replay.next_segment);
+        match store.directory.open_file(&name)? {
+            Some(file) => replay_segment(store, &mut replay, file, offset)?,
+            None if Some(replay.next_segment) <= last_known_segment => replay.last_file = None,
+            None => break,
+        }
+        replay.next_segment += 1;
+        offset = FIRST_FRAME_OFFSET;
+    }
+    Ok(replay)
+}
+
+/// Returns the manifest and a segment number known to be used. Without a manifest, which is the
+/// only case that lists the directory, the replay covers every segment.
+fn read_manifest(store: &Store) -> Result<(Manifest, Option<u32>)> {
+    if let Some(manifest) = Manifest::read(&store.directory)? {
+        let segment = manifest.segment;
+        return Ok((manifest, Some(segment)));
+    }
+    let names = store.directory.list_files()?;
+    let numbers = names.iter().filter_map(|name| parse_segment_name(name));
+    let first_segment = numbers.clone().min().unwrap_or(0);
+    Ok((Manifest::new(first_segment), numbers.max()))
+}
+
+fn replay_segment(store: &Store, replay: &mut Replay, file: File, offset: u32) -> Result<()> {
+    let (directory, segment) = (&store.directory, replay.next_segment);
+    let mut entries = BTreeMap::new();
+    let visit = |kind, location, payload: &[u8]| {
+        entries.extend(apply_frame(store, replay, kind, location, payload));
+    };
+    let scan = scan_frames(directory, &file, segment, offset, visit)?;
+    if directory.is_writable() {
+        let file = LogFile::resume(file, segment, &scan)?;
+        replay.last_file = (!scan.is_damaged).then_some(file);
+        write_index(directory, &entries)?;
+        store.get_catalog_mut().trim_entries();
+    }
+    if scan.is_damaged {
+        for &height in entries.keys() {
+            ignore_damage(verify_block(store, height, 0, &mut { usize::MAX }))?;
+        }
+    }
+    Ok(())
+}
+
+/// Applies one frame, and returns the index entry if it completes a retained block.
+fn apply_frame(
+    store: &Store,
+    replay: &mut Replay,
+    kind: FrameKind,
+    location: Location,
+    mut payload: &[u8],
+) -> Option<(u64, IndexEntry)> {
+    match kind {
+        FrameKind::SegmentStart => {
+            let start = SegmentStart::try_from_slice(payload).ok()?;
+            store.get_catalog_mut().prune_blocks(start.first_height.0);
+        }
+        FrameKind::Batch => {
+            let id = BatchId::deserialize(&mut payload).ok()?;
+            replay.batches.insert(id, location);
+        }
+        FrameKind::BlockHead => {
+            let head = BlockHead::decode(payload)?;
+            let height = head.certified.header.height.0;
+            let mut catalog = store.get_catalog_mut();
+            if height > catalog.height {
+                let batches = &mut replay.batches;
+                batches.retain(|id, _| is_unordered(id, &head.lane_indexes));
+            }
+            if height >= catalog.first_height {
+                let entry = IndexEntry::new(location, &head);
+                catalog.insert_block(height, entry);
+                return Some((height, entry));
+            }
+        }
+        _ => {}
+    }
+    None
+}
+
+/// Returns the highest block with an intact head and keys, and forgets the damaged ones above it.
+pub(crate) fn restore_checkpoint(store: &Store) -> Result<Option<Checkpoint>> {
+    loop {
+        let mut catalog = store.get_catalog_mut();
+        let height = catalog.held.last().map_or(0, |range| *range.end());
+        catalog.height = height;
+        catalog.damaged.remove(height + 1..=u64::MAX);
+        drop(catalog);
+        if height == 0 {
+            return Ok(None);
+        }
+        if let Some((head, _)) = read_window_block(store, height)? {
+            return Ok(Some(Checkpoint {
+                certified: head.certified,
+                lane_indexes: head.lane_indexes,
+            }));
+        }
+    }
+}
+
+pub(crate) fn restore_window(store: &Store, checkpoint: &Checkpoint) -> Result<Vec<WindowBlock>> {
+    let header = &checkpoint.certified.header;
+    let window_start_ms = store.network.get_window_start_ms(header.timestamp_ms);
+    let mut window = Vec::new();
+    for height in (1..=header.height.0).rev() {
+        let Some((_, block)) = read_window_block(store, height)? else {
+            break;
+        };
+        let is_last = block.timestamp_ms < window_start_ms;
+        window.push(block);
+        if is_last {
+            break;
+        }
+    }
+    Ok(window)
+}
+
+/// Returns `None` if the block is missing or damaged.
+fn read_window_block(store: &Store, height: u64) -> Result<Option<(BlockHead, WindowBlock)>> {
+    let block = store.read_block(height, |entry| {
+        let head = store.read_head(height, entry)?;
+        let header = head.certified.header;
+        let mut keys = Vec::with_capacity(header.transfer_count as usize);
+        for page in &head.pages {
+            store.read_key_page(page, |entries| {
+                keys.extend(entries.iter().map(|entry| decode_key_entry(entry).0));
+            })?;
+        }
+        let block = WindowBlock {
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+            keys,
+        };
+        Ok((head, block))
+    });
+    Ok(ignore_damage(block)?.flatten())
+}
+
+/// Reads the unordered batches, by lane and index, and forgets the damaged ones.
+pub(crate) fn restore_batches(
+    store: &Store,
+    replay: &mut Replay,
+    lane_indexes: &[u64],
+) -> Result<Vec<Arc<Batch>>> {
+    let mut batches = Vec::new();
+    for (id, location) in std::mem::take(&mut replay.batches) {
+        if is_unordered(&id, lane_indexes)
+            && let Some(batch) = ignore_damage(store.read_value(FrameKind::Batch, location))?
+        {
+            replay.batches.insert(id, location);
+            batches.push(Arc::new(batch));
+        }
+    }
+    Ok(batches)
+}

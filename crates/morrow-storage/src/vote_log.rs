@@ -1,0 +1,126 @@
+//! The log of votes, proposals and certificates: one preallocated file, rewritten when it is full.
+
+use morrow_types::{LogRecord, View};
+
+use crate::directory::Directory;
+use crate::error::{Poisonable, Result};
+use crate::frame::FrameKind;
+use crate::log_file::{LogFile, read_values};
+
+pub(crate) const VOTE_LOG_NAME: &str = "votes.log";
+
+/// The writer of the vote log.
+pub struct VoteLog(Poisonable<Writer>);
+
+impl VoteLog {
+    /// Replaces the file with one that holds `records`, which are durable on return.
+    pub(crate) fn create(
+        directory: Directory,
+        records: Vec<LogRecord>,
+        file_bytes: u32,
+    ) -> Result<Self> {
+        let file = write_file(&directory, &records, file_bytes)?;
+        Ok(Self(Poisonable::new(Writer {
+            directory,
+            compacted_bytes: file.get_end(),
+            file,
+            file_bytes,
+            records,
+        })))
+    }
+
+    /// Appends `record`, which is durable after the next [`VoteLog::sync`].
+    pub fn append(&mut self, record: &LogRecord) -> Result<()> {
+        self.0.run(|writer| {
+            writer.file.append_value(FrameKind::LogRecord, record)?;
+            writer.records.push(record.clone());
+            if matches!(record, LogRecord::PruneFloor(_)) {
+                prune_records(&mut writer.records);
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes all appended records durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.0.run(|writer| {
+            writer.file.sync()?;
+            writer.compact_above(writer.file_bytes.saturating_mul(2))
+        })
+    }
+
+    /// Drops the pruned records from the file if it is nearly full, and is free otherwise.
+    ///
+    /// A driver calls this after it has reported a sync, so that no vote waits for the rewrite.
+    /// Without such calls, [`VoteLog::sync`] compacts the file at twice its preallocated size.
+    pub fn compact(&mut self) -> Result<()> {
+        self.0
+            .run(|writer| writer.compact_above(writer.file_bytes / 8 * 7))
+    }
+}
+
+struct Writer {
+    directory: Directory,
+    file: LogFile,
+    file_bytes: u32,
+    /// The file's length after the last rewrite.
+    compacted_bytes: u32,
+    /// The records that the next rewrite keeps, in write order.
+    records: Vec<LogRecord>,
+}
+
+impl Writer {
+    fn compact_above(&mut self, threshold_bytes: u32) -> Result<()> {
+        // Waiting for the file to double keeps the total cost linear while nothing is pruned.
+        if self.file.get_end() > threshold_bytes.max(self.compacted_bytes.saturating_mul(2)) {
+            self.file = write_file(&self.directory, &self.records, self.file_bytes)?;
+            self.compacted_bytes = self.file.get_end();
+        }
+        Ok(())
+    }
+}
+
+fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> Result<LogFile> {
+    LogFile::create(directory, VOTE_LOG_NAME, 0, file_bytes.into(), |file| {
+        for record in records {
+            file.append_value(FrameKind::LogRecord, record)?;
+        }
+        Ok(())
+    })
+}
+
+/// Returns the unpruned records. They include no `VoteFloor` if the file is missing or damaged.
+pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
+    let Some((mut records, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)?
+    else {
+        return Ok(Vec::new());
+    };
+    if scan.is_damaged {
+        records.retain(|record| !matches!(record, LogRecord::VoteFloor(_)));
+    }
+    prune_records(&mut records);
+    Ok(records)
+}
+
+/// Keeps the latest `VoteFloor`, the highest `PruneFloor`, and the records at or above that floor.
+fn prune_records(records: &mut Vec<LogRecord>) {
+    let (mut vote_floor_index, mut prune_floor_index, mut floor) = (0, 0, View(0));
+    for (index, record) in records.iter().enumerate() {
+        match *record {
+            LogRecord::VoteFloor(_) => vote_floor_index = index,
+            LogRecord::PruneFloor(view) if view >= floor => {
+                (prune_floor_index, floor) = (index, view);
+            }
+            _ => {}
+        }
+    }
+    let mut indexes = 0..;
+    records.retain(|record| {
+        let index = indexes.next();
+        match record {
+            LogRecord::VoteFloor(_) => index == Some(vote_floor_index),
+            LogRecord::PruneFloor(_) => index == Some(prune_floor_index),
+            _ => record.get_view().is_none_or(|view| view >= floor),
+        }
+    });
+}

@@ -1,0 +1,279 @@
+//! Builds batches and blocks. Signatures and certificates are placeholders: storage checks none.
+
+use std::sync::Arc;
+
+use morrow_crypto::{
+    CombinedSignature, Digest, PublicKey, ShareBytes, ShareProof, Signature, SignedShares,
+    ThresholdSignature, hash_parts,
+};
+use morrow_storage::{BlockReader, Lookup, MemoryDisk, Opened, Options, StorageError};
+use morrow_types::{
+    Batch, BlockBody, BlockPart, Certificate, CertifiedHeader, DataRecord, DurableBlock, Evidence,
+    Finality, HashedBatch, Height, LogHeader, MerkleTree, Network, Parameters, Proposal, Subject,
+    Transfer, TransferFields, TransferId, TransferList, TransferRef, ValidatorIndex, View, Vote,
+    hash_lane_indexes, hash_leaf,
+};
+
+pub const START_MS: u64 = 1_800_000_000_000;
+pub const LIFETIME_MS: u64 = 20_000;
+pub const VALIDATOR: ValidatorIndex = ValidatorIndex(2);
+const PLACEHOLDER: ThresholdSignature = ThresholdSignature([7; 48]);
+
+pub fn create_network() -> Network {
+    Network {
+        id: Digest([1; 32]),
+        validator_count: 4,
+        quorum: 3,
+        parameters: Parameters {
+            transfer_lifetime_ms: LIFETIME_MS,
+            ..Parameters::default()
+        },
+        initial_seed: PLACEHOLDER,
+    }
+}
+
+/// Returns options under which a few blocks cause new segments, manifests and compactions.
+pub fn create_small_options() -> Options {
+    Options {
+        segment_bytes: 8 << 10,
+        manifest_interval_bytes: 12 << 10,
+        manifest_interval_blocks: 5,
+        vote_log_bytes: 1 << 10,
+        cache_bytes: 2 << 10,
+        ..Options::default()
+    }
+}
+
+pub fn create_disk() -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    morrow_storage::initialize(disk.clone(), &create_network(), VALIDATOR).unwrap();
+    disk
+}
+
+pub fn open_disk(disk: &MemoryDisk, options: Options) -> Result<Opened, StorageError> {
+    morrow_storage::open(disk.clone(), &create_network(), VALIDATOR, options)
+}
+
+pub fn write_records(opened: &mut Opened, records: &[DataRecord]) {
+    for record in records {
+        opened.data_log.append(record).unwrap();
+    }
+    opened.data_log.sync().unwrap();
+}
+
+pub fn create_transfer(created_ms: u64, serial: u64, memo_bytes: usize) -> Transfer {
+    let digest = hash_parts(&[&serial.to_le_bytes()]);
+    let fields = TransferFields {
+        id: TransferId::new(created_ms, digest.0[..10].try_into().unwrap()),
+        sender: PublicKey(digest.0),
+        receiver: PublicKey([2; 32]),
+        amount: serial,
+        currency: "EUR".parse().unwrap(),
+        memo: vec![serial as u8; memo_bytes],
+    };
+    let sign = |_: &[u8]| Signature([3; 64]);
+    fields.sign_with(&create_network(), sign).unwrap()
+}
+
+pub fn create_proposal(view: u64) -> Arc<Proposal> {
+    Arc::new(Proposal {
+        view: View(view),
+        parent_view: View(view).minus(1),
+        parent: Digest([4; 32]),
+        timestamp_ms: START_MS + view,
+        seed: PLACEHOLDER,
+        cut: Vec::new(),
+    })
+}
+
+pub fn create_certificate(view: u64) -> Arc<Certificate> {
+    Arc::new(Certificate {
+        subject: Subject::Finalize {
+            view: View(view),
+            proposal: create_proposal(view).compute_digest(),
+        },
+        signature: CombinedSignature {
+            vote: PLACEHOLDER,
+            seed: Some(PLACEHOLDER),
+        },
+    })
+}
+
+pub fn create_evidence(signer: u16) -> Evidence {
+    let shares = SignedShares {
+        vote: ShareBytes([5; 96]),
+        seed: None,
+        proof: ShareProof([6; 48]),
+        identity: Signature([8; 64]),
+    };
+    Evidence::InvalidShare {
+        signer: ValidatorIndex(signer),
+        vote: Vote {
+            subject: Subject::Nullify { view: View(9) },
+            shares: Arc::new(shares),
+        },
+    }
+}
+
+/// A log that grows by one block at a time.
+pub struct Chain {
+    pub network: Network,
+    pub blocks: Vec<Arc<DurableBlock>>,
+    /// The batches that the next block orders.
+    pub unordered: Vec<Arc<Batch>>,
+    /// The time of the last block. New ids are created shortly after it.
+    pub now_ms: u64,
+    lane_indexes: Vec<u64>,
+    serial: u64,
+}
+
+impl Chain {
+    pub fn new(network: Network) -> Self {
+        Self {
+            network,
+            blocks: Vec::new(),
+            unordered: Vec::new(),
+            now_ms: START_MS,
+            lane_indexes: vec![0; network.validator_count],
+            serial: 0,
+        }
+    }
+
+    pub fn add_batch(&mut self, lane: usize, count: usize, memo_bytes: usize) -> DataRecord {
+        let serials = self.serial..self.serial + count as u64;
+        self.serial = serials.end;
+        let transfers = serials.map(|n| create_transfer(self.now_ms + n % 7, n, memo_bytes));
+        self.add_transfers(lane, &transfers.collect::<Vec<_>>())
+    }
+
+    pub fn add_transfers(&mut self, lane: usize, transfers: &[Transfer]) -> DataRecord {
+        self.lane_indexes[lane] += 1;
+        let list = transfers.iter().map(Transfer::to_ref).collect();
+        let index = self.lane_indexes[lane];
+        let batch = HashedBatch::new(ValidatorIndex(lane as u16), index, Digest::ZERO, list).batch;
+        self.unordered.push(batch.clone());
+        DataRecord::Batch(batch)
+    }
+
+    /// Orders the unordered batches. It drops the third transfer of each, as if a duplicate.
+    pub fn add_block(&mut self, interval_ms: u64) -> DataRecord {
+        self.now_ms += interval_ms;
+        let body = build_body(&std::mem::take(&mut self.unordered));
+        let previous = self.blocks.last().map(|block| block.certified.header);
+        let height = previous.map_or(1, |header| header.height.0 + 1);
+        let header = LogHeader {
+            height: Height(height),
+            view: View(height),
+            timestamp_ms: self.now_ms,
+            proposal: create_proposal(height).compute_digest(),
+            previous: previous.map_or(self.network.id, |header| header.compute_digest()),
+            first_sequence: previous.map_or(1, |header| header.get_next_sequence()),
+            transfer_count: body.keys.len() as u32,
+            transfer_bytes: body.iter().map(|t| t.as_bytes().len() as u64).sum(),
+            transfers_root: body.tree.get_root(),
+            lanes_digest: hash_lane_indexes(&self.lane_indexes),
+        };
+        let block = Arc::new(DurableBlock {
+            certified: CertifiedHeader {
+                header,
+                certificate: PLACEHOLDER,
+            },
+            lane_indexes: self.lane_indexes.clone(),
+            body,
+            finality: Some(Finality {
+                proposal: create_proposal(height),
+                finalization: create_certificate(height),
+            }),
+        });
+        self.blocks.push(block.clone());
+        DataRecord::Block(block)
+    }
+
+    /// Adds `block_count` blocks, each after one batch of `batch_size` transfers.
+    pub fn add_blocks(
+        &mut self,
+        block_count: usize,
+        batch_size: usize,
+        interval_ms: u64,
+    ) -> Vec<DataRecord> {
+        let add = |index: usize| {
+            let batch = self.add_batch(index % 4, batch_size, 13);
+            [batch, self.add_block(interval_ms)]
+        };
+        (0..block_count).flat_map(add).collect()
+    }
+
+    pub fn get_block(&self, height: u64) -> &Arc<DurableBlock> {
+        &self.blocks[height as usize - 1]
+    }
+
+    /// Returns the block at `height` as catch-up delivers it.
+    pub fn fetch_block(&self, height: u64) -> DataRecord {
+        let block = self.get_block(height);
+        let chunks = vec![block.body.iter().collect::<TransferList>()];
+        DataRecord::Block(Arc::new(DurableBlock {
+            certified: block.certified,
+            lane_indexes: block.lane_indexes.clone(),
+            body: BlockBody::from_chunks(&block.certified.header, chunks).unwrap(),
+            finality: None,
+        }))
+    }
+}
+
+fn build_body(batches: &[Arc<Batch>]) -> BlockBody {
+    let (mut parts, mut keys, mut leaves) = (Vec::new(), Vec::new(), Vec::new());
+    for batch in batches {
+        let count = batch.transfers.len();
+        let ranges = [0..count.min(2), count.min(3)..count];
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+            parts.push(BlockPart {
+                batch: Some(batch.id),
+                transfers: batch.transfers.clone(),
+                range: range.clone(),
+                first_position: keys.len() as u32,
+            });
+            for transfer in batch.transfers.iter_range(range) {
+                keys.push(transfer.compute_key());
+                leaves.push(hash_leaf(transfer.as_bytes()));
+            }
+        }
+    }
+    let tree = MerkleTree::new(leaves);
+    BlockBody { parts, keys, tree }
+}
+
+pub fn find_transfer(reader: &BlockReader, transfer: TransferRef) -> Result<Lookup, StorageError> {
+    reader.find_transfer(&transfer.get_sender(), &transfer.get_id())
+}
+
+/// Asserts that the chunks of `block` are the written ones, unless a read fails.
+pub fn check_chunks(reader: &BlockReader, block: &DurableBlock) -> Result<(), StorageError> {
+    let header = block.certified.header;
+    let mut expected = block.body.iter();
+    let mut position = 0;
+    loop {
+        let chunk = reader.read_chunk(header.height, position)?;
+        let chunk = chunk.unwrap_or_else(|| panic!("height {} is missing", header.height));
+        assert_eq!(chunk.certified, block.certified);
+        assert_eq!(chunk.lane_indexes, block.lane_indexes);
+        assert_eq!(chunk.first_position, position);
+        let count = chunk.transfers.len();
+        let expected: TransferList = expected.by_ref().take(count).collect();
+        assert!(chunk.transfers == expected, "height {}", header.height);
+        position += count as u32;
+        if position == header.transfer_count {
+            return Ok(());
+        }
+        assert_ne!(count, 0);
+    }
+}
+
+/// Asserts that the chunks and receipts of `block` are the written ones, unless a read fails.
+pub fn check_block(reader: &BlockReader, block: &DurableBlock) -> Result<(), StorageError> {
+    check_chunks(reader, block)?;
+    for (transfer, position) in block.body.iter().zip(0..) {
+        let expected = Lookup::Found(block.get_receipt(position).unwrap());
+        assert_eq!(find_transfer(reader, transfer)?, expected);
+    }
+    Ok(())
+}
