@@ -1,0 +1,156 @@
+//! Assembles a stream of untrusted chunks into verified, consecutive blocks.
+
+use std::sync::Arc;
+
+use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_types::{
+    BlockChunk, CertifiedHeader, Height, LogHeader, MerkleTree, Network, ProofError, TransferList,
+    TransferRef, hash_leaf,
+};
+
+/// A reason to refuse a chunk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ChainError {
+    #[error("received height {actual}, expected {expected}")]
+    WrongHeight { actual: Height, expected: Height },
+    #[error("a chunk of height {0} does not continue the previous one within the header's size")]
+    WrongChunk(Height),
+    #[error("the header of height {0} does not continue the previous digest and sequence number")]
+    BrokenChain(Height),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+}
+
+/// A durable block whose certificate, transfers and link to the previous block are verified.
+#[derive(Clone, Debug)]
+pub struct VerifiedBlock {
+    certified: CertifiedHeader,
+    chunks: Vec<TransferList>,
+}
+
+impl VerifiedBlock {
+    /// Returns the header with its certificate.
+    pub fn get_certified(&self) -> &CertifiedHeader {
+        &self.certified
+    }
+
+    /// Returns the header.
+    pub fn get_header(&self) -> &LogHeader {
+        &self.certified.header
+    }
+
+    /// Iterates over the transfers in log order, each with its sequence number.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, TransferRef<'_>)> {
+        let transfers = self.chunks.iter().flat_map(TransferList::iter);
+        (self.certified.header.first_sequence..).zip(transfers)
+    }
+}
+
+/// A block whose header is verified. The header bounds the memory that its chunks can take.
+struct PartialBlock {
+    certified: CertifiedHeader,
+    chunks: Vec<TransferList>,
+    leaves: Vec<Digest>,
+    byte_count: u64,
+}
+
+/// Verifies the log from one height on.
+pub struct ChainVerifier {
+    network: Network,
+    verifier: Arc<dyn CertificateVerifier>,
+    next_height: Height,
+    /// The next header's `previous` and `first_sequence`. A first block above height 1 rests on
+    /// its certificate alone.
+    next_link: Option<(Digest, u64)>,
+    partial: Option<PartialBlock>,
+}
+
+impl ChainVerifier {
+    /// Starts at `from_height`, which is at least 1.
+    pub fn new(
+        network: Network,
+        verifier: Arc<dyn CertificateVerifier>,
+        from_height: Height,
+    ) -> Self {
+        let next_link = (from_height == Height(1)).then_some((network.id, 1));
+        Self {
+            network,
+            verifier,
+            next_height: from_height,
+            next_link,
+            partial: None,
+        }
+    }
+
+    /// Returns the height of the next block.
+    pub fn get_next_height(&self) -> Height {
+        self.next_height
+    }
+
+    /// Forgets the chunks of an incomplete block, before a switch to another stream.
+    pub fn discard_partial_block(&mut self) {
+        self.partial = None;
+    }
+
+    /// Returns the block that `chunk` completes, if any. An error discards the incomplete block.
+    pub fn handle_chunk(&mut self, chunk: BlockChunk) -> Result<Option<VerifiedBlock>, ChainError> {
+        let mut block = match self.partial.take() {
+            Some(block) => block,
+            None => self.start_block(chunk.certified)?,
+        };
+        let header = block.certified.header;
+        let transfer_count = header.transfer_count as usize;
+        block.byte_count += chunk.transfers.as_bytes().len() as u64;
+        if chunk.certified != block.certified
+            || chunk.first_position as usize != block.leaves.len()
+            || chunk.transfers.is_empty() != (transfer_count == 0)
+            || block.byte_count > header.transfer_bytes
+        {
+            return Err(ChainError::WrongChunk(header.height));
+        }
+        let transfers = chunk.transfers.iter();
+        block
+            .leaves
+            .extend(transfers.map(|transfer| hash_leaf(transfer.as_bytes())));
+        block.chunks.push(chunk.transfers);
+        if block.leaves.len() < transfer_count {
+            self.partial = Some(block);
+            return Ok(None);
+        }
+        if block.leaves.len() > transfer_count
+            || MerkleTree::new(block.leaves).get_root() != header.transfers_root
+        {
+            return Err(ProofError::WrongTransfers(header.height).into());
+        }
+        self.next_height = header.height.plus(1);
+        self.next_link = Some((header.compute_digest(), header.get_next_sequence()));
+        Ok(Some(VerifiedBlock {
+            certified: block.certified,
+            chunks: block.chunks,
+        }))
+    }
+
+    fn start_block(&self, certified: CertifiedHeader) -> Result<PartialBlock, ChainError> {
+        let header = &certified.header;
+        if header.height != self.next_height {
+            return Err(ChainError::WrongHeight {
+                actual: header.height,
+                expected: self.next_height,
+            });
+        }
+        certified.verify(&self.network, &*self.verifier)?;
+        if self
+            .next_link
+            .is_some_and(|link| link != (header.previous, header.first_sequence))
+        {
+            return Err(ChainError::BrokenChain(header.height));
+        }
+        Ok(PartialBlock {
+            certified,
+            chunks: Vec::new(),
+            leaves: Vec::new(),
+            byte_count: 0,
+        })
+    }
+}

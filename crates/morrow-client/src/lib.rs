@@ -1,0 +1,25 @@
+//! The client of a Morrow network. It trusts genesis and no single validator.
+//!
+//! [`Client`] submits transfers, looks up receipts and follows the log over gRPC. Its decisions are
+//! made by [`Submitter`] and [`ChainVerifier`], which have no socket or clock, so that the simulator
+//! runs the same code. Without the default feature `transport`, only those are built.
+
+mod chain;
+mod outcome;
+mod receipt_file;
+mod receipt_verifier;
+mod submitter;
+#[cfg(feature = "transport")]
+mod transport;
+
+pub use chain::{ChainError, ChainVerifier, VerifiedBlock};
+pub use morrow_api::{Answer, BusyReason, Inclusion, Node, NodeList};
+pub use outcome::{Outcome, UnknownCause};
+pub use receipt_file::{RECEIPT_FORMAT_VERSION, ReceiptFile, ReceiptFileError};
+pub use receipt_verifier::ReceiptVerifier;
+pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
+#[cfg(feature = "transport")]
+pub use transport::{
+    Client, ClientConfig, ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot,
+    get_unix_ms,
+};

@@ -1,0 +1,49 @@
+//! Receipt verification with one certificate check per block.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use morrow_crypto::CertificateVerifier;
+use morrow_types::{CertifiedHeader, Height, Network, ProofError, Receipt};
+
+/// Covers the blocks of a default transfer lifetime, in about 250 KiB.
+const CACHED_HEADER_COUNT: usize = 512;
+
+/// Verifies receipts and remembers the latest valid certificates.
+pub struct ReceiptVerifier {
+    network: Network,
+    verifier: Arc<dyn CertificateVerifier>,
+    verified: BTreeMap<Height, CertifiedHeader>,
+    insertion_order: VecDeque<Height>,
+}
+
+impl ReceiptVerifier {
+    /// `verifier` must hold the group key of `network`.
+    pub fn new(network: Network, verifier: Arc<dyn CertificateVerifier>) -> Self {
+        Self {
+            network,
+            verifier,
+            verified: BTreeMap::new(),
+            insertion_order: VecDeque::new(),
+        }
+    }
+
+    /// Verifies the Merkle path and the certificate.
+    pub fn verify(&mut self, receipt: &Receipt) -> Result<(), ProofError> {
+        receipt.verify_path()?;
+        let certified = &receipt.certified;
+        let height = certified.header.height;
+        if self.verified.get(&height) == Some(certified) {
+            return Ok(());
+        }
+        certified.verify(&self.network, &*self.verifier)?;
+        self.verified.insert(height, *certified);
+        self.insertion_order.push_back(height);
+        if self.insertion_order.len() > CACHED_HEADER_COUNT
+            && let Some(oldest) = self.insertion_order.pop_front()
+        {
+            self.verified.remove(&oldest);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,42 @@
+//! The settings of a [`Submitter`](super::Submitter).
+
+use std::time::Duration;
+
+use morrow_api::HEARTBEAT_INTERVAL;
+use morrow_types::{Network, TransferRef, ValidatorIndex};
+
+/// Which validators to use, whom to trust and how long to wait.
+#[derive(Clone, Debug)]
+pub struct SubmitterConfig {
+    /// The validators that the driver can reach, each once.
+    pub validators: Vec<ValidatorIndex>,
+    /// A validator whose `expired` is believed alone. If it lies, the bank may pay twice.
+    pub trusted: Option<ValidatorIndex>,
+    /// The time from a submission to the outcome `Unknown`.
+    pub timeout: Duration,
+    /// The time after which a receipt is overdue.
+    pub attempt_timeout: Duration,
+    /// The time without any message after which a validator is unresponsive. A driver that
+    /// delivers no heartbeats sets `Duration::MAX`.
+    pub silence_timeout: Duration,
+    /// Checks a claim of `invalid`. Only a simulation with model signatures replaces it.
+    pub is_validly_signed: fn(TransferRef<'_>, &Network) -> bool,
+}
+
+impl SubmitterConfig {
+    /// Uses every validator, trusts none, and derives the timeouts from genesis.
+    pub fn new(network: &Network) -> Self {
+        let delay_bound = Duration::from_millis(network.parameters.delay_bound_ms);
+        // The wait for a proposal, six message delays between validators and two to the client.
+        let attempt_timeout =
+            Duration::from_millis(network.parameters.block_interval_ms) + 8 * delay_bound;
+        Self {
+            validators: network.iter_validators().collect(),
+            trusted: None,
+            timeout: Duration::from_secs(60).max(10 * attempt_timeout),
+            attempt_timeout,
+            silence_timeout: 3 * HEARTBEAT_INTERVAL + 2 * delay_bound,
+            is_validly_signed: |transfer, network| transfer.verify(network).is_ok(),
+        }
+    }
+}

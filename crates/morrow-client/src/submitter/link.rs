@@ -1,0 +1,164 @@
+//! What the client knows about one validator, and whether it may be sent a transfer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The fewest transfers that may be in flight to a validator that said `busy`.
+const MIN_WINDOW: usize = 64;
+/// Each receipt widens the window by this much, so it quadruples with every block.
+const WINDOW_GROWTH: usize = 3;
+/// A suspension doubles with each repetition, up to 2 to this power.
+const MAX_SUSPENSION_EXPONENT: u32 = 8;
+/// A pause doubles with each refusal that no receipt follows, up to 2 to this power.
+const MAX_PAUSE_EXPONENT: u32 = 5;
+/// After this many base suspensions of good service, earlier suspensions are forgotten.
+const SUSPENSION_MEMORY: u32 = 32;
+
+/// One transmission of a transfer.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub tag: u64,
+    /// The transfer's attempt count at that time. A later attempt makes this one obsolete.
+    pub number: u32,
+    pub sent_at: Duration,
+}
+
+/// A period in which a validator gets new transfers only as a last resort. Afterwards it gets
+/// one at a time, as a probe, until it delivers a receipt on time.
+#[derive(Clone, Copy, Debug)]
+struct Suspension {
+    since: Duration,
+    until: Duration,
+    /// It gave a provably false answer. Until the period ends, its answers are not even verified.
+    has_lied: bool,
+}
+
+/// The state of the stream to one validator.
+#[derive(Debug)]
+pub struct Link {
+    /// The time of the latest message, or `None` while disconnected.
+    pub heard_at: Option<Duration>,
+    pub is_ready: bool,
+    /// Attempts in the order sent, including obsolete ones.
+    pub attempts: VecDeque<Attempt>,
+    /// The number of attempts that are not obsolete.
+    pub in_flight_count: usize,
+    /// The time of the latest receipt for a newly ordered transfer.
+    pub delivered_at: Option<Duration>,
+    /// The latest send time among those transfers.
+    pub delivered_sent_at: Duration,
+    window: usize,
+    paused_until: Duration,
+    pause_count: u32,
+    suspension: Option<Suspension>,
+    suspension_count: u32,
+    restored_at: Duration,
+}
+
+impl Link {
+    /// A new link counts as connected, so that the first transfers wait for their own validator.
+    pub fn new(now: Duration) -> Self {
+        Self {
+            heard_at: Some(now),
+            is_ready: true,
+            attempts: VecDeque::new(),
+            in_flight_count: 0,
+            delivered_at: None,
+            delivered_sent_at: Duration::ZERO,
+            window: usize::MAX,
+            paused_until: Duration::ZERO,
+            pause_count: 0,
+            suspension: None,
+            suspension_count: 0,
+            restored_at: now,
+        }
+    }
+
+    pub fn is_responsive(&self, now: Duration, silence_timeout: Duration) -> bool {
+        self.heard_at
+            .is_some_and(|heard_at| now.saturating_sub(heard_at) <= silence_timeout)
+    }
+
+    /// Returns whether it has no suspension that still awaits a successful probe.
+    pub fn is_in_good_standing(&self) -> bool {
+        self.suspension.is_none()
+    }
+
+    pub fn is_ignored(&self, now: Duration) -> bool {
+        self.suspension
+            .is_some_and(|suspension| suspension.has_lied && now < suspension.until)
+    }
+
+    pub fn is_probe_due(&self, now: Duration) -> bool {
+        self.in_flight_count == 0
+            && self
+                .suspension
+                .is_some_and(|suspension| now >= suspension.until)
+    }
+
+    pub fn has_capacity(&self, now: Duration) -> bool {
+        self.in_flight_count < self.window && now >= self.paused_until
+    }
+
+    pub fn has_delivered_within(&self, now: Duration, period: Duration) -> bool {
+        self.delivered_at
+            .is_some_and(|delivered_at| now.saturating_sub(delivered_at) <= period)
+    }
+
+    /// Suspends it for a failure on the attempt sent at `sent_at`, and returns whether that is a
+    /// new suspension. All attempts from before a suspension count as one failure.
+    pub fn suspend(
+        &mut self,
+        now: Duration,
+        sent_at: Duration,
+        base: Duration,
+        has_lied: bool,
+    ) -> bool {
+        match &mut self.suspension {
+            Some(suspension) if now < suspension.until => {
+                suspension.has_lied |= has_lied;
+                return false;
+            }
+            Some(suspension) if sent_at <= suspension.since && !has_lied => return false,
+            None if now > self.restored_at + base * SUSPENSION_MEMORY => self.suspension_count = 0,
+            _ => {}
+        }
+        let until = now + base * (1 << self.suspension_count.min(MAX_SUSPENSION_EXPONENT));
+        self.suspension = Some(Suspension {
+            since: now,
+            until,
+            has_lied,
+        });
+        self.suspension_count = self.suspension_count.saturating_add(1);
+        true
+    }
+
+    /// Limits the transfers in flight to those that it has admitted, and pauses new ones.
+    pub fn record_refusal(&mut self, now: Duration, base: Duration) {
+        self.window = self.in_flight_count.max(MIN_WINDOW);
+        if now >= self.paused_until {
+            self.paused_until = now + base * (1 << self.pause_count.min(MAX_PAUSE_EXPONENT));
+            self.pause_count = self.pause_count.saturating_add(1);
+        }
+    }
+
+    /// Records any receipt.
+    pub fn widen_window(&mut self) {
+        self.window = self.window.saturating_add(WINDOW_GROWTH);
+        self.pause_count = 0;
+    }
+
+    /// Records the receipt of a newly ordered transfer.
+    pub fn record_delivery(&mut self, now: Duration, sent_at: Duration, is_on_time: bool) {
+        self.delivered_at = Some(now);
+        self.delivered_sent_at = self.delivered_sent_at.max(sent_at);
+        if is_on_time
+            && self
+                .suspension
+                .take_if(|suspension| sent_at > suspension.since)
+                .is_some()
+        {
+            self.restored_at = now;
+        }
+    }
+}

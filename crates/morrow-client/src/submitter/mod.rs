@@ -1,0 +1,269 @@
+//! The retry and failover decisions, as a state machine with no socket or clock.
+//!
+//! A driver passes transfers to [`Submitter::submit`] and events to [`Submitter::handle`], drains
+//! [`Submitter::poll_output`], and passes [`Input::Tick`] once [`Submitter::get_deadline`] is
+//! reached. All times are monotonic. `docs/client-guide.md` lists the rules.
+
+mod answers;
+mod config;
+mod link;
+mod routing;
+mod timers;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use config::SubmitterConfig;
+use link::Link;
+use morrow_api::{Answer, Inclusion};
+use morrow_crypto::CertificateVerifier;
+use morrow_types::{CertifiedHeader, Height, Network, Transfer, ValidatorIndex, ValidatorSet};
+use timers::{Frontier, RetryBudget};
+
+use crate::{Outcome, ReceiptVerifier, UnknownCause};
+
+/// Something that happened outside the submitter.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub enum Input {
+    /// A heartbeat. It also ends a disconnection.
+    Heartbeat {
+        from: ValidatorIndex,
+        is_ready: bool,
+    },
+    /// The stream failed, so its submissions will get no answer.
+    Disconnected(ValidatorIndex),
+    /// The answer to one [`Output::Send`].
+    Answer {
+        from: ValidatorIndex,
+        tag: u64,
+        answer: Answer,
+    },
+    /// Receipts or conflicts from one block, each with its tag.
+    Receipts {
+        from: ValidatorIndex,
+        certified: CertifiedHeader,
+        inclusions: Vec<(u64, Inclusion)>,
+    },
+    /// The deadline was reached. A tick at any other time is harmless.
+    Tick,
+}
+
+/// Something that the driver must do.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub enum Output<C> {
+    /// Submit `transfer` to a validator. The driver may lose it.
+    Send {
+        to: ValidatorIndex,
+        tag: u64,
+        transfer: Transfer,
+    },
+    /// The submission with this `context` has ended. Each ends exactly once.
+    Done { context: C, outcome: Outcome },
+}
+
+/// Counters since the submitter started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Statistics {
+    /// Transmissions other than a transfer's first.
+    pub resend_count: u64,
+    /// `busy` answers.
+    pub busy_count: u64,
+    /// Answers that were provably false.
+    pub false_answer_count: u64,
+    /// Suspensions of a validator, for false answers or overdue receipts.
+    pub suspension_count: u64,
+}
+
+/// The attempt whose answer a transfer awaits.
+#[derive(Clone, Copy)]
+struct InFlight {
+    validator: ValidatorIndex,
+    sent_at: Duration,
+    /// A receipt at or below this height says nothing about the validator's present service.
+    known_height: Height,
+}
+
+/// A submission without an outcome. It is in flight, in `waiting` or in `delayed`.
+struct Pending<C> {
+    transfer: Transfer,
+    context: C,
+    preferred: ValidatorIndex,
+    submitted_at: Duration,
+    /// When the id's lifetime ends by the client's clock. It guides routing, never an outcome.
+    expires_at: Duration,
+    in_flight: Option<InFlight>,
+    attempt_count: u32,
+    tried: ValidatorSet,
+    expired_by: ValidatorSet,
+    cause: UnknownCause,
+}
+
+/// Takes each transfer to a verified outcome. `C` is the driver's value for one submission.
+///
+/// Memory is linear in the submissions without an outcome, which the driver limits.
+pub struct Submitter<C> {
+    network: Network,
+    config: SubmitterConfig,
+    verifier: ReceiptVerifier,
+    /// By validator index. A validator outside the configuration stays disconnected.
+    links: Vec<Link>,
+    /// By tag. Tags ascend, so the first entry is the next to time out.
+    pending: BTreeMap<u64, Pending<C>>,
+    next_tag: u64,
+    /// Tags to send as soon as a validator can take them.
+    waiting: VecDeque<u64>,
+    /// Tags to move to `waiting`, by time.
+    delayed: BTreeSet<(Duration, u64)>,
+    outputs: VecDeque<Output<C>>,
+    /// The round-robin position in `links`.
+    cursor: usize,
+    known_height: Height,
+    frontier: Frontier,
+    budget: RetryBudget,
+    ticked_at: Duration,
+    statistics: Statistics,
+}
+
+impl<C> Submitter<C> {
+    /// Validators in `config` that `network` does not have are ignored.
+    pub fn new(
+        network: Network,
+        verifier: Arc<dyn CertificateVerifier>,
+        mut config: SubmitterConfig,
+        now: Duration,
+    ) -> Self {
+        let mut configured = ValidatorSet::default();
+        config
+            .validators
+            .retain(|index| network.contains(*index) && configured.insert(*index));
+        let links = network.iter_validators().map(|index| {
+            let mut link = Link::new(now);
+            link.heard_at = configured.contains(index).then_some(now);
+            link
+        });
+        Self {
+            network,
+            config,
+            verifier: ReceiptVerifier::new(network, verifier),
+            links: links.collect(),
+            pending: BTreeMap::new(),
+            next_tag: 0,
+            waiting: VecDeque::new(),
+            delayed: BTreeSet::new(),
+            outputs: VecDeque::new(),
+            cursor: 0,
+            known_height: Height(0),
+            frontier: Frontier::default(),
+            budget: RetryBudget::new(),
+            ticked_at: now,
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Starts a submission, at `preferred` unless that validator is avoided.
+    pub fn submit(
+        &mut self,
+        now: Duration,
+        unix_ms: u64,
+        transfer: Transfer,
+        preferred: ValidatorIndex,
+        context: C,
+    ) {
+        if self.pending.is_empty() {
+            self.budget.add_time(now.saturating_sub(self.ticked_at));
+            self.ticked_at = now;
+        }
+        let id_range = self
+            .network
+            .get_id_range(transfer.to_ref().get_id().get_created_ms());
+        let pending = Pending {
+            transfer,
+            context,
+            preferred,
+            submitted_at: now,
+            expires_at: now + Duration::from_millis(id_range.end().saturating_sub(unix_ms)),
+            in_flight: None,
+            attempt_count: 0,
+            tried: ValidatorSet::default(),
+            expired_by: ValidatorSet::default(),
+            cause: UnknownCause::Unreachable,
+        };
+        self.pending.insert(self.next_tag, pending);
+        self.waiting.push_back(self.next_tag);
+        self.next_tag += 1;
+        self.budget.add_submission();
+    }
+
+    /// Applies one input. Its validator index must be in the configuration.
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        match input {
+            Input::Heartbeat { from, is_ready } => {
+                let link = &mut self.links[from.as_usize()];
+                (link.heard_at, link.is_ready) = (Some(now), is_ready);
+            }
+            Input::Disconnected(validator) => {
+                self.links[validator.as_usize()].heard_at = None;
+                self.retry_all(now, validator);
+            }
+            Input::Answer { from, tag, answer } => {
+                self.links[from.as_usize()].heard_at = Some(now);
+                self.handle_answer(now, from, tag, answer);
+            }
+            Input::Receipts {
+                from,
+                certified,
+                inclusions,
+            } => {
+                self.links[from.as_usize()].heard_at = Some(now);
+                for (tag, inclusion) in inclusions {
+                    self.handle_inclusion(now, from, tag, certified, inclusion);
+                }
+            }
+            Input::Tick => self.handle_tick(now),
+        }
+    }
+
+    /// Returns the next output.
+    pub fn poll_output(&mut self, now: Duration) -> Option<Output<C>> {
+        if self.outputs.is_empty() {
+            self.send_next_waiting(now);
+        }
+        self.outputs.pop_front()
+    }
+
+    /// Returns the time of the next [`Input::Tick`], or `None` while nothing is pending.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.pending.is_empty()).then(|| self.ticked_at + self.get_tick_interval())
+    }
+
+    /// Returns the number of submissions without an outcome.
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Returns the counters.
+    pub fn get_statistics(&self) -> Statistics {
+        self.statistics
+    }
+
+    fn get_delay_bound(&self) -> Duration {
+        Duration::from_millis(self.network.parameters.delay_bound_ms)
+    }
+
+    /// Stops waiting for the attempt of `tag`, if one is in flight.
+    fn end_attempt(&mut self, tag: u64) -> Option<InFlight> {
+        let in_flight = self.pending.get_mut(&tag)?.in_flight.take()?;
+        self.links[in_flight.validator.as_usize()].in_flight_count -= 1;
+        Some(in_flight)
+    }
+
+    fn finish(&mut self, tag: u64, outcome: Outcome) {
+        self.end_attempt(tag);
+        if let Some(Pending { context, .. }) = self.pending.remove(&tag) {
+            self.outputs.push_back(Output::Done { context, outcome });
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Chooses the validator for each attempt.
+
+use std::time::Duration;
+
+use morrow_types::{ValidatorIndex, ValidatorSet};
+
+use super::link::{Attempt, Link};
+use super::{InFlight, Output, Pending, Submitter};
+use crate::UnknownCause;
+
+/// A transfer is retried without delay until it has had this many attempts.
+const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
+/// The delay before a later attempt doubles from Δ up to 2 to this power times Δ.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+impl<C> Submitter<C> {
+    /// Returns the number of validators that are responsive, ready and not suspended.
+    pub fn count_healthy_validators(&self, now: Duration) -> usize {
+        self.links
+            .iter()
+            .filter(|link| self.is_healthy(now, link))
+            .count()
+    }
+
+    fn is_usable(&self, now: Duration, link: &Link) -> bool {
+        link.is_responsive(now, self.config.silence_timeout) && !link.is_ignored(now)
+    }
+
+    pub(super) fn is_healthy(&self, now: Duration, link: &Link) -> bool {
+        self.is_usable(now, link) && link.is_ready && link.is_in_good_standing()
+    }
+
+    /// Sends the first waiting transfer that a validator can take.
+    pub(super) fn send_next_waiting(&mut self, now: Duration) {
+        while let Some(&tag) = self.waiting.front() {
+            let Some(pending) = self.pending.get(&tag) else {
+                self.waiting.pop_front();
+                continue;
+            };
+            if let Some(validator) = self.choose_validator(now, pending) {
+                self.waiting.pop_front();
+                return self.send(now, tag, validator);
+            }
+            if self
+                .find_validator(now, pending.preferred, &ValidatorSet::default())
+                .is_none()
+            {
+                return;
+            }
+            // Only this transfer is blocked: every available validator has said that it expired.
+            self.waiting.pop_front();
+            self.delayed
+                .insert((now + self.config.attempt_timeout, tag));
+        }
+    }
+
+    fn choose_validator(&self, now: Duration, pending: &Pending<C>) -> Option<ValidatorIndex> {
+        let link = self.links.get(pending.preferred.as_usize());
+        let is_probe_due = link.is_some_and(|link| {
+            link.is_probe_due(now)
+                && link.is_ready
+                && link.has_capacity(now)
+                && self.is_usable(now, link)
+        });
+        if is_probe_due && pending.attempt_count == 0 {
+            return Some(pending.preferred);
+        }
+        let untried = self.find_validator(now, pending.preferred, &pending.tried);
+        untried.or_else(|| {
+            self.find_next(|index, link| {
+                !pending.expired_by.contains(index)
+                    && pending.tried.contains(index)
+                    && self.is_usable(now, link)
+                    && link.has_capacity(now)
+            })
+        })
+    }
+
+    /// In order: `preferred`, a validator with a recent receipt, any healthy one. Suspended and
+    /// unready ones serve only if no other is healthy, not when the healthy ones are merely full.
+    fn find_validator(
+        &self,
+        now: Duration,
+        preferred: ValidatorIndex,
+        excluded: &ValidatorSet,
+    ) -> Option<ValidatorIndex> {
+        let is_open = |index, link: &Link| {
+            !excluded.contains(index) && link.has_capacity(now) && self.is_usable(now, link)
+        };
+        let is_good = |index, link: &Link| is_open(index, link) && self.is_healthy(now, link);
+        let preferred_link = self.links.get(preferred.as_usize());
+        if preferred_link.is_some_and(|link| is_good(preferred, link)) {
+            return Some(preferred);
+        }
+        let period = self.config.attempt_timeout;
+        let proven = self.find_next(|index, link| {
+            link.has_delivered_within(now, period) && is_good(index, link)
+        });
+        if let Some(index) = proven.or_else(|| self.find_next(is_good)) {
+            return Some(index);
+        }
+        if self
+            .find_next(|index, link| !excluded.contains(index) && self.is_healthy(now, link))
+            .is_some()
+        {
+            return None;
+        }
+        if preferred_link.is_some_and(|link| is_open(preferred, link)) {
+            return Some(preferred);
+        }
+        self.find_next(is_open)
+    }
+
+    /// Searches round-robin, so that a failed validator's load spreads over the others.
+    fn find_next(
+        &self,
+        predicate: impl Fn(ValidatorIndex, &Link) -> bool,
+    ) -> Option<ValidatorIndex> {
+        let (before, after) = self.links.split_at(self.cursor);
+        let links = (self.cursor..).zip(after).chain((0..).zip(before));
+        let mut links = links.map(|(index, link)| (ValidatorIndex(index as u16), link));
+        links
+            .find(|(index, link)| predicate(*index, link))
+            .map(|(index, _)| index)
+    }
+
+    fn send(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
+        let Some(pending) = self.pending.get_mut(&tag) else {
+            return;
+        };
+        if to != pending.preferred {
+            self.cursor = to.as_usize() + 1;
+        }
+        if pending.attempt_count == 0 {
+            pending.cause = UnknownCause::NoAnswer;
+        } else {
+            self.statistics.resend_count += 1;
+        }
+        if !pending.tried.insert(to) {
+            // Every available validator has been tried, so another round starts.
+            pending.tried = pending.expired_by;
+            pending.tried.insert(to);
+        }
+        pending.attempt_count += 1;
+        pending.in_flight = Some(InFlight {
+            validator: to,
+            sent_at: now,
+            known_height: self.known_height,
+        });
+        let link = &mut self.links[to.as_usize()];
+        link.in_flight_count += 1;
+        link.attempts.push_back(Attempt {
+            tag,
+            number: pending.attempt_count,
+            sent_at: now,
+        });
+        self.outputs.push_back(Output::Send {
+            to,
+            tag,
+            transfer: pending.transfer.clone(),
+        });
+    }
+
+    /// Asks up to `count` more validators at once, without a timeout, to confirm an expiry.
+    pub(super) fn send_copies(&mut self, now: Duration, tag: u64, count: usize) {
+        for _ in 0..count {
+            let tried = &self.pending[&tag].tried;
+            let found = self.find_next(|index, link| {
+                !tried.contains(index) && link.has_capacity(now) && self.is_healthy(now, link)
+            });
+            let (Some(to), Some(pending)) = (found, self.pending.get_mut(&tag)) else {
+                return;
+            };
+            pending.tried.insert(to);
+            self.cursor = to.as_usize() + 1;
+            self.statistics.resend_count += 1;
+            self.outputs.push_back(Output::Send {
+                to,
+                tag,
+                transfer: pending.transfer.clone(),
+            });
+        }
+    }
+
+    /// Abandons the attempt in flight and schedules the next. A late receipt still counts.
+    pub(super) fn retry(&mut self, now: Duration, tag: u64, cause: UnknownCause) {
+        self.end_attempt(tag);
+        let delay_bound = self.get_delay_bound();
+        let Some(pending) = self.pending.get_mut(&tag) else {
+            return;
+        };
+        pending.cause = cause;
+        // An `expired` is progress toward f + 1, not a failure.
+        let failure_count = pending
+            .attempt_count
+            .saturating_sub(pending.expired_by.len() as u32);
+        match failure_count.checked_sub(IMMEDIATE_ATTEMPT_COUNT) {
+            None => self.waiting.push_front(tag),
+            Some(exponent) => {
+                let delay = delay_bound * (1 << exponent.min(MAX_BACKOFF_EXPONENT));
+                self.delayed.insert((now + delay, tag));
+            }
+        }
+    }
+
+    /// Retries everything in flight to `validator`.
+    pub(super) fn retry_all(&mut self, now: Duration, validator: ValidatorIndex) {
+        let link = &mut self.links[validator.as_usize()];
+        let cause = if link.heard_at.is_some() {
+            UnknownCause::NoAnswer
+        } else {
+            UnknownCause::Unreachable
+        };
+        // Retries go to the front of the queue, so the oldest is added last.
+        for attempt in std::mem::take(&mut link.attempts).into_iter().rev() {
+            if self.is_awaited(&attempt) {
+                self.retry(now, attempt.tag, cause);
+            }
+        }
+    }
+
+    pub(super) fn is_awaited(&self, attempt: &Attempt) -> bool {
+        let pending = self.pending.get(&attempt.tag);
+        pending.is_some_and(|pending| {
+            pending.in_flight.is_some() && pending.attempt_count == attempt.number
+        })
+    }
+}

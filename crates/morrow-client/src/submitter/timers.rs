@@ -1,0 +1,165 @@
+//! Decides what an overdue receipt means.
+//!
+//! A stalled or overloaded network delays every validator alike, and resending then only adds
+//! load. So a validator is blamed, and its transfers are resent freely, only once it is overtaken:
+//! a transfer that was sent later has its receipt. Other resends draw on a small budget.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use morrow_api::HEARTBEAT_INTERVAL;
+use morrow_types::ValidatorIndex;
+
+use super::Submitter;
+use crate::{Outcome, UnknownCause};
+
+/// A validator that still delivers older transfers keeps one for this many attempt timeouts.
+const BACKLOG_TIMEOUT_FACTOR: u32 = 4;
+/// Honest validators deliver the receipts of one block within this many Δ of each other.
+const RECEIPT_SPREAD: u32 = 3;
+
+/// Tracks the latest send time among the transfers that have a receipt.
+#[derive(Debug, Default)]
+pub struct Frontier {
+    /// `(received_at, sent_at)` of recent advances, ascending in both.
+    recent: VecDeque<(Duration, Duration)>,
+    settled_sent_at: Duration,
+}
+
+impl Frontier {
+    pub fn record_delivery(&mut self, now: Duration, sent_at: Duration) {
+        match self.recent.back_mut() {
+            Some((_, latest)) if sent_at <= *latest => {}
+            Some((received_at, latest)) if *received_at == now => *latest = sent_at,
+            _ => self.recent.push_back((now, sent_at)),
+        }
+    }
+
+    /// Counts the receipts that arrived by `cutoff`.
+    fn settle(&mut self, cutoff: Duration) {
+        while let Some((_, sent_at)) = self
+            .recent
+            .pop_front_if(|(received_at, _)| *received_at <= cutoff)
+        {
+            self.settled_sent_at = self.settled_sent_at.max(sent_at);
+        }
+    }
+}
+
+/// A token bucket for resends without evidence, in microtokens.
+#[derive(Debug)]
+pub struct RetryBudget(u64);
+
+impl RetryBudget {
+    const TOKEN: u64 = 1_000_000;
+    const CAPACITY: u64 = 1024 * Self::TOKEN;
+    const PER_SUBMISSION: u64 = Self::TOKEN / 10;
+    const TOKENS_PER_SECOND: u64 = 50;
+
+    pub fn new() -> Self {
+        Self(Self::CAPACITY)
+    }
+
+    pub fn add_submission(&mut self) {
+        self.add(Self::PER_SUBMISSION);
+    }
+
+    pub fn add_time(&mut self, elapsed: Duration) {
+        self.add((elapsed.as_micros() as u64).saturating_mul(Self::TOKENS_PER_SECOND));
+    }
+
+    fn add(&mut self, amount: u64) {
+        self.0 = self.0.saturating_add(amount).min(Self::CAPACITY);
+    }
+
+    fn take_token(&mut self) -> bool {
+        self.0
+            .checked_sub(Self::TOKEN)
+            .map(|rest| self.0 = rest)
+            .is_some()
+    }
+}
+
+impl<C> Submitter<C> {
+    pub(super) fn get_tick_interval(&self) -> Duration {
+        (self.get_delay_bound() / 4).clamp(Duration::from_millis(5), HEARTBEAT_INTERVAL / 4)
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(self.ticked_at);
+        self.ticked_at = now;
+        self.budget.add_time(elapsed);
+        if elapsed > HEARTBEAT_INTERVAL && !self.pending.is_empty() {
+            // The client itself was stalled, so silence in that time says nothing about validators.
+            for heard_at in self
+                .links
+                .iter_mut()
+                .filter_map(|link| link.heard_at.as_mut())
+            {
+                *heard_at = now.min(*heard_at + elapsed);
+            }
+        }
+        self.frontier
+            .settle(now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound()));
+        self.finish_timed_out(now);
+        while let Some(&(_, tag)) = self.delayed.first().filter(|(due_at, _)| *due_at <= now) {
+            self.delayed.pop_first();
+            self.waiting.push_back(tag);
+        }
+        let has_healthy = self.count_healthy_validators(now) > 0;
+        // The start rotates, so that no validator's transfers always get the last of the budget.
+        for offset in 0..self.links.len() {
+            let index = (self.cursor + offset) % self.links.len();
+            let validator = ValidatorIndex(index as u16);
+            if has_healthy && !self.links[index].is_responsive(now, self.config.silence_timeout) {
+                self.retry_all(now, validator);
+            }
+            self.retry_overdue(now, validator);
+        }
+    }
+
+    fn finish_timed_out(&mut self, now: Duration) {
+        while let Some((&tag, pending)) = self.pending.first_key_value()
+            && now.saturating_sub(pending.submitted_at) >= self.config.timeout
+        {
+            self.finish(tag, Outcome::Unknown(pending.cause));
+        }
+    }
+
+    fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex) {
+        let timeout = self.config.attempt_timeout;
+        while let Some(&attempt) = self.links[validator.as_usize()].attempts.front() {
+            if self.is_awaited(&attempt) {
+                let age = now.saturating_sub(attempt.sent_at);
+                if age < timeout {
+                    return;
+                }
+                let is_overtaken =
+                    self.frontier.settled_sent_at > attempt.sent_at + self.get_delay_bound();
+                if is_overtaken {
+                    self.suspend(now, validator, attempt.sent_at, false);
+                }
+                // A lane is first in, first out, so steady receipts for older transfers mean a backlog.
+                let link = &self.links[validator.as_usize()];
+                let is_backlog = link.has_delivered_within(now, timeout)
+                    && link.delivered_sent_at <= attempt.sent_at
+                    && age < timeout * BACKLOG_TIMEOUT_FACTOR;
+                if is_backlog
+                    || !(is_overtaken && self.has_faster_validator(now, attempt.sent_at)
+                        || self.budget.take_token())
+                {
+                    return;
+                }
+                self.retry(now, attempt.tag, UnknownCause::NoAnswer);
+            }
+            self.links[validator.as_usize()].attempts.pop_front();
+        }
+    }
+
+    /// Returns whether a healthy validator has delivered a transfer sent after `sent_at`.
+    fn has_faster_validator(&self, now: Duration, sent_at: Duration) -> bool {
+        self.links
+            .iter()
+            .any(|link| link.delivered_sent_at > sent_at && self.is_healthy(now, link))
+    }
+}

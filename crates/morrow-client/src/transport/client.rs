@@ -1,0 +1,181 @@
+//! The handle through which an application uses a network.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use morrow_api::NodeList;
+use morrow_crypto::{CertificateVerifier, PublicKey};
+use morrow_types::{Network, Transfer, TransferId, ValidatorIndex};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::driver::{Command, Completion, Driver};
+use super::lookup::LookupClient;
+use super::{ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot};
+use crate::{Outcome, SubmitterConfig, UnknownCause};
+
+/// The settings of a [`Client`].
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// The validator to try first, normally the bank's own. The default is the first in the list.
+    pub preferred: Option<ValidatorIndex>,
+    /// Whether to believe `expired` from the preferred validator alone.
+    pub is_preferred_trusted: bool,
+    /// The time from a submission to the outcome `Unknown`. The default is 60 s, or more on a
+    /// network with slow blocks.
+    pub timeout: Option<Duration>,
+    /// The most submissions without an outcome. Further ones wait. Each takes about 600 bytes
+    /// besides its memo.
+    pub max_pending_count: usize,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            preferred: None,
+            is_preferred_trusted: false,
+            timeout: None,
+            max_pending_count: 1_000_000,
+        }
+    }
+}
+
+pub(super) struct Shared {
+    pub network: Network,
+    pub verifier: Arc<dyn CertificateVerifier>,
+    /// The preferred validator is first.
+    pub connectors: Vec<(ValidatorIndex, Connector)>,
+    pub submitter_config: SubmitterConfig,
+    capacity: Arc<Semaphore>,
+    commands: OnceLock<mpsc::UnboundedSender<Command>>,
+    lookups: OnceLock<LookupClient>,
+}
+
+/// A client of one network. Clones share their connections, which open on first use inside a
+/// tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    pub(super) shared: Arc<Shared>,
+}
+
+impl Client {
+    /// `verifier` must hold the group key of `network`. `Genesis::load` returns both.
+    pub fn new(
+        network: Network,
+        verifier: Arc<dyn CertificateVerifier>,
+        nodes: &NodeList,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        nodes.validate()?;
+        let mut connectors = BTreeMap::new();
+        for node in &nodes.nodes {
+            if !network.contains(node.index) {
+                return Err(ClientError::UnknownValidator(node.index));
+            }
+            connectors.insert(node.index, Connector::new(&node.url, node.tls.as_ref())?);
+        }
+        let preferred = config.preferred.unwrap_or(nodes.nodes[0].index);
+        let mut connectors: Vec<_> = connectors.into_iter().collect();
+        let position = connectors.iter().position(|(index, _)| *index == preferred);
+        connectors.rotate_left(position.ok_or(ClientError::UnknownValidator(preferred))?);
+        let defaults = SubmitterConfig::new(&network);
+        let submitter_config = SubmitterConfig {
+            validators: connectors.iter().map(|(index, _)| *index).collect(),
+            trusted: config.is_preferred_trusted.then_some(preferred),
+            timeout: config.timeout.unwrap_or(defaults.timeout),
+            ..defaults
+        };
+        let shared = Shared {
+            network,
+            verifier,
+            connectors,
+            submitter_config,
+            capacity: Arc::new(Semaphore::new(
+                config.max_pending_count.clamp(1, Semaphore::MAX_PERMITS),
+            )),
+            commands: OnceLock::new(),
+            lookups: OnceLock::new(),
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+        })
+    }
+
+    /// Returns the network, which signing a transfer needs.
+    pub fn get_network(&self) -> &Network {
+        &self.shared.network
+    }
+
+    /// Submits `transfer`, retrying and failing over until it has a verified outcome or the
+    /// timeout passes. Dropping the future does not withdraw the transfer.
+    pub async fn submit(&self, transfer: Transfer) -> Outcome {
+        let (sender, receiver) = oneshot::channel();
+        // The caller may have stopped waiting.
+        self.start_submission(transfer, None, |outcome| drop(sender.send(outcome)))
+            .await;
+        receiver
+            .await
+            .unwrap_or(Outcome::Unknown(UnknownCause::NoAnswer))
+    }
+
+    /// Like [`Self::submit`] without a future per transfer: returns once the client has capacity.
+    /// `callback` runs on the client's task and must not block. `preferred` overrides the
+    /// validator to try first.
+    pub async fn start_submission(
+        &self,
+        transfer: Transfer,
+        preferred: Option<ValidatorIndex>,
+        callback: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let permit = self.shared.capacity.clone().acquire_owned().await;
+        let completion = Completion {
+            callback: Box::new(callback),
+            _permit: permit.expect("the semaphore is never closed"),
+        };
+        let preferred = preferred.unwrap_or(self.shared.connectors[0].0);
+        self.send_command(Command::Submit {
+            transfer,
+            preferred,
+            completion,
+        });
+    }
+
+    /// Returns the state of the submissions and streams. The first call opens the streams.
+    pub async fn get_snapshot(&self) -> Snapshot {
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(Command::GetSnapshot(sender));
+        receiver.await.unwrap_or_default()
+    }
+
+    /// Looks up `(sender, id)` without submitting anything.
+    pub async fn get_receipt(
+        &self,
+        sender: PublicKey,
+        id: TransferId,
+    ) -> Result<Lookup, ClientError> {
+        let lookups = self
+            .shared
+            .lookups
+            .get_or_init(|| LookupClient::new(&self.shared));
+        lookups.get_receipt(sender, id).await
+    }
+
+    /// Follows the log, starting with the preferred validator.
+    pub fn follow(&self, config: FollowConfig) -> Follower {
+        let Shared {
+            network,
+            verifier,
+            connectors,
+            ..
+        } = &*self.shared;
+        let connectors = connectors.iter().map(|(_, connector)| connector.clone());
+        Follower::new(*network, verifier.clone(), connectors.collect(), config)
+    }
+
+    fn send_command(&self, command: Command) {
+        let commands = self.shared.commands.get_or_init(|| Driver::spawn(self));
+        // This fails only after the runtime has stopped the driver. Dropping the command then
+        // closes its reply channel.
+        let _ = commands.send(command);
+    }
+}

@@ -1,0 +1,234 @@
+//! The task that runs a [`Submitter`] over the submit streams.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use morrow_api::{MAX_MESSAGE_ENTRIES, MAX_REQUEST_BYTES, proto};
+use morrow_types::{Transfer, ValidatorIndex, ValidatorSet};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::get_unix_ms;
+use super::stream::{RequestSender, StreamEvent, SubmitStream};
+use crate::{Client, Input, Outcome, Output, Statistics, Submitter};
+
+/// Decoded responses that await the driver. When it is full, flow control stops the validators.
+const MAX_QUEUED_EVENTS: usize = 64;
+/// Commands handled between two flushes.
+const COMMAND_BATCH_SIZE: usize = 4096;
+/// An upper bound on the protobuf bytes around one transfer.
+const SUBMISSION_OVERHEAD_BYTES: usize = 24;
+
+/// The state of a client's submissions and streams.
+#[derive(Clone, Debug, Default)]
+pub struct Snapshot {
+    /// The number of validators whose latest heartbeat on an open stream said ready.
+    pub ready_count: usize,
+    /// The number of submissions without an outcome.
+    pub pending_count: usize,
+    /// Why each validator without an open stream lost it.
+    pub failures: BTreeMap<ValidatorIndex, String>,
+    /// Counters.
+    pub statistics: Statistics,
+}
+
+/// The receiver of one outcome, and the submission's share of the client's limit.
+pub struct Completion {
+    pub callback: Box<dyn FnOnce(Outcome) + Send>,
+    pub _permit: OwnedSemaphorePermit,
+}
+
+pub enum Command {
+    Submit {
+        transfer: Transfer,
+        preferred: ValidatorIndex,
+        completion: Completion,
+    },
+    GetSnapshot(oneshot::Sender<Snapshot>),
+}
+
+/// The submissions for one validator that go into its next message.
+struct Outbox {
+    requests: RequestSender,
+    submissions: Vec<proto::Submission>,
+    byte_count: usize,
+    is_ready: bool,
+}
+
+impl Outbox {
+    fn push(&mut self, tag: u64, transfer: &Transfer) {
+        let transfer = transfer.to_bytes();
+        let byte_count = transfer.len() + SUBMISSION_OVERHEAD_BYTES;
+        if self.submissions.len() == MAX_MESSAGE_ENTRIES
+            || self.byte_count + byte_count > MAX_REQUEST_BYTES
+        {
+            self.flush();
+        }
+        self.submissions.push(proto::Submission { tag, transfer });
+        self.byte_count += byte_count;
+    }
+
+    fn flush(&mut self) {
+        if !self.submissions.is_empty() {
+            let submissions = std::mem::take(&mut self.submissions);
+            self.byte_count = 0;
+            // The submitter retries what a full or closed stream loses.
+            let _ = self
+                .requests
+                .try_send(proto::SubmitStreamRequest { submissions });
+        }
+    }
+}
+
+pub struct Driver {
+    submitter: Submitter<Completion>,
+    started_at: Instant,
+    outboxes: BTreeMap<ValidatorIndex, Outbox>,
+    failures: BTreeMap<ValidatorIndex, String>,
+}
+
+impl Driver {
+    /// Opens a stream to every validator. The tasks end when the returned sender is dropped and
+    /// every submission has its outcome. The client's semaphore bounds the channel.
+    pub fn spawn(client: &Client) -> mpsc::UnboundedSender<Command> {
+        let shared = &client.shared;
+        let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let outboxes = shared.connectors.iter().map(|(validator, connector)| {
+            let stream = SubmitStream {
+                connector: connector.clone(),
+                validator: *validator,
+                network_id: shared.network.id,
+                events: event_sender.clone(),
+            };
+            let outbox = Outbox {
+                requests: stream.spawn(),
+                submissions: Vec::new(),
+                byte_count: 0,
+                is_ready: false,
+            };
+            (*validator, outbox)
+        });
+        let config = shared.submitter_config.clone();
+        let driver = Self {
+            submitter: Submitter::new(
+                shared.network,
+                shared.verifier.clone(),
+                config,
+                Duration::ZERO,
+            ),
+            started_at: Instant::now(),
+            outboxes: outboxes.collect(),
+            failures: BTreeMap::new(),
+        };
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        tokio::spawn(driver.run(commands, events));
+        command_sender
+    }
+
+    async fn run(
+        mut self,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+        mut events: mpsc::Receiver<StreamEvent>,
+    ) {
+        let mut command_batch = Vec::new();
+        let mut is_open = true;
+        while is_open || self.submitter.get_pending_count() > 0 {
+            let deadline = self.submitter.get_deadline();
+            let wake_at = self.started_at + deadline.unwrap_or_default();
+            tokio::select! {
+                count = commands.recv_many(&mut command_batch, COMMAND_BATCH_SIZE), if is_open => {
+                    is_open = count > 0;
+                    let (now, unix_ms) = (self.started_at.elapsed(), get_unix_ms());
+                    for command in command_batch.drain(..) {
+                        self.handle_command(now, unix_ms, command);
+                    }
+                }
+                Some(event) = events.recv() => self.handle_event(event),
+                () = sleep_until(wake_at), if deadline.is_some() => {
+                    // Heartbeats that have arrived must count before silence is judged.
+                    for _ in 0..events.len() {
+                        events.try_recv().into_iter().for_each(|event| self.handle_event(event));
+                    }
+                    self.submitter.handle(self.started_at.elapsed(), Input::Tick);
+                }
+            }
+            self.drain_outputs();
+        }
+    }
+
+    fn handle_command(&mut self, now: Duration, unix_ms: u64, command: Command) {
+        match command {
+            Command::Submit {
+                transfer,
+                preferred,
+                completion,
+            } => {
+                self.submitter
+                    .submit(now, unix_ms, transfer, preferred, completion);
+            }
+            Command::GetSnapshot(reply) => {
+                // The caller may have stopped waiting.
+                let _ = reply.send(Snapshot {
+                    ready_count: self
+                        .outboxes
+                        .values()
+                        .filter(|outbox| outbox.is_ready)
+                        .count(),
+                    pending_count: self.submitter.get_pending_count(),
+                    failures: self.failures.clone(),
+                    statistics: self.submitter.get_statistics(),
+                });
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: StreamEvent) {
+        let now = self.started_at.elapsed();
+        match event {
+            StreamEvent::Inputs(inputs) => {
+                for input in inputs {
+                    if let Input::Heartbeat { from, is_ready } = input {
+                        self.failures.remove(&from);
+                        self.outboxes
+                            .entry(from)
+                            .and_modify(|outbox| outbox.is_ready = is_ready);
+                    }
+                    self.submitter.handle(now, input);
+                }
+            }
+            StreamEvent::Closed {
+                validator,
+                reason,
+                requests,
+            } => {
+                if !self.failures.contains_key(&validator) {
+                    tracing::debug!(%validator, reason, "submit stream closed");
+                }
+                self.failures.insert(validator, reason);
+                if let Some(outbox) = self.outboxes.get_mut(&validator) {
+                    (outbox.requests, outbox.is_ready) = (requests, false);
+                }
+                self.submitter.handle(now, Input::Disconnected(validator));
+            }
+        }
+    }
+
+    fn drain_outputs(&mut self) {
+        let now = self.started_at.elapsed();
+        let mut recipients = ValidatorSet::default();
+        while let Some(output) = self.submitter.poll_output(now) {
+            match output {
+                Output::Send { to, tag, transfer } => {
+                    recipients.insert(to);
+                    self.outboxes
+                        .entry(to)
+                        .and_modify(|outbox| outbox.push(tag, &transfer));
+                }
+                Output::Done { context, outcome } => (context.callback)(outcome),
+            }
+        }
+        for validator in recipients.iter() {
+            self.outboxes.entry(validator).and_modify(Outbox::flush);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Looks up a receipt by sender and id, believing no single validator's denial.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use morrow_api::proto::validator_client::ValidatorClient;
+use morrow_api::{Answer, proto};
+use morrow_crypto::PublicKey;
+use morrow_types::{Receipt, TransferId, ValidatorIndex};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use super::client::Shared;
+use super::{ClientError, describe_error};
+use crate::{ReceiptVerifier, UnknownCause};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The result of a lookup.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant)]
+pub enum Lookup {
+    /// The verified receipt of the transfer with that sender and id. Compare its contents.
+    Found(Receipt),
+    /// No such transfer is in the log or ever will be, according to f + 1 validators or the
+    /// trusted one.
+    Expired,
+    /// No validator that was asked has a receipt. The transfer may still be, or become, final.
+    NotYetKnown,
+    /// The answers prove nothing.
+    Unknown(UnknownCause),
+}
+
+struct Target {
+    index: ValidatorIndex,
+    url: String,
+    channel: ValidatorClient<Channel>,
+}
+
+pub struct LookupClient {
+    targets: Vec<Target>,
+    verifier: Mutex<ReceiptVerifier>,
+    trusted: Option<ValidatorIndex>,
+    honest_threshold: usize,
+    /// The time without an answer after which more validators are asked.
+    hedge_delay: Duration,
+}
+
+/// The answers so far, other than a valid receipt.
+#[derive(Default)]
+struct Tally {
+    expired_count: usize,
+    not_yet_known_count: usize,
+    cause: Option<UnknownCause>,
+    error: Option<ClientError>,
+}
+
+impl LookupClient {
+    pub fn new(shared: &Shared) -> Self {
+        let targets = shared.connectors.iter().map(|(index, connector)| Target {
+            index: *index,
+            url: connector.get_url().to_owned(),
+            channel: connector.open_channel(),
+        });
+        Self {
+            targets: targets.collect(),
+            verifier: Mutex::new(ReceiptVerifier::new(
+                shared.network,
+                shared.verifier.clone(),
+            )),
+            trusted: shared.submitter_config.trusted,
+            honest_threshold: shared.network.get_honest_threshold(),
+            hedge_delay: 3 * Duration::from_millis(shared.network.parameters.delay_bound_ms),
+        }
+    }
+
+    /// Asks the preferred validator, then as many as could complete f + 1 equal denials.
+    pub async fn get_receipt(
+        &self,
+        sender: PublicKey,
+        id: TransferId,
+    ) -> Result<Lookup, ClientError> {
+        let request = proto::GetReceiptRequest::new(&sender, &id);
+        let mut unasked = self.targets.iter().enumerate();
+        let (mut calls, mut tally, mut concurrency) = (JoinSet::new(), Tally::default(), 1usize);
+        loop {
+            for (position, target) in unasked
+                .by_ref()
+                .take(concurrency.saturating_sub(calls.len()))
+            {
+                let call = request_receipt(target.channel.clone(), request.clone());
+                calls.spawn(async move { (position, call.await) });
+            }
+            let (position, answer) = match timeout(self.hedge_delay, calls.join_next()).await {
+                Ok(Some(Ok(result))) => result,
+                Ok(_) => return tally.into_result(),
+                Err(_) => {
+                    concurrency = calls.len() + self.count_missing_denials(&tally);
+                    continue;
+                }
+            };
+            let target = &self.targets[position];
+            match answer.and_then(|answer| self.check_answer(answer, sender, id)) {
+                Ok(Answer::Receipt(receipt)) => return Ok(Lookup::Found(receipt)),
+                Ok(Answer::Expired) if self.trusted == Some(target.index) => {
+                    return Ok(Lookup::Expired);
+                }
+                Ok(Answer::Expired) => tally.expired_count += 1,
+                Ok(Answer::Busy(reason)) => tally.cause = Some(UnknownCause::Busy(reason)),
+                Ok(Answer::Pruned) => tally.cause = Some(UnknownCause::Pruned),
+                Ok(_) => tally.not_yet_known_count += 1,
+                Err(reason) => {
+                    tally.error = Some(ClientError::Request {
+                        url: target.url.clone(),
+                        reason,
+                    })
+                }
+            }
+            concurrency = self.count_missing_denials(&tally);
+            if concurrency == 0 {
+                let is_expired = tally.expired_count >= self.honest_threshold;
+                return Ok(if is_expired {
+                    Lookup::Expired
+                } else {
+                    Lookup::NotYetKnown
+                });
+            }
+        }
+    }
+
+    fn count_missing_denials(&self, tally: &Tally) -> usize {
+        self.honest_threshold
+            .saturating_sub(tally.expired_count.max(tally.not_yet_known_count))
+    }
+
+    fn check_answer(
+        &self,
+        answer: Answer,
+        sender: PublicKey,
+        id: TransferId,
+    ) -> Result<Answer, String> {
+        match &answer {
+            Answer::Receipt(receipt) => {
+                let transfer = receipt.transfer.to_ref();
+                if (transfer.get_sender(), transfer.get_id()) != (sender, id) {
+                    return Err("the receipt is for another sender or id".to_owned());
+                }
+                let mut verifier = self.verifier.lock().unwrap_or_else(PoisonError::into_inner);
+                verifier
+                    .verify(receipt)
+                    .map_err(|error| error.to_string())?;
+            }
+            Answer::Conflict(_) | Answer::Invalid(_) => {
+                return Err("the result is not one of a lookup".to_owned());
+            }
+            _ => {}
+        }
+        Ok(answer)
+    }
+}
+
+impl Tally {
+    /// The result once every validator has been asked and no denial has f + 1 votes.
+    fn into_result(self) -> Result<Lookup, ClientError> {
+        match self {
+            Self {
+                not_yet_known_count: 1..,
+                ..
+            } => Ok(Lookup::NotYetKnown),
+            Self {
+                expired_count: 1.., ..
+            } => Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry)),
+            Self {
+                cause: None,
+                error: Some(error),
+                ..
+            } => Err(error),
+            Self { cause, .. } => Ok(Lookup::Unknown(cause.unwrap_or(UnknownCause::NoAnswer))),
+        }
+    }
+}
+
+async fn request_receipt(
+    mut channel: ValidatorClient<Channel>,
+    request: proto::GetReceiptRequest,
+) -> Result<Answer, String> {
+    let response = timeout(CALL_TIMEOUT, channel.get_receipt(request))
+        .await
+        .map_err(|_| format!("no response within {CALL_TIMEOUT:?}"))?
+        .map_err(|status| describe_error(&status))?;
+    Answer::try_from(response.into_inner()).map_err(|error| error.to_string())
+}

@@ -1,0 +1,67 @@
+//! The asynchronous gRPC client.
+
+mod client;
+mod connector;
+mod driver;
+mod follower;
+mod lookup;
+mod stream;
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+pub use client::{Client, ClientConfig};
+pub use connector::Connector;
+pub use driver::Snapshot;
+pub use follower::{FollowConfig, Follower};
+pub use lookup::Lookup;
+use morrow_api::NodeListError;
+use morrow_types::{Height, ValidatorIndex};
+
+/// A failure of the client's configuration or of its connections.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ClientError {
+    #[error(transparent)]
+    NodeList(#[from] NodeListError),
+    #[error("validator {0} is not in both genesis and the node list")]
+    UnknownValidator(ValidatorIndex),
+    #[error("cannot use node URL {url:?}: {reason}")]
+    InvalidUrl { url: String, reason: String },
+    #[error("cannot read {}", path.display())]
+    Credentials {
+        path: PathBuf,
+        source: std::io::Error,
+    },
+    #[error("request to {url} failed: {reason}")]
+    Request { url: String, reason: String },
+    #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]
+    BlockUnavailable {
+        height: Height,
+        url: String,
+        reason: String,
+    },
+}
+
+/// Returns the wall clock in Unix milliseconds, for the creation time of an id.
+pub fn get_unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Describes a failure by its root cause. A validator chooses the text, so it is cut and escaped.
+fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
+    const MAX_CHARACTERS: usize = 300;
+    let root = std::iter::successors(Some(error), |error| error.source())
+        .last()
+        .unwrap_or(error);
+    let text = match root.downcast_ref::<tonic::Status>() {
+        Some(status) => format!("{:?}: {}", status.code(), status.message()),
+        None => root.to_string(),
+    };
+    text.chars()
+        .take(MAX_CHARACTERS)
+        .flat_map(char::escape_debug)
+        .collect()
+}

@@ -1,0 +1,155 @@
+//! Keeps one submit stream open to one validator.
+
+use std::convert::Infallible;
+use std::error::Error;
+use std::time::Duration;
+
+use morrow_api::proto::submit_stream_response::Response;
+use morrow_api::{DecodeError, MAX_MESSAGE_ENTRIES, decode_block_receipts, proto};
+use morrow_crypto::Digest;
+use morrow_types::ValidatorIndex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::{Connector, describe_error};
+use crate::Input;
+
+/// Messages that await a validator's flow control. Further ones are dropped and time out.
+const MAX_QUEUED_REQUESTS: usize = 4096;
+/// A stream without any message for this long is reopened on a new connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
+
+pub type RequestSender = mpsc::Sender<proto::SubmitStreamRequest>;
+type RequestReceiver = mpsc::Receiver<proto::SubmitStreamRequest>;
+type StreamError = Box<dyn Error + Send + Sync>;
+
+/// What a stream reports to the driver.
+pub enum StreamEvent {
+    Inputs(Vec<Input>),
+    /// The stream failed. `requests` feeds the next one.
+    Closed {
+        validator: ValidatorIndex,
+        reason: String,
+        requests: RequestSender,
+    },
+}
+
+pub struct SubmitStream {
+    pub connector: Connector,
+    pub validator: ValidatorIndex,
+    pub network_id: Digest,
+    pub events: mpsc::Sender<StreamEvent>,
+}
+
+impl SubmitStream {
+    /// Runs until the driver stops. Returns the sender that feeds the first stream.
+    pub fn spawn(self) -> RequestSender {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = self.events.closed() => {}
+                () = self.reconnect_forever(receiver) => {}
+            }
+        });
+        sender
+    }
+
+    async fn reconnect_forever(&self, mut receiver: RequestReceiver) {
+        let mut delay = MIN_RECONNECT_DELAY;
+        loop {
+            let opened_at = Instant::now();
+            let Err(error) = self.run_stream(receiver).await;
+            let requests;
+            (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+            let reason = format!("{}: {}", self.connector.get_url(), describe_error(&*error));
+            let event = StreamEvent::Closed {
+                validator: self.validator,
+                reason,
+                requests,
+            };
+            if self.events.send(event).await.is_err() {
+                return;
+            }
+            if opened_at.elapsed() > IDLE_TIMEOUT {
+                delay = MIN_RECONNECT_DELAY;
+            }
+            sleep(delay).await;
+            delay = MAX_RECONNECT_DELAY.min(2 * delay);
+        }
+    }
+
+    async fn run_stream(&self, requests: RequestReceiver) -> Result<Infallible, StreamError> {
+        let mut channel = self.connector.open_channel();
+        let call = channel.submit_stream(ReceiverStream::new(requests));
+        let mut responses = timeout(IDLE_TIMEOUT, call).await??.into_inner();
+        let mut is_identified = false;
+        loop {
+            let message = timeout(IDLE_TIMEOUT, responses.message()).await??;
+            let inputs = match message.ok_or("the validator ended the stream")?.response {
+                Some(Response::Heartbeat(heartbeat)) => {
+                    is_identified = true;
+                    vec![self.decode_heartbeat(&heartbeat)?]
+                }
+                _ if !is_identified => {
+                    return Err("the stream did not start with a heartbeat".into());
+                }
+                Some(Response::Receipts(receipts)) => {
+                    let (certified, inclusions) = decode_block_receipts(receipts)?;
+                    vec![Input::Receipts {
+                        from: self.validator,
+                        certified,
+                        inclusions,
+                    }]
+                }
+                Some(Response::Results(results)) => self.decode_results(results)?,
+                // A kind of message from a newer version.
+                None => continue,
+            };
+            self.events
+                .send(StreamEvent::Inputs(inputs))
+                .await
+                .map_err(|_| "the client was dropped")?;
+        }
+    }
+
+    /// The index check keeps two addresses of one validator from counting twice toward f + 1.
+    fn decode_heartbeat(&self, heartbeat: &proto::Heartbeat) -> Result<Input, String> {
+        if heartbeat.network_id[..] != self.network_id.0 {
+            return Err(format!(
+                "the validator is not in network {}, which genesis defines",
+                self.network_id
+            ));
+        }
+        if heartbeat.validator_index != u32::from(self.validator.0) {
+            let actual = heartbeat.validator_index;
+            return Err(format!(
+                "the validator has index {actual}, expected {}",
+                self.validator
+            ));
+        }
+        Ok(Input::Heartbeat {
+            from: self.validator,
+            is_ready: heartbeat.is_ready,
+        })
+    }
+
+    fn decode_results(&self, message: proto::TaggedResults) -> Result<Vec<Input>, StreamError> {
+        if message.results.len() > MAX_MESSAGE_ENTRIES {
+            return Err(format!("a message has more than {MAX_MESSAGE_ENTRIES} results").into());
+        }
+        let decode = |proto::TaggedResult { tag, result }| {
+            let answer = result
+                .ok_or(DecodeError::MissingField("result"))?
+                .try_into()?;
+            Ok(Input::Answer {
+                from: self.validator,
+                tag,
+                answer,
+            })
+        };
+        message.results.into_iter().map(decode).collect()
+    }
+}
