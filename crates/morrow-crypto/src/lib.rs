@@ -32,6 +32,8 @@ pub use bls::{Bls, G1, G2, PortableBls, SIGNATURE_CIPHERSUITE, Scalar};
 pub use certificate::GroupVerifier;
 pub use collector::{RoundProgress, ShareCollector};
 pub use curve::{Curve, Element, Field, Group};
+#[doc(hidden)]
+pub use curve::{Equation, Weight};
 pub use dealer::{Dealing, deal_keys};
 pub use ed25519::{SignedMessage, SigningKey, verify_signature, verify_signature_batch};
 pub use hash::hash_parts;

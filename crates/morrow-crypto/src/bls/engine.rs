@@ -1,4 +1,6 @@
-//! The verifier's three kinds of sum, on one back end.
+//! The verifier's three kinds of sum, and the choice of the back end that computes them.
+
+use std::any::Any;
 
 use blst::{blst_p1, blst_p1_affine, blst_p2};
 
@@ -6,6 +8,7 @@ use super::{
     Scalar,
     multiply::{Backend, Table, sum_rows, sum_terms},
     native::CurvePoint,
+    portable::Portable,
     split::Split,
 };
 use crate::curve::Weight;
@@ -15,60 +18,122 @@ const SHARE_WINDOW_BITS: u32 = 4;
 const BASE_WINDOW_BITS: u32 = 6;
 const KEY_WINDOW_BITS: u32 = 6;
 
-/// Returns `Σ scalars[i] * points[i]`, where each half of a scalar fits in `bit_count` signed bits.
-pub fn sum_points(
-    backend: impl Backend<blst_p1>,
-    points: &[blst_p1_affine],
-    scalars: impl Iterator<Item = Split>,
-    bit_count: u32,
-) -> blst_p1 {
-    let table = Table::new(backend, points, SHARE_WINDOW_BITS);
-    let terms: Vec<_> = scalars
-        .enumerate()
-        .map(|(index, scalar)| table.get_term(index, scalar))
-        .collect();
-    sum_terms(backend, &terms, bit_count)
-}
+/// A [`Table`] in the layout of the engine that built it.
+pub struct OpaqueTable(Box<dyn Any + Send + Sync>);
 
-pub fn build_key_table<B: Backend<blst_p2>>(backend: B, keys: &[blst_p2]) -> Table<B::Entry> {
-    Table::new(backend, &blst_p2::normalize_all(keys), KEY_WINDOW_BITS)
-}
-
-pub fn sum_keys<B: Backend<blst_p2>>(
-    backend: B,
-    table: &Table<B::Entry>,
-    signers: &[u16],
-    weights: &[Weight],
-) -> blst_p2 {
-    let terms: Vec<_> = (signers.iter().zip(weights))
-        .map(|(&signer, &weight)| table.get_term(signer.into(), weight.into()))
-        .collect();
-    sum_terms(backend, &terms, 64)
-}
-
-/// Tabulates `base` and `2^64 base`, so that a full scalar needs only a challenge's 64 doublings.
-pub fn build_base_table<B: Backend<blst_p1>>(backend: B, base: blst_p1) -> Table<B::Entry> {
-    let shifted = (0..64).fold(base, |point, _| point.double());
-    Table::new(
-        backend,
-        &blst_p1::normalize_all(&[base, shifted]),
-        BASE_WINDOW_BITS,
-    )
-}
-
-/// Returns `response * base + challenge * points[i]` for each `(base, response, challenge)`.
-pub fn compute_commitments<'a, B: Backend<blst_p1, Entry: 'a>>(
-    backend: B,
-    points: &[blst_p1_affine],
-    equations: impl Iterator<Item = (&'a Table<B::Entry>, Scalar, Weight)>,
-) -> Vec<blst_p1> {
-    let point_table = Table::new(backend, points, SHARE_WINDOW_BITS);
-    let mut columns = [const { Vec::new() }; 3];
-    for (index, (base, response, challenge)) in equations.enumerate() {
-        let [bottom, top] = Split::from_scalar(response).split_words();
-        columns[0].push(base.get_term(0, bottom));
-        columns[1].push(base.get_term(1, top));
-        columns[2].push(point_table.get_term(index, challenge.into()));
+impl OpaqueTable {
+    fn get_table<E: 'static>(&self) -> &Table<E> {
+        self.0
+            .downcast_ref()
+            .expect("a curve type always selects the same engine")
     }
-    sum_rows(backend, columns.each_ref().map(Vec::as_slice), 64)
+}
+
+/// `response * base + challenge * point`, given separately from `point`.
+pub struct Commitment<'a> {
+    pub base: &'a OpaqueTable,
+    pub response: Scalar,
+    pub challenge: Weight,
+}
+
+pub trait Engine {
+    /// Returns `Σ scalars[i] * points[i]`; each half of a scalar fits in `bit_count` signed bits.
+    fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split], bit_count: u32) -> blst_p1;
+    fn build_key_table(&self, keys: &[blst_p2]) -> OpaqueTable;
+    fn sum_keys(&self, table: &OpaqueTable, signers: &[u16], weights: &[Weight]) -> blst_p2;
+    fn build_base_table(&self, base: blst_p1) -> OpaqueTable;
+    fn compute_commitments(
+        &self,
+        points: &[blst_p1_affine],
+        commitments: &[Commitment],
+    ) -> Vec<blst_p1>;
+}
+
+/// An engine and the properties that depend on it.
+pub struct Selection {
+    pub engine: &'static (dyn Engine + Sync),
+    pub name: &'static str,
+    /// The vote count at which one batch equation costs as much as the proofs.
+    pub min_batch_size: usize,
+}
+
+pub fn select_engine(allow_ifma: bool) -> Selection {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::sync::LazyLock;
+
+        use super::native::Ifma;
+
+        static IFMA: LazyLock<Option<Ifma>> = LazyLock::new(Ifma::detect);
+        if allow_ifma && let Some(engine) = &*IFMA {
+            return Selection {
+                engine,
+                name: "avx512-ifma",
+                min_batch_size: 64,
+            };
+        }
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = allow_ifma;
+    Selection {
+        engine: &Portable,
+        name: "portable",
+        min_batch_size: 10,
+    }
+}
+
+impl<B: Backend<blst_p1> + Backend<blst_p2>> Engine for B {
+    fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split], bit_count: u32) -> blst_p1 {
+        let table = Table::new::<blst_p1>(*self, points, SHARE_WINDOW_BITS);
+        let terms: Vec<_> = scalars
+            .iter()
+            .enumerate()
+            .map(|(index, &scalar)| table.get_term(index, scalar))
+            .collect();
+        sum_terms::<blst_p1, _>(*self, &terms, bit_count)
+    }
+
+    fn build_key_table(&self, keys: &[blst_p2]) -> OpaqueTable {
+        OpaqueTable(Box::new(Table::new::<blst_p2>(
+            *self,
+            &blst_p2::normalize_all(keys),
+            KEY_WINDOW_BITS,
+        )))
+    }
+
+    fn sum_keys(&self, table: &OpaqueTable, signers: &[u16], weights: &[Weight]) -> blst_p2 {
+        let table = table.get_table();
+        let terms: Vec<_> = (signers.iter().zip(weights))
+            .map(|(&signer, &weight)| table.get_term(signer.into(), weight.into()))
+            .collect();
+        sum_terms::<blst_p2, _>(*self, &terms, 64)
+    }
+
+    /// Tabulates `base` and `2^64 base`, so that a response needs only a challenge's 64 doublings.
+    fn build_base_table(&self, base: blst_p1) -> OpaqueTable {
+        let shifted = (0..64).fold(base, |point, _| point.double());
+        let points = blst_p1::normalize_all(&[base, shifted]);
+        OpaqueTable(Box::new(Table::new::<blst_p1>(
+            *self,
+            &points,
+            BASE_WINDOW_BITS,
+        )))
+    }
+
+    fn compute_commitments(
+        &self,
+        points: &[blst_p1_affine],
+        commitments: &[Commitment],
+    ) -> Vec<blst_p1> {
+        let point_table = Table::new::<blst_p1>(*self, points, SHARE_WINDOW_BITS);
+        let mut columns = [const { Vec::new() }; 3];
+        for (index, commitment) in commitments.iter().enumerate() {
+            let base = commitment.base.get_table();
+            let [bottom, top] = Split::from_scalar(commitment.response).split_words();
+            columns[0].push(base.get_term(0, bottom));
+            columns[1].push(base.get_term(1, top));
+            columns[2].push(point_table.get_term(index, commitment.challenge.into()));
+        }
+        sum_rows::<blst_p1, _, 3>(*self, columns.each_ref().map(Vec::as_slice), 64)
+    }
 }

@@ -2,20 +2,21 @@
 
 mod engine;
 mod group;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod multiply;
 mod native;
 mod portable;
 mod split;
 
-use blst::{blst_p1, blst_p1_affine, blst_p2_affine};
+use blst::{blst_p1, blst_p1_affine};
 pub use group::{G1, G2};
 pub use native::Scalar;
 
 use self::{
+    engine::{Commitment, Engine, OpaqueTable, select_engine},
     group::{Subgroup, multiply_small},
-    multiply::Table,
     native::{CurvePoint, Lines},
-    portable::Portable,
     split::{EIGENVALUE, Split},
 };
 use crate::{
@@ -40,13 +41,22 @@ pub type PortableBls = Bls12<false>;
 pub struct UncheckedPoint(blst_p1_affine);
 
 impl<const ALLOW_IFMA: bool> Bls12<ALLOW_IFMA> {
+    /// Returns the name of the arithmetic that this CPU runs: `avx512-ifma` or `portable`.
+    pub fn get_arithmetic_name() -> &'static str {
+        select_engine(ALLOW_IFMA).name
+    }
+
+    fn get_engine() -> &'static dyn Engine {
+        select_engine(ALLOW_IFMA).engine
+    }
+
     fn sum_points(
         points: &[UncheckedPoint],
         scalars: impl Iterator<Item = Split>,
         bit_count: u32,
     ) -> G1 {
         let points: Vec<_> = points.iter().map(|point| point.0).collect();
-        let sum = engine::sum_points(Portable, &points, scalars, bit_count);
+        let sum = Self::get_engine().sum_points(&points, &Vec::from_iter(scalars), bit_count);
         Subgroup(multiply_small(&sum, Self::COFACTOR))
     }
 }
@@ -56,8 +66,8 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     type G1 = G1;
     type G2 = G2;
     type Point = UncheckedPoint;
-    type BaseTable = Table<blst_p1_affine>;
-    type KeyTable = Table<blst_p2_affine>;
+    type BaseTable = OpaqueTable;
+    type KeyTable = OpaqueTable;
     type PreparedKey = Lines;
 
     /// The effective cofactor of RFC 9380: the exponent of the curve's quotient by G1.
@@ -84,7 +94,7 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     }
 
     fn get_min_batch_size() -> usize {
-        10
+        select_engine(ALLOW_IFMA).min_batch_size
     }
 
     fn convert_weight(weight: Weight) -> Scalar {
@@ -113,23 +123,34 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
 
     fn build_key_table(keys: &[G2]) -> Self::KeyTable {
         let keys: Vec<_> = keys.iter().map(|key| key.0).collect();
-        engine::build_key_table(Portable, &keys)
+        Self::get_engine().build_key_table(&keys)
     }
 
     fn sum_keys(table: &Self::KeyTable, signers: &[u16], weights: &[Weight]) -> G2 {
-        Subgroup(engine::sum_keys(Portable, table, signers, weights))
+        Subgroup(Self::get_engine().sum_keys(table, signers, weights))
     }
 
     fn build_base_table(base: G1) -> Self::BaseTable {
-        engine::build_base_table(Portable, base.0)
+        Self::get_engine().build_base_table(base.0)
     }
 
     fn compute_commitments(equations: &[Equation<Self>]) -> Vec<ShareBytes> {
         let points: Vec<_> = equations.iter().map(|equation| equation.point.0).collect();
-        let inputs = equations
-            .iter()
-            .map(|equation| (equation.base, equation.response, equation.challenge));
-        let commitments = engine::compute_commitments(Portable, &points, inputs);
+        let commitments: Vec<_> = (equations.iter())
+            .map(
+                |&Equation {
+                     base,
+                     response,
+                     challenge,
+                     ..
+                 }| Commitment {
+                    base,
+                    response,
+                    challenge,
+                },
+            )
+            .collect();
+        let commitments = Self::get_engine().compute_commitments(&points, &commitments);
         let commitments = blst_p1::normalize_all(&commitments);
         commitments
             .iter()

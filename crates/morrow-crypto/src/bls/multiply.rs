@@ -18,13 +18,14 @@ pub struct Addend<'a, E> {
 pub trait Backend<P: CurvePoint>: Copy {
     const LANE_COUNT: usize;
     /// One point of a table.
-    type Entry;
+    type Entry: Send + Sync + 'static;
     /// One point per lane.
     type Vector;
 
     fn get_identity(self) -> Self::Vector;
     fn double(self, vector: &mut Self::Vector);
-    fn apply_endomorphism(self, vector: &mut Self::Vector);
+    /// Multiplies the G1 or G2 component by λ, or by 1/λ.
+    fn apply_endomorphism(self, vector: &mut Self::Vector, is_inverse: bool);
     /// Adds `addends[i]` to lane i. There are at most `LANE_COUNT` addends.
     fn add_lanes(self, vector: &mut Self::Vector, addends: &[Addend<Self::Entry>]);
     /// Adds every addend to some lane.
@@ -76,7 +77,12 @@ impl<'a, E> Term<'a, E> {
         (self.row.len() - 1).ilog2() + 1
     }
 
-    fn get_addend(&self, half: i128, bit: u32) -> Addend<'a, E> {
+    fn get_addend(&self, is_high: bool, bit: u32) -> Addend<'a, E> {
+        let half = if is_high {
+            self.scalar.high
+        } else {
+            self.scalar.low
+        };
         let digit = get_digit(half, bit, self.get_window_bits());
         Addend {
             entry: &self.row[digit.unsigned_abs() as usize],
@@ -100,8 +106,9 @@ fn accumulate<P: CurvePoint, B: Backend<P>>(
             .first()
             .is_some_and(|term| bit.is_multiple_of(term.get_window_bits()))
     };
-    // Adding the high halves, applying the endomorphism φ and adding the low halves also applies φ
-    // to the earlier sum. Two more applications undo that, since φ³ is the identity.
+    // While `is_high` holds, `sum` is the true sum divided by λ, so that high halves add to it
+    // directly. Alternating the order of the halves needs one endomorphism per window.
+    let mut is_high = true;
     let mut has_started = false;
     for bit in (0..bit_count).rev() {
         if has_started {
@@ -111,19 +118,20 @@ fn accumulate<P: CurvePoint, B: Backend<P>>(
             continue;
         }
         has_started = true;
-        backend.apply_endomorphism(&mut sum);
-        for get_half in [|scalar: Split| scalar.high, |scalar: Split| scalar.low] {
-            backend.apply_endomorphism(&mut sum);
+        for is_second_half in [false, true] {
+            if is_second_half {
+                is_high = !is_high;
+                backend.apply_endomorphism(&mut sum, is_high);
+            }
             for column in columns.iter().filter(|column| is_due(column, bit)) {
                 addends.clear();
-                addends.extend(
-                    column
-                        .iter()
-                        .map(|term| term.get_addend(get_half(term.scalar), bit)),
-                );
+                addends.extend(column.iter().map(|term| term.get_addend(is_high, bit)));
                 add_column(backend, &mut sum, &addends);
             }
         }
+    }
+    if is_high {
+        backend.apply_endomorphism(&mut sum, false);
     }
     backend.extract_lanes(&sum)
 }

@@ -29,8 +29,8 @@ impl<P: CurvePoint> Backend<P> for Portable {
         *vector = vector.double();
     }
 
-    fn apply_endomorphism(self, vector: &mut P) {
-        *vector = vector.apply_endomorphism();
+    fn apply_endomorphism(self, vector: &mut P, is_inverse: bool) {
+        *vector = vector.apply_endomorphism(is_inverse);
     }
 
     fn add_lanes(self, vector: &mut P, addends: &[Addend<P::Affine>]) {

@@ -2,10 +2,14 @@
 
 #![allow(unsafe_code)]
 
+#[cfg(target_arch = "x86_64")]
+mod dispatch;
 mod pairing;
 mod point;
 mod scalar;
 
+#[cfg(target_arch = "x86_64")]
+pub use dispatch::{Ifma, get_words};
 pub use pairing::{Lines, check_pairing, compute_lines};
 pub use point::{CurvePoint, decode_uncompressed, encode_uncompressed, hash_to_g1};
 pub use scalar::Scalar;

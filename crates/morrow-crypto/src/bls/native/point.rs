@@ -24,10 +24,10 @@ pub trait CurvePoint: Copy + Default + Eq + Send + Sync + 'static {
     fn normalize_all(points: &[Self]) -> Vec<Self::Affine>;
     /// Shares one inversion between the additions of each level of the sum.
     fn sum_all(points: &[Self::Affine]) -> Self;
-    /// Returns β, the cube root of unity for which `(βx, y) = λ(x, y)` in the subgroup.
-    fn get_cube_root() -> blst_fp;
-    /// Returns `(βx, y)`.
-    fn apply_endomorphism(&self) -> Self;
+    /// Returns β, the cube root of unity for which `(βx, y) = λ(x, y)` in the subgroup, or 1/β.
+    fn get_cube_root(is_inverse: bool) -> blst_fp;
+    /// Returns `(βx, y)`, or `(x/β, y)`.
+    fn apply_endomorphism(&self, is_inverse: bool) -> Self;
     /// Constant-time, and correct only in the subgroup.
     fn multiply(&self, scalar: Scalar) -> Self;
     fn compress(&self) -> Self::Compressed;
@@ -126,20 +126,21 @@ macro_rules! implement_point {
                 output
             }
 
-            fn get_cube_root() -> blst_fp {
-                static CUBE_ROOT: LazyLock<blst_fp> = LazyLock::new(|| {
+            fn get_cube_root(is_inverse: bool) -> blst_fp {
+                static CUBE_ROOTS: LazyLock<[blst_fp; 2]> = LazyLock::new(|| {
                     let generator = $point::generator();
                     let image = generator.multiply(Scalar::from_u128(EIGENVALUE));
                     let [mut x, mut image_x] = [generator.to_affine().x, image.to_affine().x];
                     let (x, image_x) = (x.get_components()[0], image_x.get_components()[0]);
                     let inverse = call_blst!(blst_fp_inverse, &x);
-                    call_blst!(blst_fp_mul, &image_x, &inverse)
+                    let root = call_blst!(blst_fp_mul, &image_x, &inverse);
+                    [root, call_blst!(blst_fp_inverse, &root)]
                 });
-                *CUBE_ROOT
+                CUBE_ROOTS[usize::from(is_inverse)]
             }
 
-            fn apply_endomorphism(&self) -> Self {
-                let (mut image, cube_root) = (*self, Self::get_cube_root());
+            fn apply_endomorphism(&self, is_inverse: bool) -> Self {
+                let (mut image, cube_root) = (*self, Self::get_cube_root(is_inverse));
                 for component in image.x.get_components() {
                     *component = call_blst!(blst_fp_mul, component, &cube_root);
                 }
