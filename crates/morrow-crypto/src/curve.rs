@@ -71,11 +71,13 @@ pub trait Group<S>: Element + Mul<S, Output = Self> {
 ///
 /// On BLS12-381 all 2^128 values are distinct, and multiplying by one takes only 64 doublings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
 pub struct Weight {
     pub low: i64,
     pub high: i64,
 }
 
+#[allow(missing_docs)]
 impl Weight {
     pub const ONE: Self = Self { low: 1, high: 0 };
 
@@ -98,6 +100,7 @@ impl Weight {
 }
 
 /// One equation of a proof, whose commitment is `response * base + challenge * point`.
+#[allow(missing_docs)]
 pub struct Equation<'a, C: Curve> {
     pub base: &'a C::BaseTable,
     pub point: C::Point,

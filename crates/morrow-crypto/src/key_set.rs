@@ -33,7 +33,7 @@ pub struct KeySet<C: Curve> {
     pub(crate) certificate_key: CertificateKey<C>,
     pub(crate) min_batch_size: usize,
     /// Takes the place of the verifier's share check and of the memory of offenders.
-    pub(crate) replaced_share_check: Option<ShareCheckFn<C>>,
+    pub(crate) replaced_share_check: Option<Box<dyn ShareCheckFn<C>>>,
 }
 
 impl<C: Curve> KeySet<C> {

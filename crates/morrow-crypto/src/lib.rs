@@ -7,6 +7,8 @@
 //! `docs/cryptography.md` has the equations and the soundness arguments.
 
 mod batch;
+#[cfg(feature = "simulation")]
+pub mod benchmark;
 mod bls;
 mod certificate;
 mod collector;
@@ -28,7 +30,7 @@ mod traits;
 mod transcript;
 mod wire;
 
-pub use bls::{Bls, G1, G2, PortableBls, SIGNATURE_CIPHERSUITE, Scalar};
+pub use bls::{Bls, Bls12, G1, G2, PortableBls, SIGNATURE_CIPHERSUITE, Scalar};
 pub use certificate::GroupVerifier;
 pub use collector::{RoundProgress, ShareCollector};
 pub use curve::{Curve, Element, Field, Group};

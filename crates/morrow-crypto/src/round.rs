@@ -85,12 +85,14 @@ impl<C: Curve> Candidate<C> {
 }
 
 /// Returns one verdict per candidate.
-pub(crate) type ShareCheckFn<C> = fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool>;
+pub(crate) trait ShareCheckFn<C: Curve>: Fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool> + Send + Sync + 'static {}
+
+impl<C: Curve, F> ShareCheckFn<C> for F where F: Fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool> + Send + Sync + 'static {}
 
 /// The state of one running job.
 pub(crate) struct JobRun<'a, C: Curve> {
     keys: &'a KeySet<C>,
-    statement: Arc<HashedStatement<C>>,
+    pub statement: Arc<HashedStatement<C>>,
     random: RandomStream,
     votes: RoundVotes,
     rejected: Vec<Rejected>,
@@ -142,7 +144,7 @@ impl<'a, C: Curve> JobRun<'a, C> {
                 0 => self.check_pending(),
                 missing_count => {
                     let suspects = self.votes.suspects.drain(..missing_count).collect();
-                    self.check_votes(suspects, Self::check_proofs);
+                    self.check_votes(suspects, &Self::check_proofs);
                 }
             }
         }
@@ -151,15 +153,11 @@ impl<'a, C: Curve> JobRun<'a, C> {
 
     fn check_pending(&mut self) {
         let pending = mem::take(&mut self.votes.pending);
-        self.check_votes(
-            pending,
-            self.keys
-                .replaced_share_check
-                .unwrap_or(Self::check_batch_then_proofs),
-        );
+        let replacement = self.keys.replaced_share_check.as_deref();
+        self.check_votes(pending, replacement.unwrap_or(&Self::check_batch_then_proofs));
     }
 
-    fn check_votes(&mut self, votes: Vec<Vote>, check_shares: ShareCheckFn<C>) {
+    fn check_votes(&mut self, votes: Vec<Vote>, check_shares: &dyn ShareCheckFn<C>) {
         let mut candidates = Vec::with_capacity(votes.len());
         for vote in self.check_identities(votes) {
             match Candidate::decode(vote, &self.statement) {

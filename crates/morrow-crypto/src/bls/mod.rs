@@ -40,6 +40,14 @@ pub type PortableBls = Bls12<false>;
 #[derive(Clone, Copy)]
 pub struct UncheckedPoint(blst_p1_affine);
 
+#[cfg(feature = "simulation")]
+impl UncheckedPoint {
+    /// Returns the point if it lies in G1.
+    pub(crate) fn check_subgroup(&self) -> Option<G1> {
+        blst_p1::check_subgroup(&self.0).map(Subgroup)
+    }
+}
+
 impl<const ALLOW_IFMA: bool> Bls12<ALLOW_IFMA> {
     /// Returns the name of the arithmetic that this CPU runs: `avx512-ifma` or `portable`.
     pub fn get_arithmetic_name() -> &'static str {

@@ -27,7 +27,7 @@ impl<C: Curve> KeySet<C> {
             Weakening::SummedBatch => self.replace_share_check(check_plain_sum),
             Weakening::Bisection => self.replace_share_check(check_by_bisection),
             Weakening::UnverifiedInterpolation => {
-                self.replace_share_check(|_, candidates| vec![true; candidates.len()])
+                self.replace_share_check(accept_all)
             }
             Weakening::SummedCertificate => {
                 self.certificate_key.derive_seed_weight = |_, _, _| C::Scalar::from_u64(1);
@@ -36,10 +36,14 @@ impl<C: Curve> KeySet<C> {
         }
     }
 
-    pub(crate) fn replace_share_check(mut self, check_shares: ShareCheckFn<C>) -> Self {
-        self.replaced_share_check = Some(check_shares);
+    pub(crate) fn replace_share_check(mut self, check_shares: impl ShareCheckFn<C>) -> Self {
+        self.replaced_share_check = Some(Box::new(check_shares));
         self
     }
+}
+
+fn accept_all<C: Curve>(_: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
+ vec![true; candidates.len()]
 }
 
 fn check_plain_sum<C: Curve>(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {

@@ -30,6 +30,8 @@ pub trait CurvePoint: Copy + Default + Eq + Send + Sync + 'static {
     fn apply_endomorphism(&self, is_inverse: bool) -> Self;
     /// Constant-time, and correct only in the subgroup.
     fn multiply(&self, scalar: Scalar) -> Self;
+    /// Accepts only subgroup points other than the identity.
+    fn check_subgroup(point: &Self::Affine) -> Option<Self>;
     fn compress(&self) -> Self::Compressed;
     /// Accepts only the canonical encoding of a subgroup point other than the identity.
     fn decompress(bytes: &Self::Compressed) -> Option<Self>;
@@ -164,12 +166,15 @@ macro_rules! implement_point {
             fn decompress(bytes: &Self::Compressed) -> Option<Self> {
                 let mut affine = $affine::default();
                 // SAFETY: `bytes` has the length of a compressed point, and `affine` is live.
-                let is_valid = unsafe {
-                    $decompress(&mut affine, bytes.as_ptr()) == BLST_ERROR::BLST_SUCCESS
-                        && $is_in_subgroup(&affine)
-                };
-                let point = Self::default().add_affine(&affine);
-                (is_valid && !point.is_identity()).then_some(point)
+                let status = unsafe { $decompress(&mut affine, bytes.as_ptr()) };
+                (status == BLST_ERROR::BLST_SUCCESS).then(|| Self::check_subgroup(&affine))?
+            }
+
+            fn check_subgroup(affine: &$affine) -> Option<Self> {
+                // SAFETY: the function reads one live point.
+                let is_in_subgroup = unsafe { $is_in_subgroup(affine) };
+                let point = Self::default().add_affine(affine);
+                (is_in_subgroup && !point.is_identity()).then_some(point)
             }
         }
     };
