@@ -85,9 +85,15 @@ impl<C: Curve> Candidate<C> {
 }
 
 /// Returns one verdict per candidate.
-pub(crate) trait ShareCheckFn<C: Curve>: Fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool> + Send + Sync + 'static {}
+pub(crate) trait ShareCheckFn<C: Curve>:
+    Fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool> + Send + Sync + 'static
+{
+}
 
-impl<C: Curve, F> ShareCheckFn<C> for F where F: Fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool> + Send + Sync + 'static {}
+impl<C: Curve, F> ShareCheckFn<C> for F where
+    F: Fn(&mut JobRun<C>, &[Candidate<C>]) -> Vec<bool> + Send + Sync + 'static
+{
+}
 
 /// The state of one running job.
 pub(crate) struct JobRun<'a, C: Curve> {
@@ -154,7 +160,10 @@ impl<'a, C: Curve> JobRun<'a, C> {
     fn check_pending(&mut self) {
         let pending = mem::take(&mut self.votes.pending);
         let replacement = self.keys.replaced_share_check.as_deref();
-        self.check_votes(pending, replacement.unwrap_or(&Self::check_batch_then_proofs));
+        self.check_votes(
+            pending,
+            replacement.unwrap_or(&Self::check_batch_then_proofs),
+        );
     }
 
     fn check_votes(&mut self, votes: Vec<Vote>, check_shares: &dyn ShareCheckFn<C>) {

@@ -34,6 +34,7 @@ macro_rules! define_commands {
 }
 
 define_commands! {
+    Bench => bench,
     Completions => completions,
 }
 

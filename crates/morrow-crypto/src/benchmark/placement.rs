@@ -34,13 +34,24 @@ impl Placement {
         match invalid_count {
             0 => &[Spread],
             1 => &[Spread, InvalidIdentityFirst, Late],
-            _ => &[Spread, SuccessiveBatches, OneAtATime, InvalidIdentityFirst, Late],
+            _ => &[
+                Spread,
+                SuccessiveBatches,
+                OneAtATime,
+                InvalidIdentityFirst,
+                Late,
+            ],
         }
     }
 
     /// Returns the kind of each arriving vote. `invalid_count` is at most `validator_count - quorum`
     /// and at most `quorum`.
-    pub fn arrange_votes(self, validator_count: usize, quorum: usize, invalid_count: usize) -> Vec<VoteKind> {
+    pub fn arrange_votes(
+        self,
+        validator_count: usize,
+        quorum: usize,
+        invalid_count: usize,
+    ) -> Vec<VoteKind> {
         let mut kinds = vec![VoteKind::Valid; validator_count];
         let (mut start, mut batch_size, mut remaining_count) = (0, quorum, invalid_count);
         if self == Self::Late {

@@ -72,7 +72,12 @@ pub struct Benchmark<const ALLOW_IFMA: bool> {
 
 impl<const ALLOW_IFMA: bool> Benchmark<ALLOW_IFMA> {
     /// Derives every key from `seed`, and builds the tables of `designs`.
-    pub fn new(validator_count: usize, quorum: usize, designs: &[Design], seed: [u8; 32]) -> Result<Self, BenchmarkError> {
+    pub fn new(
+        validator_count: usize,
+        quorum: usize,
+        designs: &[Design],
+        seed: [u8; 32],
+    ) -> Result<Self, BenchmarkError> {
         let dealing = deal_keys::<Bls12<ALLOW_IFMA>>(validator_count, quorum, seed);
         let (mut signers, mut identities) = (Vec::new(), Vec::new());
         for (index, share) in (0u16..).zip(&dealing.shares) {
@@ -92,16 +97,34 @@ impl<const ALLOW_IFMA: bool> Benchmark<ALLOW_IFMA> {
             };
             verifiers.push((design, keys));
         }
-        Ok(Self { dealing, signers, verifiers, seed })
+        Ok(Self {
+            dealing,
+            signers,
+            verifiers,
+            seed,
+        })
     }
 
     /// Signs a statement and shuffles the senders, both differently for each `round_index`.
-    pub fn create_round(&self, round_index: u64, has_seed: bool, invalid_count: usize, placement: Placement) -> Round {
+    pub fn create_round(
+        &self,
+        round_index: u64,
+        has_seed: bool,
+        invalid_count: usize,
+        placement: Placement,
+    ) -> Round {
         let entropy = hash_parts(&[&self.seed, &round_index.to_be_bytes()]).0;
-        let statement = Statement { vote: entropy.repeat(4), seed: has_seed.then(|| entropy.repeat(2)) };
+        let statement = Statement {
+            vote: entropy.repeat(4),
+            seed: has_seed.then(|| entropy.repeat(2)),
+        };
         let mut senders: Vec<_> = (0..self.signers.len() as u16).collect();
         senders.sort_by_cached_key(|sender| hash_parts(&[&entropy, &sender.to_be_bytes()]));
-        let kinds = placement.arrange_votes(senders.len(), self.dealing.public.get_quorum(), invalid_count);
+        let kinds = placement.arrange_votes(
+            senders.len(),
+            self.dealing.public.get_quorum(),
+            invalid_count,
+        );
         let votes = senders.into_iter().zip(kinds).map(|(sender, kind)| {
             let signer = &self.signers[usize::from(sender)];
             let mut shares = match kind {
@@ -111,13 +134,22 @@ impl<const ALLOW_IFMA: bool> Benchmark<ALLOW_IFMA> {
             if kind == VoteKind::InvalidIdentity {
                 shares.identity.0[32] ^= 1;
             }
-            (sender, kind, borsh::to_vec(&shares).expect("writing to a Vec cannot fail"))
+            (
+                sender,
+                kind,
+                borsh::to_vec(&shares).expect("writing to a Vec cannot fail"),
+            )
         });
         let expected = CombinedSignature {
             vote: self.dealing.sign(&statement.vote),
             seed: statement.seed.as_ref().map(|seed| self.dealing.sign(seed)),
         };
-        Round { votes: votes.collect(), statement, expected, entropy }
+        Round {
+            votes: votes.collect(),
+            statement,
+            expected,
+            entropy,
+        }
     }
 
     /// Times one validator's own vote in `round`.
@@ -130,18 +162,29 @@ impl<const ALLOW_IFMA: bool> Benchmark<ALLOW_IFMA> {
     /// # Panics
     ///
     /// If `design` was not passed to [`Self::new`].
-    pub fn measure_round(&self, round: &Round, design: Design, scope: Scope) -> Result<Measurement, BenchmarkError> {
-        let (_, verifier) = (self.verifiers.iter().find(|entry| entry.0 == design)).expect("the design has a key set");
+    pub fn measure_round(
+        &self,
+        round: &Round,
+        design: Design,
+        scope: Scope,
+    ) -> Result<Measurement, BenchmarkError> {
+        let (_, verifier) = (self.verifiers.iter().find(|entry| entry.0 == design))
+            .expect("the design has a key set");
         let quorum = self.dealing.public.get_quorum();
         let (mut result, cpu_time) = measure_cpu_time(|| run_round(verifier, round, quorum, scope));
-        let invalid_votes = round.votes[..result.received_count].iter().filter(|vote| vote.1 != VoteKind::Valid);
+        let invalid_votes = round.votes[..result.received_count]
+            .iter()
+            .filter(|vote| vote.1 != VoteKind::Valid);
         let mut expected_offenders: Vec<_> = invalid_votes.map(|vote| vote.0).collect();
         expected_offenders.sort_unstable();
         result.offenders.sort_unstable();
         if result.combined != Some(round.expected) || result.offenders != expected_offenders {
             return Err(BenchmarkError::WrongResult { design });
         }
-        Ok(Measurement { cpu_time, attributed_count: result.offenders.len() })
+        Ok(Measurement {
+            cpu_time,
+            attributed_count: result.offenders.len(),
+        })
     }
 }
 
@@ -163,11 +206,15 @@ fn run_round(verifier: &dyn Verifier, round: &Round, quorum: usize, scope: Scope
         let entropy = || hash_parts(&[&round.entropy, bytes]).0;
         let job = match collector.has_job() {
             true => collector.take_job(entropy()),
-            false => is_last.then(|| collector.take_late_job(entropy())).flatten(),
+            false => is_last
+                .then(|| collector.take_late_job(entropy()))
+                .flatten(),
         };
         if let Some(job) = job {
             let progress = collector.complete(verifier.check_shares(job));
-            result.offenders.extend(progress.rejected.iter().map(|rejected| rejected.signer));
+            result
+                .offenders
+                .extend(progress.rejected.iter().map(|rejected| rejected.signer));
             result.combined = result.combined.or(progress.combined);
         }
         if scope == Scope::Quorum && result.combined.is_some() {
@@ -182,22 +229,34 @@ fn create_individual_check<const ALLOW_IFMA: bool>(
     signers: &[ShareSigner<Bls12<ALLOW_IFMA>>],
 ) -> impl ShareCheckFn<Bls12<ALLOW_IFMA>> + use<ALLOW_IFMA> {
     let prepare_key = |secret: Scalar| Bls12::<ALLOW_IFMA>::prepare_key(G2::generator() * secret);
-    let keys: Vec<_> = signers.iter().map(|signer| prepare_key(*signer.secret)).collect();
+    let keys: Vec<_> = signers
+        .iter()
+        .map(|signer| prepare_key(*signer.secret))
+        .collect();
     move |run: &mut JobRun<Bls12<ALLOW_IFMA>>, candidates: &[Candidate<Bls12<ALLOW_IFMA>>]| {
         let verdicts = candidates.iter().map(|candidate| {
             let key = &keys[usize::from(candidate.source.signer)];
-            let mut shares = [(candidate.vote, run.statement.vote)].into_iter().chain(candidate.seed.zip(run.statement.seed));
+            let mut shares = [(candidate.vote, run.statement.vote)]
+                .into_iter()
+                .chain(candidate.seed.zip(run.statement.seed));
             shares.all(|(share, message)| {
-                (share.check_subgroup()).is_some_and(|share| Bls12::<ALLOW_IFMA>::check_pairing(share, message, key))
+                (share.check_subgroup())
+                    .is_some_and(|share| Bls12::<ALLOW_IFMA>::check_pairing(share, message, key))
             })
         });
         verdicts.collect()
     }
 }
 
-fn check_by_signer_pairing<C: Curve>(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
+fn check_by_signer_pairing<C: Curve>(
+    run: &mut JobRun<C>,
+    candidates: &[Candidate<C>],
+) -> Vec<bool> {
     if candidates.len() > 1 && run.check_random_batch(candidates) {
         return vec![true; candidates.len()];
     }
-    candidates.chunks(1).map(|candidate| run.check_random_batch(candidate)).collect()
+    candidates
+        .chunks(1)
+        .map(|candidate| run.check_random_batch(candidate))
+        .collect()
 }

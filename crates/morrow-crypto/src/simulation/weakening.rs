@@ -26,9 +26,7 @@ impl<C: Curve> KeySet<C> {
         match weakening {
             Weakening::SummedBatch => self.replace_share_check(check_plain_sum),
             Weakening::Bisection => self.replace_share_check(check_by_bisection),
-            Weakening::UnverifiedInterpolation => {
-                self.replace_share_check(accept_all)
-            }
+            Weakening::UnverifiedInterpolation => self.replace_share_check(accept_all),
             Weakening::SummedCertificate => {
                 self.certificate_key.derive_seed_weight = |_, _, _| C::Scalar::from_u64(1);
                 self
@@ -43,7 +41,7 @@ impl<C: Curve> KeySet<C> {
 }
 
 fn accept_all<C: Curve>(_: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
- vec![true; candidates.len()]
+    vec![true; candidates.len()]
 }
 
 fn check_plain_sum<C: Curve>(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
