@@ -3,6 +3,7 @@
 //! Standard output holds results, and only JSON with `--json`. Logs and progress go to standard
 //! error. Exit codes: 0 success, 1 the work or a check failed, 2 bad usage.
 
+mod client;
 mod commands;
 mod logging;
 mod output;
@@ -35,6 +36,10 @@ macro_rules! define_commands {
 
 define_commands! {
     Bench => bench,
+    Receipt => receipt,
+    Verify => verify,
+    Status => status,
+    Follow => follow,
     Completions => completions,
 }
 

@@ -2,3 +2,7 @@
 
 pub mod bench;
 pub mod completions;
+pub mod follow;
+pub mod receipt;
+pub mod status;
+pub mod verify;

@@ -1,5 +1,7 @@
 //! `morrow bench`.
 
+pub mod load;
+mod merge;
 #[cfg(feature = "simulation")]
 mod shares;
 
@@ -11,13 +13,18 @@ pub struct Arguments {
 }
 
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant)]
 enum Benchmark {
+    Load(load::Arguments),
+    Merge(merge::Arguments),
     #[cfg(feature = "simulation")]
     Shares(shares::Arguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.benchmark {
+        Benchmark::Load(arguments) => load::run(arguments),
+        Benchmark::Merge(arguments) => merge::run(arguments),
         #[cfg(feature = "simulation")]
         Benchmark::Shares(arguments) => shares::run(arguments),
     }

@@ -1,0 +1,146 @@
+//! The raw results of one shard, in a form that can be merged with other shards.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use morrow_client::Statistics;
+use serde::{Deserialize, Serialize};
+
+/// The version of the histogram file format.
+pub const HISTOGRAM_FORMAT_VERSION: u32 = 1;
+
+/// Durations in microseconds, to three significant digits. Serialized as `[value, count]` pairs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Histogram(hdrhistogram::Histogram<u32>);
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(3).expect("three significant digits are supported"))
+    }
+}
+
+impl Histogram {
+    pub fn record(&mut self, duration_us: u64, count: u64) {
+        let count = u32::try_from(count).unwrap_or(u32::MAX);
+        // The histogram grows on demand, which fails only for durations of thousands of years.
+        if self.0.record_n(duration_us, count).is_err() {
+            self.0.saturating_record_n(duration_us, count);
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (duration_us, count) in Vec::from(other) {
+            self.record(duration_us, count);
+        }
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Histogram {
+    fn from(pairs: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        for (duration_us, count) in pairs {
+            histogram.record(duration_us, count);
+        }
+        histogram
+    }
+}
+
+impl From<Histogram> for Vec<(u64, u64)> {
+    fn from(histogram: Histogram) -> Self {
+        let buckets = histogram.0.iter_recorded();
+        buckets
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value().into()))
+            .collect()
+    }
+}
+
+/// What the shards of one run have in common.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunIdentity {
+    pub seed: u64,
+    pub start_unix_ms: u64,
+    pub shard_count: u64,
+}
+
+/// The cost of one shard's process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardCost {
+    pub index: u64,
+    /// CPU time divided by wall time, from the start of signing to the last outcome.
+    pub cpu_cores: f64,
+    pub available_cores: usize,
+}
+
+/// The results of one or more shards. It is the content of a histogram file.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Measurement {
+    pub format_version: u32,
+    pub run: RunIdentity,
+    pub shards: Vec<ShardCost>,
+    /// The number of distinct transfers with each status.
+    pub status_counts: BTreeMap<String, u64>,
+    /// Scheduled sends of a transfer other than its first.
+    pub retry_count: u64,
+    /// The time of the last receipt, from the start of the run.
+    pub last_receipt_us: u64,
+    pub client: Statistics,
+    /// From the scheduled time to the hand-off to the client library.
+    pub send_lag: Histogram,
+    /// Latency after the warm-up, by bank.
+    pub bank_latencies: BTreeMap<u16, Histogram>,
+    /// Latency by the second of the scheduled send, including the warm-up.
+    pub second_latencies: BTreeMap<u64, Histogram>,
+}
+
+impl Measurement {
+    /// Adds other shards of the same run.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        ensure!(
+            other.run == self.run,
+            "it is from another run: {:?}, expected {:?}",
+            other.run,
+            self.run
+        );
+        for shard in other.shards {
+            ensure!(
+                self.shards.iter().all(|known| known.index != shard.index),
+                "shard {} appears more than once",
+                shard.index
+            );
+            self.shards.push(shard);
+        }
+        for (status, count) in other.status_counts {
+            *self.status_counts.entry(status).or_default() += count;
+        }
+        self.retry_count += other.retry_count;
+        self.last_receipt_us = self.last_receipt_us.max(other.last_receipt_us);
+        self.client.resend_count += other.client.resend_count;
+        self.client.busy_count += other.client.busy_count;
+        self.client.false_answer_count += other.client.false_answer_count;
+        self.client.suspension_count += other.client.suspension_count;
+        self.send_lag.merge(other.send_lag);
+        for (bank, histogram) in other.bank_latencies {
+            self.bank_latencies
+                .entry(bank)
+                .or_default()
+                .merge(histogram);
+        }
+        for (second, histogram) in other.second_latencies {
+            self.second_latencies
+                .entry(second)
+                .or_default()
+                .merge(histogram);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Signs the schedule on a thread pool, ahead of the send times.
+
+use std::borrow::Cow;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use morrow_crypto::{SigningKey, hash_parts};
+use morrow_types::{Network, Transfer, TransferFields, TransferId};
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+
+use super::schedule::{Payment, Schedule, ScheduledSend};
+
+/// These accounts make 78% of the draws from a Zipf law over 10 million, and their keys take 70 MB.
+const CACHED_ACCOUNT_COUNT: usize = 1 << 18;
+/// A slice of the schedule is signed as one job. It ends at either limit.
+const SLICE_DURATION_US: u64 = 100_000;
+const MAX_SLICE_LENGTH: usize = 8192;
+/// With the slice length, this bounds the presigned transfers to 16 million.
+const MAX_QUEUED_SLICES: usize = 2048;
+/// Half of what one core signs, with key derivation, so that the pool has slack.
+const RATE_PER_THREAD: u64 = 10_000;
+
+pub type SignedSlice = Vec<(ScheduledSend, Transfer)>;
+
+/// Derives each transfer's bytes from the seed, the start time and its [`Payment`].
+pub struct Signer {
+    network: Network,
+    seed: u64,
+    start_unix_ms: u64,
+    keys: Vec<OnceLock<Box<SigningKey>>>,
+}
+
+/// Returns the threads that signing needs at `peak_rate`, at most one for each core.
+pub fn choose_thread_count(peak_rate: u64) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    core_count.min(1 + peak_rate.div_ceil(RATE_PER_THREAD) as usize)
+}
+
+/// Returns the time that `thread_count` threads need to sign the busiest second.
+pub fn estimate_lead_time(peak_rate: u64, thread_count: usize) -> Duration {
+    Duration::from_secs_f64(0.1 + peak_rate as f64 / (RATE_PER_THREAD * thread_count as u64) as f64)
+}
+
+impl Signer {
+    pub fn new(network: Network, seed: u64, start_unix_ms: u64) -> Self {
+        let keys = std::iter::repeat_with(OnceLock::new)
+            .take(CACHED_ACCOUNT_COUNT)
+            .collect();
+        Self {
+            network,
+            seed,
+            start_unix_ms,
+            keys,
+        }
+    }
+
+    /// Signs each slice at most `presign` before it is due. Stops when the receiver is dropped.
+    pub fn spawn(
+        self,
+        schedule: Schedule,
+        start: Instant,
+        presign: Duration,
+        thread_count: usize,
+    ) -> Result<mpsc::Receiver<SignedSlice>> {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()?;
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_SLICES);
+        std::thread::Builder::new()
+            .name("signer".to_owned())
+            .spawn(move || {
+                let mut sends = schedule.sends.peekable();
+                while let Some(first) = sends.peek().copied() {
+                    let end_us = first.offset_us + SLICE_DURATION_US;
+                    let slice =
+                        std::iter::from_fn(|| sends.next_if(|send| send.offset_us < end_us));
+                    let slice: Vec<_> = slice.take(MAX_SLICE_LENGTH).collect();
+                    let until_due =
+                        (start + first.get_offset()).saturating_duration_since(Instant::now());
+                    std::thread::sleep(until_due.saturating_sub(presign));
+                    let signed = slice
+                        .into_par_iter()
+                        .map(|send| (send, self.sign(&send.payment)));
+                    if sender
+                        .blocking_send(pool.install(|| signed.collect()))
+                        .is_err()
+                    {
+                        return;
+                    }
+                }
+            })?;
+        Ok(receiver)
+    }
+
+    /// Anyone can derive these keys, so the accounts are fit only for tests.
+    fn get_key(&self, account: u64) -> Cow<'_, SigningKey> {
+        let derive_key = || {
+            SigningKey::from_seed(hash_parts(&[b"morrow/bench/account", &account.to_le_bytes()]).0)
+        };
+        match self.keys.get(account as usize) {
+            Some(cell) => Cow::Borrowed(cell.get_or_init(|| Box::new(derive_key()))),
+            None => Cow::Owned(derive_key()),
+        }
+    }
+
+    fn sign(&self, payment: &Payment) -> Transfer {
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        random.set_stream(!payment.index);
+        let key = self.get_key(payment.sender);
+        let mut fields = TransferFields {
+            id: TransferId::new(
+                self.start_unix_ms + payment.offset_us / 1000,
+                &random.random(),
+            ),
+            sender: key.public_key(),
+            receiver: self.get_key(payment.receiver).public_key(),
+            amount: payment.amount,
+            currency: payment.currency,
+            memo: vec![0; payment.memo_bytes.into()],
+        };
+        random.fill_bytes(&mut fields.memo);
+        fields
+            .sign(&self.network, &key)
+            .expect("memo_bytes was checked against the limit")
+    }
+}

@@ -1,0 +1,83 @@
+//! `morrow status`.
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::client::connection::NodeArguments;
+use crate::client::run_async;
+use crate::output::{print_json, print_line};
+
+/// Print one validator's own report of its state
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    nodes: NodeArguments,
+}
+
+#[derive(Serialize)]
+struct StatusReport {
+    network_id: String,
+    validator: u32,
+    is_ready: bool,
+    is_voting: bool,
+    view: u64,
+    leader: u32,
+    finalized_height: u64,
+    durable_height: u64,
+    pending_transfer_count: u64,
+    missing_block_count: u64,
+    offenders: Vec<u32>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let connectors = arguments.nodes.get_connectors()?;
+    let status = run_async(1, async { Ok(connectors[0].get_status().await?) })?;
+    let report = StatusReport {
+        network_id: hex::encode(status.network_id),
+        validator: status.validator_index,
+        is_ready: status.is_ready,
+        is_voting: status.is_voting,
+        view: status.view,
+        leader: status.leader,
+        finalized_height: status.finalized_height,
+        durable_height: status.durable_height,
+        pending_transfer_count: status.pending_transfer_count,
+        missing_block_count: status.missing_block_count,
+        offenders: status.offenders,
+    };
+    if arguments.json {
+        return print_json(&report);
+    }
+    let readiness = if report.is_ready {
+        "ready"
+    } else {
+        "not ready"
+    };
+    let voting = if report.is_voting {
+        "voting"
+    } else {
+        "not voting"
+    };
+    print_line(format_args!(
+        "validator          {} ({readiness}, {voting})\n\
+         network            {}\n\
+         view               {} (leader {})\n\
+         finalized height   {}\n\
+         durable height     {}\n\
+         pending transfers  {}\n\
+         missing blocks     {}\n\
+         offenders          {:?}",
+        report.validator,
+        report.network_id,
+        report.view,
+        report.leader,
+        report.finalized_height,
+        report.durable_height,
+        report.pending_transfer_count,
+        report.missing_block_count,
+        report.offenders,
+    ))
+}
