@@ -3,6 +3,7 @@
 //! The crate has no thread, clock or randomness, so the node and the simulator run the same code.
 //! `docs/storage.md` describes the files.
 
+mod archive;
 mod block_writer;
 mod cache;
 mod data_log;
@@ -28,6 +29,9 @@ mod scrub;
 mod store;
 mod vote_log;
 
+pub use archive::{
+    ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveSummary, export_archive, verify_archive,
+};
 pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;
 pub use disk::{Disk, DiskFile, DiskSpace};

@@ -4,6 +4,8 @@
 //! and becomes durable with the next, so it never overstates. An invalid frame below it is damage,
 //! and one at or above it is a torn tail.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_types::encode;
 
@@ -164,7 +166,8 @@ pub(crate) struct Scan {
     pub is_damaged: bool,
 }
 
-/// Passes each valid frame from `start` on to `visit`. All bytes before `start` are synced.
+/// Passes each valid frame from `synced.start` on to `visit`. The bytes before `synced.end` are
+/// durable, whatever the watermark says.
 ///
 /// A damaged frame header hides the frames up to the watermark. Searching for the next header would
 /// accept one that a client placed in a memo.
@@ -172,13 +175,13 @@ pub(crate) fn scan_frames(
     directory: &Directory,
     file: &File,
     segment: u32,
-    start: u32,
+    synced: Range<u32>,
     mut visit: impl FnMut(FrameKind, Location, &[u8]),
 ) -> Result<Scan> {
     let mut scan = Scan {
         is_damaged: !directory.check_header(file)?,
-        watermark: read_watermark(file)?.unwrap_or(0).max(start),
-        end: start,
+        watermark: read_watermark(file)?.unwrap_or(0).max(synced.end),
+        end: synced.start,
     };
     let limit = file.get_length()?.min(u32::MAX.into());
     let mut payload = Vec::new();
@@ -218,7 +221,8 @@ pub(crate) fn read_values<T: BorshDeserialize>(
         Ok(value) if kind == expected_kind => values.push(value),
         _ => has_invalid_value = true,
     };
-    let mut scan = scan_frames(directory, &file, 0, FIRST_FRAME_OFFSET, visit)?;
+    let synced = FIRST_FRAME_OFFSET..FIRST_FRAME_OFFSET;
+    let mut scan = scan_frames(directory, &file, 0, synced, visit)?;
     scan.is_damaged |= has_invalid_value;
     Ok(Some((values, scan)))
 }

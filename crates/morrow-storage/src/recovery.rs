@@ -1,6 +1,7 @@
 //! Rebuilds the catalog from the manifest and the frames after it, and reads what a start needs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -41,16 +42,21 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
         last_file: None,
         next_segment: manifest.segment,
     };
-    let mut offset = manifest.offset;
-    while replay.next_segment < u32::MAX {
-        let name = get_segment_name(replay.next_segment);
-        match store.directory.open_file(&name)? {
-            Some(file) => replay_segment(store, &mut replay, file, offset)?,
-            None if Some(replay.next_segment) <= last_known_segment => replay.last_file = None,
-            None => break,
+    let open_segment = |number| store.directory.open_file(&get_segment_name(number));
+    let (mut file, mut offset) = (open_segment(manifest.segment)?, manifest.offset);
+    while replay.next_segment < u32::MAX
+        && (file.is_some() || Some(replay.next_segment) <= last_known_segment)
+    {
+        // A segment is complete and synced before the next exists, also while a validator runs.
+        let next_file = open_segment(replay.next_segment + 1)?;
+        replay.last_file = None;
+        if let Some(file) = file {
+            let length = u32::try_from(file.get_length()?).unwrap_or(u32::MAX);
+            let synced_end = next_file.as_ref().map_or(offset, |_| length.max(offset));
+            replay_segment(store, &mut replay, file, offset..synced_end)?;
         }
         replay.next_segment += 1;
-        offset = FIRST_FRAME_OFFSET;
+        (file, offset) = (next_file, FIRST_FRAME_OFFSET);
     }
     Ok(replay)
 }
@@ -68,13 +74,19 @@ fn read_manifest(store: &Store) -> Result<(Manifest, Option<u32>)> {
     Ok((Manifest::new(first_segment), numbers.max()))
 }
 
-fn replay_segment(store: &Store, replay: &mut Replay, file: File, offset: u32) -> Result<()> {
+/// Replays one segment from the start of `synced`, a range that is known to be durable.
+fn replay_segment(
+    store: &Store,
+    replay: &mut Replay,
+    file: File,
+    synced: Range<u32>,
+) -> Result<()> {
     let (directory, segment) = (&store.directory, replay.next_segment);
     let mut entries = BTreeMap::new();
     let visit = |kind, location, payload: &[u8]| {
         entries.extend(apply_frame(store, replay, kind, location, payload));
     };
-    let scan = scan_frames(directory, &file, segment, offset, visit)?;
+    let scan = scan_frames(directory, &file, segment, synced, visit)?;
     if directory.is_writable() {
         let file = LogFile::resume(file, segment, &scan)?;
         replay.last_file = (!scan.is_damaged).then_some(file);

@@ -6,7 +6,9 @@ use morrow_crypto::{
     CombinedSignature, Digest, PublicKey, ShareBytes, ShareProof, Signature, SignedShares,
     ThresholdSignature, hash_parts,
 };
-use morrow_storage::{BlockReader, Lookup, MemoryDisk, Opened, Options, StorageError};
+use morrow_storage::{
+    BlockReader, Disk, Lookup, MemoryDisk, Opened, Options, ScrubCursor, StorageError,
+};
 use morrow_types::{
     Batch, BlockBody, BlockPart, Certificate, CertifiedHeader, DataRecord, DurableBlock, Evidence,
     Finality, HashedBatch, Height, LogHeader, MerkleTree, Network, Parameters, Proposal, Subject,
@@ -276,4 +278,57 @@ pub fn check_block(reader: &BlockReader, block: &DurableBlock) -> Result<(), Sto
         assert_eq!(find_transfer(reader, transfer)?, expected);
     }
     Ok(())
+}
+
+pub fn read_file(disk: &impl Disk, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap().unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+pub fn write_file(disk: &impl Disk, name: &str, bytes: &[u8]) {
+    disk.remove_file(name).unwrap();
+    let file = disk.create_file(name).unwrap();
+    file.write_at(0, bytes).unwrap();
+    file.sync().unwrap();
+    disk.sync_directory().unwrap();
+}
+
+/// Flips one bit of the first copy of `bytes` in the segments.
+pub fn damage_bytes(disk: &MemoryDisk, bytes: &[u8]) {
+    let find = |name: String| {
+        let contents = read_file(disk, &name);
+        let offset = contents
+            .windows(bytes.len())
+            .position(|window| window == bytes)?;
+        Some((name, offset as u64))
+    };
+    let (name, offset) = disk
+        .list_files()
+        .unwrap()
+        .into_iter()
+        .find_map(find)
+        .unwrap();
+    assert!(disk.flip_bit(&name, offset * 8));
+}
+
+/// Runs one pass of the scrub and returns the damaged heights.
+pub fn scrub_blocks(reader: &BlockReader, step_bytes: usize) -> Vec<u64> {
+    let (mut cursor, mut heights) = (ScrubCursor::default(), Vec::new());
+    while cursor.get_pass_count() == 0 {
+        match reader.scrub(&mut cursor, step_bytes) {
+            Err(StorageError::Damaged(height)) => heights.push(height.0),
+            result => result.unwrap(),
+        }
+    }
+    heights
+}
+
+/// Returns a batch whose index no block reaches.
+pub fn create_stray_batch(serial: u64) -> DataRecord {
+    let transfer = create_transfer(START_MS, u64::MAX - 1 - serial, 0);
+    let transfers = [transfer.to_ref()].into_iter().collect();
+    let index = 1_000_000 + serial;
+    DataRecord::Batch(HashedBatch::new(ValidatorIndex(3), index, Digest::ZERO, transfers).batch)
 }

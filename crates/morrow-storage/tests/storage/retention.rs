@@ -1,0 +1,151 @@
+//! Pruning and free space.
+
+use morrow_storage::{Disk, DiskSpace, Options, Resolution, SpaceLevel, StorageError};
+use morrow_types::{DataRecord, Height};
+
+use crate::chain::*;
+
+fn create_options(retention_ms: u64) -> Options {
+    Options {
+        retention_ms: Some(retention_ms),
+        ..create_small_options()
+    }
+}
+
+#[test]
+fn disk_use_stays_flat_although_a_batch_is_never_ordered() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, create_options(100_000)).unwrap();
+    let mut chain = Chain::new(create_network());
+    let evidence = DataRecord::Evidence(create_evidence(1));
+    write_records(&mut opened, &[create_stray_batch(0), evidence]);
+    for _ in 0..500 {
+        write_records(&mut opened, &chain.add_blocks(1, 20, 10_000));
+        assert!(disk.get_used_bytes() < 160_000);
+    }
+    let opened = open_disk(&disk.take_durable_snapshot(), create_options(100_000)).unwrap();
+    assert_eq!(opened.reader.get_first_height(), Height(489));
+    assert_eq!(opened.restored.missing, []);
+    assert_eq!(opened.restored.batches.len(), 1);
+    assert_eq!(opened.restored.evidence.len(), 1);
+    for height in 489..=500 {
+        check_block(&opened.reader, chain.get_block(height)).unwrap();
+    }
+}
+
+#[test]
+fn a_pruned_range_says_pruned_even_after_retention_is_turned_off() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, create_options(0)).unwrap();
+    let mut chain = Chain::new(create_network());
+    write_records(&mut opened, &chain.add_blocks(30, 5, 10_000));
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    assert_eq!(opened.restored.window.last().unwrap().height, Height(24));
+    write_records(&mut opened, &[chain.fetch_block(3)]);
+    let reader = &opened.reader;
+    assert_eq!(reader.get_first_height(), Height(24));
+    assert_eq!(reader.read_chunk(Height(3), 0).unwrap(), None);
+    let pruned = chain.get_block(23).body.get(0).unwrap().to_transfer();
+    assert_eq!(reader.resolve(&pruned).unwrap(), Resolution::Pruned);
+    for (offset_ms, expected) in [
+        (269_999, Resolution::Pruned),
+        (270_000, Resolution::Expired),
+    ] {
+        let absent = create_transfer(START_MS + offset_ms, u64::MAX, 0);
+        assert_eq!(reader.resolve(&absent).unwrap(), expected);
+    }
+}
+
+#[test]
+fn retention_removes_whole_index_files() {
+    let disk = create_disk();
+    let options = Options {
+        retention_ms: Some(0),
+        segment_bytes: 1 << 20,
+        ..Options::default()
+    };
+    let mut opened = open_disk(&disk, options).unwrap();
+    let mut chain = Chain::new(create_network());
+    for _ in 0..220 {
+        write_records(&mut opened, &[(); 300].map(|()| chain.add_block(1_000)));
+    }
+    let names = disk.list_files().unwrap();
+    assert!(
+        names.len() <= 5 && !names.contains(&"index-0000000000.bin".into()),
+        "{names:?}"
+    );
+}
+
+#[test]
+fn a_filling_disk_warns_then_stops_and_a_retention_period_frees_it() {
+    let disk = create_disk();
+    disk.set_capacity(Some(500_000));
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    let mut chain = Chain::new(create_network());
+    let mut levels = Vec::new();
+    while levels.last() != Some(&SpaceLevel::Exhausted) {
+        write_records(&mut opened, &chain.add_blocks(1, 10, 10_000));
+        levels.push(opened.reader.check_space().unwrap().0);
+    }
+    levels.dedup();
+    assert_eq!(
+        levels,
+        [
+            SpaceLevel::Sufficient,
+            SpaceLevel::Low,
+            SpaceLevel::Exhausted
+        ]
+    );
+    let opened = open_disk(&disk, create_options(0)).unwrap();
+    assert_eq!(
+        opened.reader.check_space().unwrap().0,
+        SpaceLevel::Sufficient
+    );
+}
+
+#[test]
+fn a_full_disk_fails_the_write_and_loses_nothing_synced() {
+    let disk = create_disk();
+    disk.set_capacity(Some(100_000));
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    let mut chain = Chain::new(create_network());
+    let error = loop {
+        let records = chain.add_blocks(1, 10, 1_000);
+        let result = records
+            .iter()
+            .try_for_each(|record| opened.data_log.append(record));
+        if let Err(error) = result.and_then(|()| opened.data_log.sync()) {
+            break error;
+        }
+    };
+    assert!(matches!(&error, StorageError::Io { .. }));
+    assert!(error.to_string().contains("No space left"), "{error}");
+    disk.set_capacity(None);
+    let reader = open_disk(&disk, create_small_options()).unwrap().reader;
+    for block in &chain.blocks[..chain.blocks.len() - 1] {
+        check_block(&reader, block).unwrap();
+    }
+}
+
+#[test]
+fn explicit_thresholds_replace_the_defaults() {
+    let options = Options {
+        warn_free_bytes: Some(100),
+        stop_free_bytes: Some(10),
+        ..Options::default()
+    };
+    let total_bytes = 1 << 40;
+    let levels = [100, 99, 10, 9].map(|free_bytes| {
+        options.get_space_level(DiskSpace {
+            free_bytes,
+            total_bytes,
+        })
+    });
+    let expected = [
+        SpaceLevel::Sufficient,
+        SpaceLevel::Low,
+        SpaceLevel::Low,
+        SpaceLevel::Exhausted,
+    ];
+    assert_eq!(levels, expected);
+}

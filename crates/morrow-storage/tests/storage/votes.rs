@@ -1,0 +1,220 @@
+//! The vote log: torn tails, damage, pruning and failed syncs.
+
+use morrow_storage::{Disk, DiskFault, MemoryDisk, Options, StorageError};
+use morrow_types::{LogRecord, Subject, View};
+
+use crate::chain::*;
+
+const NAME: &str = "votes.log";
+/// The bytes of the watermark, which is a hint: a log with an invalid one is still whole.
+const WATERMARK: std::ops::Range<usize> = 50..58;
+const INITIAL_FLOOR: LogRecord = LogRecord::VoteFloor(Some(View(0)));
+
+pub fn create_view_records(view: u64) -> [LogRecord; 3] {
+    [
+        LogRecord::Proposal(create_proposal(view)),
+        LogRecord::Certificate(create_certificate(view)),
+        LogRecord::Vote(Subject::Nullify { view: View(view) }),
+    ]
+}
+
+fn restore_log(disk: &MemoryDisk) -> Vec<LogRecord> {
+    open_disk(disk, Options::default()).unwrap().restored.log
+}
+
+fn has_vote_floor(log: &[LogRecord]) -> bool {
+    log.iter().any(|r| matches!(r, LogRecord::VoteFloor(_)))
+}
+
+/// Returns a disk, its four records, and the used part of the file before and after the last record.
+fn write_log() -> (MemoryDisk, Vec<LogRecord>, Vec<u8>, Vec<u8>) {
+    let disk = create_disk();
+    let mut vote_log = open_disk(&disk, Options::default()).unwrap().vote_log;
+    let mut files = Vec::new();
+    for record in create_view_records(1) {
+        vote_log.append(&record).unwrap();
+        vote_log.sync().unwrap();
+        let mut file = read_file(&disk, NAME);
+        file.truncate(u32::from_le_bytes(file[WATERMARK][..4].try_into().unwrap()) as usize);
+        files.push(file);
+    }
+    let records = [&[INITIAL_FLOOR][..], &create_view_records(1)].concat();
+    (disk, records, files.swap_remove(1), files.swap_remove(1))
+}
+
+#[test]
+fn only_an_initialized_directory_has_a_vote_floor() {
+    assert_eq!(
+        restore_log(&create_disk().take_durable_snapshot()),
+        [INITIAL_FLOOR]
+    );
+    let disk = MemoryDisk::new();
+    assert_eq!(restore_log(&disk), []);
+    assert_eq!(restore_log(&disk), []);
+    let result = morrow_storage::initialize(disk, &create_network(), VALIDATOR);
+    assert!(matches!(result, Err(StorageError::AlreadyInitialized(_))));
+}
+
+#[test]
+fn an_unsynced_record_cut_at_every_byte_is_trimmed() {
+    let (disk, records, before, after) = write_log();
+    for length in before.len()..after.len() {
+        for padding in [0, 4096] {
+            let torn = [&before, &after[before.len()..length], &vec![0; padding]].concat();
+            if torn[before.len()..].starts_with(&after[before.len()..]) {
+                continue;
+            }
+            write_file(&disk, NAME, &torn);
+            let mut opened = open_disk(&disk, Options::default()).unwrap();
+            assert_eq!(opened.restored.log, records[..3], "length {length}");
+            opened.vote_log.append(&records[3]).unwrap();
+            opened.vote_log.sync().unwrap();
+            assert_eq!(restore_log(&disk.take_durable_snapshot()), records);
+        }
+    }
+}
+
+#[test]
+fn synced_records_cut_at_every_byte_are_lost_state() {
+    let (disk, _, _, after) = write_log();
+    for length in 0..after.len() {
+        write_file(&disk, NAME, &after[..length]);
+        assert!(!has_vote_floor(&restore_log(&disk)), "length {length}");
+    }
+}
+
+#[test]
+fn every_flipped_bit_is_lost_state_even_in_the_last_record() {
+    let (disk, records, _, after) = write_log();
+    for bit_index in 0..after.len() * 8 {
+        let disk = disk.take_snapshot();
+        assert!(disk.flip_bit(NAME, bit_index as u64));
+        let log = restore_log(&disk);
+        if WATERMARK.contains(&(bit_index / 8)) {
+            assert_eq!(log, records);
+        } else {
+            assert!(
+                log.iter().all(|r| records[1..].contains(r)),
+                "bit {bit_index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn lost_state_survives_a_power_cut_at_every_step_of_the_next_start() {
+    let (damaged, _, before, _) = write_log();
+    damaged.flip_bit(NAME, before.len() as u64 * 8 - 1);
+    for skipped_count in 0.. {
+        let mut is_complete = false;
+        for seed in 0..20 {
+            let disk = damaged.take_snapshot();
+            disk.fail_operation(skipped_count, DiskFault::PowerCut);
+            is_complete = open_disk(&disk, Options::default()).is_ok();
+            disk.lose_power(seed);
+            assert!(!has_vote_floor(&restore_log(&disk)));
+        }
+        if is_complete {
+            break;
+        }
+    }
+    let mut vote_log = open_disk(&damaged, Options::default()).unwrap().vote_log;
+    let floor = LogRecord::VoteFloor(Some(View(7)));
+    vote_log.append(&floor).unwrap();
+    vote_log.sync().unwrap();
+    assert_eq!(restore_log(&damaged).last(), Some(&floor));
+}
+
+#[test]
+fn pruning_bounds_the_file_with_or_without_explicit_compaction() {
+    for (is_compacted, max_bytes) in [(true, 8 << 10), (false, 17 << 10)] {
+        let disk = create_disk();
+        let options = Options {
+            vote_log_bytes: 8 << 10,
+            ..Options::default()
+        };
+        let mut vote_log = open_disk(&disk, options).unwrap().vote_log;
+        for view in 1..=500 {
+            let floor = LogRecord::PruneFloor(View(view).minus(1));
+            for record in create_view_records(view).iter().chain([&floor]) {
+                vote_log.append(record).unwrap();
+            }
+            let sync_count = disk.get_sync_count();
+            vote_log.sync().unwrap();
+            if is_compacted {
+                assert_eq!(disk.get_sync_count(), sync_count + 1);
+                vote_log.compact().unwrap();
+            }
+            assert!(read_file(&disk, NAME).len() <= max_bytes);
+        }
+        let expected = [
+            &[INITIAL_FLOOR][..],
+            &create_view_records(499),
+            &create_view_records(500),
+            &[LogRecord::PruneFloor(View(499))],
+        ];
+        assert_eq!(restore_log(&disk), expected.concat());
+    }
+}
+
+#[test]
+fn a_failed_sync_poisons_each_log_although_the_next_would_succeed() {
+    for fault in [DiskFault::Io, DiskFault::NoSpace] {
+        let disk = create_disk();
+        let mut opened = open_disk(&disk, Options::default()).unwrap();
+        let mut chain = Chain::new(create_network());
+        let (vote, data) = (&create_view_records(1)[0], chain.add_blocks(1, 9, 1_000));
+        opened.vote_log.append(vote).unwrap();
+        data.iter().for_each(|r| opened.data_log.append(r).unwrap());
+        disk.fail_next_sync(fault);
+        assert!(matches!(
+            opened.vote_log.sync(),
+            Err(StorageError::Io { .. })
+        ));
+        disk.fail_next_sync(fault);
+        assert!(matches!(
+            opened.data_log.sync(),
+            Err(StorageError::Io { .. })
+        ));
+
+        let operation_count = disk.get_operation_count();
+        let results = [
+            opened.vote_log.sync(),
+            opened.vote_log.append(vote),
+            opened.vote_log.compact(),
+            opened.data_log.sync(),
+            opened.data_log.append(&data[0]),
+        ];
+        assert!(
+            results
+                .iter()
+                .all(|r| matches!(r, Err(StorageError::Poisoned)))
+        );
+        assert_eq!(disk.get_operation_count(), operation_count);
+        assert_eq!(opened.reader.get_height().0, 0);
+
+        // The restart reads the records from the cache, so it must make them durable.
+        let restarted = open_disk(&disk, Options::default()).unwrap();
+        assert_eq!(restarted.restored.log.last(), Some(vote));
+        assert_eq!(restarted.reader.get_height().0, 1);
+        let durable = open_disk(&disk.take_durable_snapshot(), Options::default()).unwrap();
+        assert_eq!(durable.restored.log, restarted.restored.log);
+        check_block(&durable.reader, chain.get_block(1)).unwrap();
+    }
+}
+
+#[test]
+fn a_deleted_vote_log_is_lost_state_and_keeps_the_blocks() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(
+        &mut opened,
+        &Chain::new(create_network()).add_blocks(2, 3, 1_000),
+    );
+    disk.remove_file(NAME).unwrap();
+    let result = morrow_storage::initialize(disk.clone(), &create_network(), VALIDATOR);
+    assert!(matches!(result, Err(StorageError::AlreadyInitialized(_))));
+    let opened = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(opened.restored.log, []);
+    assert_eq!(opened.reader.get_height().0, 2);
+}
