@@ -142,29 +142,40 @@ fn subtract_limbs(mut left: Limbs, right: &Limbs) -> Limbs {
 
 /// Returns `Σ left * right / R`. Four products of elements below 2^12 p sum to less than
 /// 2^26 p² < R p, so the result is below 2p. No accumulator exceeds 2^59.
-#[inline]
+///
+/// The reduction is a serial chain, so each of its steps is issued between rows of the products.
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn sum_limb_products(pairs: &[(&Limbs, &Limbs)]) -> Limbs {
+fn sum_limb_products<const N: usize, const M: usize>(pairs: [[(&Limbs, &Limbs); M]; N]) -> Limbs {
     let zero = _mm512_setzero_si512();
     let mut sum = [zero; 2 * LIMB_COUNT];
-    for (left, right) in pairs {
-        for_each_limb!(i => { for_each_limb!(j => {
-            sum[i + j] = _mm512_madd52lo_epu64(sum[i + j], left[i], right[j]);
-        }); for_each_limb!(j => {
-            sum[i + j + 1] = _mm512_madd52hi_epu64(sum[i + j + 1], left[i], right[j]);
-        }); });
-    }
     let modulus = broadcast(&MODULUS);
+    macro_rules! add_row {
+        ($i:expr) => {
+            for (left, right) in pairs.as_flattened() {
+                for_each_limb!(j => { sum[$i + j] = _mm512_madd52lo_epu64(sum[$i + j], left[$i], right[j]); });
+                for_each_limb!(j => { sum[$i + j + 1] = _mm512_madd52hi_epu64(sum[$i + j + 1], left[$i], right[j]); });
+            }
+        };
+    }
+    add_row!(0);
     for_each_limb!(i => {
         let quotient = _mm512_madd52lo_epu64(zero, sum[i], _mm512_set1_epi64(REDUCTION_FACTOR as i64));
         // The low product rounds limb i up to a multiple of 2^52, so its carry is known without it.
         let rounded = _mm512_add_epi64(sum[i], _mm512_set1_epi64(LIMB_MASK as i64));
-        sum[i + 1] = _mm512_add_epi64(sum[i + 1], _mm512_srli_epi64::<LIMB_BITS>(rounded));
+        let carry = _mm512_madd52hi_epu64(_mm512_srli_epi64::<LIMB_BITS>(rounded), quotient, modulus[0]);
+        if i + 1 < LIMB_COUNT {
+            add_row!((i + 1) % LIMB_COUNT);
+        }
         for_each_limb!(j => {
             if j > 0 {
                 sum[i + j] = _mm512_madd52lo_epu64(sum[i + j], quotient, modulus[j]);
             }
-            sum[i + j + 1] = _mm512_madd52hi_epu64(sum[i + j + 1], quotient, modulus[j]);
+        });
+        sum[i + 1] = _mm512_add_epi64(sum[i + 1], carry);
+        for_each_limb!(j => {
+            if j > 0 {
+                sum[i + j + 1] = _mm512_madd52hi_epu64(sum[i + j + 1], quotient, modulus[j]);
+            }
         });
     });
     let mut result = [zero; LIMB_COUNT];
@@ -198,13 +209,13 @@ pub fn import_lanes(values: [blst_fp; LANE_COUNT]) -> Limbs {
         let [a, b, c, d, e, f, g, h] = split_limbs(&value.l).map(|limb| limb as i64);
         _mm512_setr_epi64(a, b, c, d, e, f, g, h)
     });
-    sum_limb_products(&[(&transpose(rows), &broadcast(&IMPORT_FACTOR))])
+    sum_limb_products([[(&transpose(rows), &broadcast(&IMPORT_FACTOR))]])
 }
 
 /// Returns fully reduced values.
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub fn export_lanes(limbs: &Limbs) -> [blst_fp; LANE_COUNT] {
-    let mut value = sum_limb_products(&[(limbs, &broadcast(&EXPORT_FACTOR))]);
+    let mut value = sum_limb_products([[(limbs, &broadcast(&EXPORT_FACTOR))]]);
     let difference = propagate_carries(subtract_limbs(value, &broadcast(&MODULUS)));
     let is_reducible = _mm512_cmpge_epi64_mask(difference[LIMB_COUNT - 1], _mm512_setzero_si512());
     for_each_limb!(i => { value[i] = _mm512_mask_blend_epi64(is_reducible, value[i], difference[i]); });
@@ -251,7 +262,7 @@ impl<const D: usize> Element<D> {
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn scale(&mut self, factor: &Constant) {
         for component in &mut self.0 {
-            *component = sum_limb_products(&[(component, &broadcast(factor))]);
+            *component = sum_limb_products([[(component, &broadcast(factor))]]);
         }
     }
 
@@ -261,7 +272,7 @@ impl<const D: usize> Element<D> {
     pub fn sum_products<const N: usize>(pairs: [(&Self, &Self); N]) -> Self {
         if D == 1 {
             return Self(
-                [sum_limb_products(&pairs.map(|(left, right)| (&left.0[0], &right.0[0]))); D],
+                [sum_limb_products(pairs.map(|(left, right)| [(&left.0[0], &right.0[0])])); D],
             );
         }
         let mut negated = [broadcast(&NEGATION_OFFSET); N];
@@ -274,8 +285,8 @@ impl<const D: usize> Element<D> {
             real[i] = [(&left.0[0], &right.0[0]), (&negated[i], &right.0[D - 1])];
             imaginary[i] = [(&left.0[0], &right.0[D - 1]), (&left.0[D - 1], &right.0[0])];
         }
-        let mut components = [sum_limb_products(real.as_flattened()); D];
-        components[D - 1] = sum_limb_products(imaginary.as_flattened());
+        let mut components = [sum_limb_products(real); D];
+        components[D - 1] = sum_limb_products(imaginary);
         Self(components)
     }
 }
