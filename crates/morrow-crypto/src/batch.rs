@@ -29,7 +29,10 @@ pub(crate) fn check_batch<C: Curve>(
         .iter()
         .filter_map(|candidate| candidate.seed)
         .collect();
-    let seed_weight = C::convert_weight(seed_weight);
-    let signature = vote_sum + C::sum_weighted(&seeds, weights) * seed_weight;
-    C::check_pairing(signature, statement.vote + seed_message * seed_weight, &key)
+    let signature = vote_sum + C::apply_weight(C::sum_weighted(&seeds, weights), seed_weight);
+    C::check_pairing(
+        signature,
+        statement.vote + C::apply_weight(seed_message, seed_weight),
+        &key,
+    )
 }

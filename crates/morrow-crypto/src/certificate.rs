@@ -1,20 +1,23 @@
 //! Strict verification of certificate signatures.
 
 use crate::{
-    Bls, CertificateVerifier, CombinedSignature, Curve, Group, GroupKey, KeyError, Statement,
-    ThresholdSignature,
-    round::HashedStatement,
-    transcript::{CERTIFICATE_WEIGHT, derive_scalar},
+    Bls, CertificateVerifier, CombinedSignature, Curve, Digest, Group, GroupKey, KeyError,
+    Statement, ThresholdSignature, Weight, round::HashedStatement, transcript::CERTIFICATE_WEIGHT,
 };
 
 /// Chooses the factor that merges the seed's pairing equation into the vote's.
-pub(crate) type SeedWeightFn<C> =
-    fn(&HashedStatement<C>, &ThresholdSignature, &ThresholdSignature) -> <C as Curve>::Scalar;
+pub(crate) type SeedWeightFn = fn(&Digest, &ThresholdSignature, &ThresholdSignature) -> Weight;
+
+/// A certificate's signatures as points of G1.
+pub(crate) struct SignaturePoints<C: Curve> {
+    pub vote: C::G1,
+    pub seed: Option<C::G1>,
+}
 
 /// The group key, prepared for pairing.
 pub(crate) struct CertificateKey<C: Curve> {
     key: C::PreparedKey,
-    pub derive_seed_weight: SeedWeightFn<C>,
+    pub derive_seed_weight: SeedWeightFn,
 }
 
 impl<C: Curve> CertificateKey<C> {
@@ -23,43 +26,73 @@ impl<C: Curve> CertificateKey<C> {
         Ok(Self {
             key: C::prepare_key(key),
             // The weight depends on both signatures, so no offset between them can be made to cancel.
-            derive_seed_weight: |statement, vote, seed| {
-                derive_scalar::<C>(&[CERTIFICATE_WEIGHT, &statement.digest.0, &vote.0, &seed.0])
+            derive_seed_weight: |statement_digest, vote, seed| {
+                Weight::from_digest(&C::hash_parts(&[
+                    CERTIFICATE_WEIGHT,
+                    &statement_digest.0,
+                    &vote.0,
+                    &seed.0,
+                ]))
             },
         })
     }
 
+    /// Checks a certificate from the network or from disk.
     pub fn verify(&self, statement: &Statement, signature: &CombinedSignature) -> bool {
-        let Some(vote) = C::G1::from_bytes(&signature.vote.0) else {
-            return false;
-        };
-        let Some(seed) = signature
-            .seed
-            .map_or(Some(None), |seed| C::G1::from_bytes(&seed.0).map(Some))
-        else {
-            return false;
-        };
-        self.verify_points(&HashedStatement::new(statement), signature, vote, seed)
+        decode_signature(signature)
+            .and_then(|points| {
+                self.merge_equations(&HashedStatement::new(statement), signature, points)
+            })
+            .is_some_and(|(signature, message)| {
+                C::check_library_pairing(signature, message, &self.key)
+            })
     }
 
-    /// `vote` and `seed` must be the points that `signature` encodes.
-    pub fn verify_points(
+    /// Encodes the result of an interpolation if it is valid, so that an arithmetic fault cannot
+    /// become a certificate.
+    pub fn confirm_result(
         &self,
         statement: &HashedStatement<C>,
-        signature: &CombinedSignature,
-        vote: C::G1,
-        seed: Option<C::G1>,
-    ) -> bool {
-        match (seed.zip(signature.seed), statement.seed) {
-            (None, None) => C::check_pairing(vote, statement.vote, &self.key),
-            (Some((seed, seed_bytes)), Some(seed_message)) => {
-                let weight = (self.derive_seed_weight)(statement, &signature.vote, &seed_bytes);
-                let message = statement.vote + seed_message * weight;
-                C::check_pairing(vote + seed * weight, message, &self.key)
+        points: SignaturePoints<C>,
+    ) -> Option<CombinedSignature> {
+        let encode = |point: C::G1| ThresholdSignature(point.to_bytes());
+        let encoded = CombinedSignature {
+            vote: encode(points.vote),
+            seed: points.seed.map(encode),
+        };
+        let (signature, message) = self.merge_equations(statement, &encoded, points)?;
+        C::check_pairing(signature, message, &self.key).then_some(encoded)
+    }
+
+    /// Returns `(V + ρ S, H1 + ρ H2)`, or `None` if only one side has a seed.
+    fn merge_equations(
+        &self,
+        statement: &HashedStatement<C>,
+        encoded: &CombinedSignature,
+        points: SignaturePoints<C>,
+    ) -> Option<(C::G1, C::G1)> {
+        match (points.seed.zip(encoded.seed), statement.seed) {
+            (None, None) => Some((points.vote, statement.vote)),
+            (Some((seed, encoded_seed)), Some(seed_message)) => {
+                let weight =
+                    (self.derive_seed_weight)(&statement.digest, &encoded.vote, &encoded_seed);
+                Some((
+                    points.vote + C::apply_weight(seed, weight),
+                    statement.vote + C::apply_weight(seed_message, weight),
+                ))
             }
-            _ => false,
+            _ => None,
         }
     }
+}
+
+fn decode_signature<C: Curve>(signature: &CombinedSignature) -> Option<SignaturePoints<C>> {
+    let vote = C::G1::from_bytes(&signature.vote.0)?;
+    let seed = match signature.seed {
+        Some(seed) => Some(C::G1::from_bytes(&seed.0)?),
+        None => None,
+    };
+    Some(SignaturePoints { vote, seed })
 }
 
 /// Verifies BLS12-381 certificates from the group key alone.

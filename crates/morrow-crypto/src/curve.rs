@@ -158,6 +158,10 @@ pub trait Curve: Sized + Send + Sync + 'static {
     #[doc(hidden)]
     fn convert_weight(weight: Weight) -> Self::Scalar;
 
+    /// Multiplies in variable time.
+    #[doc(hidden)]
+    fn apply_weight(point: Self::G1, weight: Weight) -> Self::G1;
+
     #[doc(hidden)]
     fn encode_share(share: Self::G1) -> ShareBytes;
 
@@ -193,4 +197,15 @@ pub trait Curve: Sized + Send + Sync + 'static {
     /// Checks `e(signature, g2) = e(message, key)`. Fails if any argument is the identity.
     #[doc(hidden)]
     fn check_pairing(signature: Self::G1, message: Self::G1, key: &Self::PreparedKey) -> bool;
+
+    /// As `check_pairing`, with none of this crate's own field arithmetic. It guards what a
+    /// validator or client accepts from others on a signature alone.
+    #[doc(hidden)]
+    fn check_library_pairing(
+        signature: Self::G1,
+        message: Self::G1,
+        key: &Self::PreparedKey,
+    ) -> bool {
+        Self::check_pairing(signature, message, key)
+    }
 }

@@ -107,7 +107,7 @@ pub fn verify_signature_batch(items: &[SignedMessage], entropy: [u8; 32]) -> boo
 }
 
 /// Below this count, single checks cost less than a batch.
-const MIN_BATCH_SIZE: usize = 4;
+const MIN_BATCH_SIZE: usize = 5;
 
 /// The vectorized library verifies only `varint(domain length) || domain || body`, so a message
 /// is split into the parts that the library joins into the same bytes.
@@ -166,5 +166,8 @@ const fn encode_y(first_byte: u8, middle_bytes: u8, last_byte: u8) -> [u8; 32] {
 pub(crate) fn has_small_order(key: &PublicKey) -> bool {
     let mut y = key.0;
     y[31] &= 0x7f;
-    SMALL_ORDER_Y.contains(&y)
+    // Comparing the first byte alone settles almost every key.
+    SMALL_ORDER_Y
+        .iter()
+        .any(|small| small[0] == y[0] && *small == y)
 }

@@ -77,7 +77,7 @@ impl<C: Curve> KeySet<C> {
         let signers: Vec<_> = (0..self.members.len() as u16).collect();
         let points: Vec<_> = self.members.iter().map(|member| member.point).collect();
         let key = C::prepare_key(C::sum_keys(&self.key_table, &signers, &weights));
-        C::check_pairing(C::sum_weighted(&points, &weights), C::G1::generator(), &key)
+        C::check_library_pairing(C::sum_weighted(&points, &weights), C::G1::generator(), &key)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Runs one job: identity signatures, then shares, then interpolation.
 //!
 //! A vote is blamed only for a failed decoding or a failed proof, both of which anyone can repeat.
-//! A round runs at most one failing batch and checks each proof at most once.
+//! After a failed batch the round checks proofs only, each at most once.
 
 use std::{
     mem,
@@ -9,9 +9,10 @@ use std::{
 };
 
 use crate::{
-    CombinedSignature, Curve, Digest, Group, KeySet, RejectReason, Rejected, ShareJob,
-    ShareOutcome, ShareWork, SignedMessage, Statement, ThresholdSignature, VerifiedShare,
+    CombinedSignature, Curve, Digest, KeySet, RejectReason, Rejected, ShareJob, ShareOutcome,
+    ShareWork, SignedMessage, Statement, VerifiedShare,
     batch::check_batch,
+    certificate::SignaturePoints,
     curve::Weight,
     job::{RoundVotes, Vote},
     proof::{decode_proof, verify_proofs},
@@ -258,21 +259,13 @@ impl<'a, C: Curve> JobRun<'a, C> {
         check_batch(self.keys, &self.statement, candidates, weights, seed_weight)
     }
 
-    /// Checks the result too, so that an arithmetic fault cannot become a certificate.
     fn combine_shares(&mut self, quorum: usize) -> Option<CombinedSignature> {
         self.work.interpolations += self.count_shares_per_vote();
         self.work.pairings += 1;
-        let (vote, seed) = interpolate(self.keys, &self.votes.verified[..quorum])?;
-        let encode = |point: C::G1| ThresholdSignature(point.to_bytes());
-        let signature = CombinedSignature {
-            vote: encode(vote),
-            seed: seed.map(encode),
-        };
-        (self
-            .keys
+        let points = interpolate(self.keys, &self.votes.verified[..quorum])?;
+        self.keys
             .certificate_key
-            .verify_points(&self.statement, &signature, vote, seed))
-        .then_some(signature)
+            .confirm_result(&self.statement, points)
     }
 
     fn count_shares_per_vote(&self) -> usize {
@@ -289,10 +282,7 @@ impl<'a, C: Curve> JobRun<'a, C> {
 }
 
 /// Returns the vote and seed signatures, which lie in G1 whatever torsion the shares carry.
-fn interpolate<C: Curve>(
-    keys: &KeySet<C>,
-    shares: &[VerifiedShare],
-) -> Option<(C::G1, Option<C::G1>)> {
+fn interpolate<C: Curve>(keys: &KeySet<C>, shares: &[VerifiedShare]) -> Option<SignaturePoints<C>> {
     let signers: Vec<_> = shares.iter().map(|share| share.0.signer).collect();
     let coefficients = keys.interpolator.compute_coefficients(&signers)?;
     let votes: Option<Vec<_>> = shares
@@ -304,5 +294,8 @@ fn interpolate<C: Curve>(
         .map(|share| C::decode_share(share.0.shares.seed.as_ref()?))
         .collect();
     let sum = |points: Vec<_>| C::sum_scaled(&points, &coefficients);
-    Some((sum(votes?), seeds.map(sum)))
+    Some(SignaturePoints {
+        vote: sum(votes?),
+        seed: seeds.map(sum),
+    })
 }

@@ -16,7 +16,7 @@ use crate::{
 pub enum Design {
     /// What a validator runs.
     Validator,
-    /// One subgroup check and one pairing equation per share.
+    /// One subgroup check and one pairing equation per share, both by `blst`.
     Individual,
     /// The merged batch, then bisection.
     Bisection,
@@ -240,8 +240,9 @@ fn create_individual_check<const ALLOW_IFMA: bool>(
                 .into_iter()
                 .chain(candidate.seed.zip(run.statement.seed));
             shares.all(|(share, message)| {
-                (share.check_subgroup())
-                    .is_some_and(|share| Bls12::<ALLOW_IFMA>::check_pairing(share, message, key))
+                (share.check_subgroup()).is_some_and(|share| {
+                    Bls12::<ALLOW_IFMA>::check_library_pairing(share, message, key)
+                })
             })
         });
         verdicts.collect()

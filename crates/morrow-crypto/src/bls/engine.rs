@@ -7,7 +7,7 @@ use blst::{blst_p1, blst_p1_affine, blst_p2};
 use super::{
     Scalar,
     multiply::{Backend, Table, sum_rows, sum_terms},
-    native::CurvePoint,
+    native::{CurvePoint, PairingLoops},
     portable::Portable,
     split::Split,
 };
@@ -16,7 +16,7 @@ use crate::curve::Weight;
 /// Window sizes in bits; `journal/share-arithmetic.md` has the measurements.
 const SHARE_WINDOW_BITS: u32 = 4;
 const BASE_WINDOW_BITS: u32 = 6;
-const KEY_WINDOW_BITS: u32 = 6;
+const KEY_WINDOW_BITS: u32 = 8;
 
 /// A [`Table`] in the layout of the engine that built it.
 pub struct OpaqueTable(Box<dyn Any + Send + Sync>);
@@ -36,7 +36,7 @@ pub struct Commitment<'a> {
     pub challenge: Weight,
 }
 
-pub trait Engine {
+pub trait Engine: PairingLoops {
     /// Returns `Σ scalars[i] * points[i]`; each half of a scalar fits in `bit_count` signed bits.
     fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split], bit_count: u32) -> blst_p1;
     fn build_key_table(&self, keys: &[blst_p2]) -> OpaqueTable;
@@ -69,7 +69,7 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
             return Selection {
                 engine,
                 name: "avx512-ifma",
-                min_batch_size: 64,
+                min_batch_size: 40,
             };
         }
     }
@@ -82,7 +82,7 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
     }
 }
 
-impl<B: Backend<blst_p1> + Backend<blst_p2>> Engine for B {
+impl<B: Backend<blst_p1> + Backend<blst_p2> + PairingLoops> Engine for B {
     fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split], bit_count: u32) -> blst_p1 {
         let table = Table::new::<blst_p1>(*self, points, SHARE_WINDOW_BITS);
         let terms: Vec<_> = scalars

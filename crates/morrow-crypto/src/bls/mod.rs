@@ -16,7 +16,8 @@ pub use native::Scalar;
 use self::{
     engine::{Commitment, Engine, OpaqueTable, select_engine},
     group::{Subgroup, multiply_small},
-    native::{CurvePoint, Lines},
+    native::{CurvePoint, Lines, PairingLoops},
+    portable::Portable,
     split::{EIGENVALUE, Split},
 };
 use crate::{
@@ -109,6 +110,10 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
         Scalar::from_i64(weight.low) + Scalar::from_i64(weight.high) * Scalar::from_u128(EIGENVALUE)
     }
 
+    fn apply_weight(point: G1, weight: Weight) -> G1 {
+        Subgroup(Portable.sum_points(&[point.0.to_affine()], &[weight.into()], 64))
+    }
+
     fn encode_share(share: G1) -> ShareBytes {
         ShareBytes(native::encode_uncompressed(&share.0.to_affine()))
     }
@@ -171,6 +176,10 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     }
 
     fn check_pairing(signature: G1, message: G1, key: &Lines) -> bool {
-        native::check_pairing(&signature.0, &message.0, key)
+        Self::get_engine().check_pairing(&signature.0, &message.0, key)
+    }
+
+    fn check_library_pairing(signature: G1, message: G1, key: &Lines) -> bool {
+        Portable.check_pairing(&signature.0, &message.0, key)
     }
 }

@@ -6,6 +6,9 @@ use crate::curve::Weight;
 /// λ = z² - 1, where z is the curve parameter. The group order is λ² + λ + 1.
 pub const EIGENVALUE: u128 = 0xac45_a401_0001_a402_0000_0000_ffff_ffff;
 
+/// floor(2^256 / λ) - 2^128.
+const RECIPROCAL: u128 = 0x7c6b_ecf1_e01f_aadd_63f6_e522_f6cf_ee30;
+
 /// The scalar `low + high * λ`.
 #[derive(Clone, Copy, Debug)]
 pub struct Split {
@@ -18,13 +21,15 @@ impl Split {
     pub fn from_scalar(scalar: Scalar) -> Self {
         let integer = scalar.to_integer();
         let [low, high] = [0, 1].map(|half| u128::from_le_bytes(integer.b.as_chunks().0[half]));
-        let (mut quotient, mut remainder) = (0u128, high);
-        for bit in (0..128).rev() {
-            let has_carry = remainder >> 127 == 1;
-            remainder = remainder << 1 | (low >> bit & 1);
-            let is_divisible = has_carry | (remainder >= EIGENVALUE);
-            remainder = remainder.wrapping_sub(EIGENVALUE * u128::from(is_divisible));
-            quotient = quotient << 1 | u128::from(is_divisible);
+        // The estimate is at most 3 below the quotient.
+        let mut quotient = high + high.carrying_mul(RECIPROCAL, 0).1;
+        let (product_low, product_high) = quotient.carrying_mul(EIGENVALUE, 0);
+        let (mut remainder, has_borrow) = low.overflowing_sub(product_low);
+        let mut remainder_high = high - product_high - u128::from(has_borrow);
+        while remainder_high > 0 || remainder >= EIGENVALUE {
+            remainder_high -= u128::from(remainder < EIGENVALUE);
+            remainder = remainder.wrapping_sub(EIGENVALUE);
+            quotient += 1;
         }
         if remainder > EIGENVALUE / 2 {
             remainder = remainder.wrapping_sub(EIGENVALUE);

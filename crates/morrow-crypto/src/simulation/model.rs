@@ -229,6 +229,10 @@ impl Curve for Model {
         Scalar::reduce((weight.low ^ weight.high) as u64)
     }
 
+    fn apply_weight(point: Self::G1, weight: Weight) -> Self::G1 {
+        point * Self::convert_weight(weight)
+    }
+
     fn encode_share(share: Self::G1) -> ShareBytes {
         ShareBytes(encode_word(share.0))
     }

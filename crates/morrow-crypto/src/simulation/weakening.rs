@@ -1,7 +1,7 @@
 //! Naive designs, each replacing one component of a key set.
 
 use crate::{
-    Curve, Field, KeySet,
+    Curve, KeySet,
     curve::Weight,
     round::{Candidate, JobRun, ShareCheckFn},
 };
@@ -28,7 +28,7 @@ impl<C: Curve> KeySet<C> {
             Weakening::Bisection => self.replace_share_check(check_by_bisection),
             Weakening::UnverifiedInterpolation => self.replace_share_check(accept_all),
             Weakening::SummedCertificate => {
-                self.certificate_key.derive_seed_weight = |_, _, _| C::Scalar::from_u64(1);
+                self.certificate_key.derive_seed_weight = |_, _, _| Weight::ONE;
                 self
             }
         }

@@ -12,7 +12,8 @@ test_back_ends!(
     share_sums_match,
     key_sums_match,
     commitments_match,
-    pairing_checks_match
+    pairing_checks_match,
+    weighted_points_match
 );
 
 /// Repeated, opposite and small-order points reach every special case of the group law.
@@ -237,17 +238,26 @@ fn pairing_checks_match<C: Curve>() {
             C::hash_to_group(&index.to_be_bytes()),
             C::prepare_key(C::G2::generator() * secret),
         );
-        assert_eq!(
-            C::check_pairing(message * secret, message, &key),
-            secret != C::Scalar::zero()
-        );
-        assert!(!C::check_pairing(
-            message * secret + C::G1::generator(),
-            message,
-            &key
-        ));
-        assert!(!C::check_pairing(-(message * secret), message, &key));
-        assert!(!C::check_pairing(C::G1::zero(), C::G1::zero(), &key));
+        for check in [C::check_pairing, C::check_library_pairing] {
+            assert_eq!(
+                check(message * secret, message, &key),
+                secret != C::Scalar::zero()
+            );
+            assert!(!check(message * secret + C::G1::generator(), message, &key));
+            assert!(!check(-(message * secret), message, &key));
+            assert!(!check(C::G1::zero(), C::G1::zero(), &key));
+        }
+    }
+}
+
+fn weighted_points_match<C: Curve>() {
+    for point in [C::G1::zero(), C::hash_to_group(b"point")] {
+        for weight in [create_weights(81, 1), create_weights(20, 2)].concat() {
+            assert_eq!(
+                C::apply_weight(point, weight),
+                point * C::convert_weight(weight)
+            );
+        }
     }
 }
 

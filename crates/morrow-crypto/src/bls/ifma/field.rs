@@ -140,8 +140,8 @@ fn subtract_limbs(mut left: Limbs, right: &Limbs) -> Limbs {
     left
 }
 
-/// Returns `Σ left * right / R`. Four products of elements below 2^12 p sum to less than
-/// 2^26 p² < R p, so the result is below 2p. No accumulator exceeds 2^59.
+/// Returns `Σ left * right / R`. Twelve products of values up to 2^12 p sum to less than
+/// 2^28 p² < R p, so the result is below 2p. No accumulator exceeds 2^60.
 ///
 /// The reduction is a serial chain, so each of its steps is issued between rows of the products.
 #[target_feature(enable = "avx512f,avx512ifma")]
@@ -258,15 +258,15 @@ impl<const D: usize> Element<D> {
         Self::sum_products([(self, other)])
     }
 
-    /// Multiplies by an element of the base field.
+    /// Multiplies each lane by an element of the base field.
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn scale(&mut self, factor: &Constant) {
+    pub fn scale(&mut self, factors: &Limbs) {
         for component in &mut self.0 {
-            *component = sum_limb_products([[(component, &broadcast(factor))]]);
+            *component = sum_limb_products([[(component, factors)]]);
         }
     }
 
-    /// Reduces once for all `N` products; `N` is at most 2.
+    /// Reduces once for all `N` products; `N` is at most 6.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn sum_products<const N: usize>(pairs: [(&Self, &Self); N]) -> Self {
@@ -337,16 +337,23 @@ impl<const D: usize> Loose<D> {
         self
     }
 
-    /// Multiplies by 3b, where the curve constant b is 4 over Fp and 4(1 + u) over Fp2.
+    /// Multiplies by ξ = 1 + u in Fp2, and by 1 in Fp.
     #[inline]
     #[target_feature(enable = "avx512f")]
-    pub fn multiply_by_3b(mut self) -> Self {
+    pub fn multiply_by_xi(mut self) -> Self {
         if D == 2 {
             let (real, imaginary) = (self.0[0], self.0[D - 1]);
             self.0[0] = subtract_limbs(real, &imaginary);
             self.0[D - 1] = add_limbs(real, &imaginary);
         }
-        self.triple().shift_left::<2>()
+        self
+    }
+
+    /// Multiplies by 3b, where the curve constant b is 4ξ.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    pub fn multiply_by_3b(self) -> Self {
+        self.multiply_by_xi().triple().shift_left::<2>()
     }
 
     #[inline]

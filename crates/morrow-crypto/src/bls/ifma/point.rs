@@ -7,7 +7,9 @@ use std::{arch::x86_64::*, array};
 
 use blst::blst_fp;
 
-use super::field::{Constant, Element, LANE_COUNT, ONE, export_lanes, import_lanes, transpose};
+use super::field::{
+    Constant, Element, LANE_COUNT, ONE, broadcast, export_lanes, import_lanes, transpose,
+};
 use crate::bls::multiply::Addend;
 
 /// The coordinates X, Y and Z, each a product and so below 2p.
@@ -100,7 +102,7 @@ impl<const D: usize> Points<D> {
 
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn scale_x(&mut self, factor: &Constant) {
-        self.0[0].scale(factor);
+        self.0[0].scale(&broadcast(factor));
     }
 
     /// Adds each run of `LANE_COUNT` addends, lane by lane.

@@ -2,12 +2,16 @@
 
 use std::{arch::x86_64::__m512i, sync::OnceLock};
 
-use blst::{blst_fp, blst_fp2, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
+use blst::{blst_fp, blst_fp2, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
-use super::CurvePoint;
+use super::{
+    CurvePoint, PairingLoops,
+    pairing::{LineArray, exponentiate_with, get_line_factors},
+};
 use crate::bls::{
     ifma::{
         field::{Constant, LANE_COUNT, import_constant},
+        pairing,
         point::{Coordinates, Entry, Points},
     },
     multiply::{Addend, Backend},
@@ -21,6 +25,19 @@ impl Ifma {
     pub fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma"))
             .then_some(Self(()))
+    }
+}
+
+impl PairingLoops for Ifma {
+    fn run_miller_loops(&self, points: [blst_p1_affine; 2], lines: [&LineArray; 2]) -> blst_fp12 {
+        let factors = points.each_ref().map(get_line_factors);
+        // SAFETY: `self` proves that the CPU has the features.
+        unsafe { pairing::run_miller_loops(lines.map(|lines| &lines[..]), factors) }
+    }
+
+    fn run_final_exponentiation(&self, value: &blst_fp12) -> blst_fp12 {
+        // SAFETY: `self` proves that the CPU has the features.
+        exponentiate_with(value, |base| unsafe { pairing::raise_to_parameter(base) })
     }
 }
 

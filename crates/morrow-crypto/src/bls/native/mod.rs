@@ -10,7 +10,7 @@ mod scalar;
 
 #[cfg(target_arch = "x86_64")]
 pub use dispatch::{Ifma, get_words};
-pub use pairing::{Lines, check_pairing, compute_lines};
+pub use pairing::{Lines, PairingLoops, compute_lines};
 pub use point::{CurvePoint, decode_uncompressed, encode_uncompressed, hash_to_g1};
 pub use scalar::Scalar;
 
