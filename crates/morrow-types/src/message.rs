@@ -64,6 +64,12 @@ pub enum Message {
     Heartbeat(Progress),
     /// From the validator at `rank` of the proposal's view. Rank 0 is the leader.
     Propose { rank: u8, proposal: Arc<Proposal> },
+    /// In a guarded view, the member at `rank` proposes the block of an earlier rank's candidate.
+    Repropose {
+        view: View,
+        rank: u8,
+        digest: Digest,
+    },
     /// The sender's own vote.
     Vote(Vote),
     /// A certificate of any kind.
@@ -114,6 +120,7 @@ impl Message {
         match self {
             Self::Heartbeat(_) => "heartbeat",
             Self::Propose { .. } => "propose",
+            Self::Repropose { .. } => "repropose",
             Self::Vote(_) => "vote",
             Self::Certificate(_) => "certificate",
             Self::Ready(_) => "ready",

@@ -1,0 +1,183 @@
+//! Turns the batches of a finalized cut into a block. The result depends on the chain alone.
+
+use morrow_crypto::Digest;
+use morrow_types::{
+    BatchId, BlockBody, BlockPart, Finality, HashedBatch, Height, IdAge, LogHeader, MerkleTree,
+    Network, TransferKey, ValidatorIndex, View, hash_lane_indexes,
+};
+
+use super::window::DuplicateWindow;
+use crate::Work;
+use crate::lanes::Expansion;
+
+/// What sequencing did with one transfer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Placement {
+    At(u32),
+    /// A duplicate, or past its lifetime.
+    Dropped,
+    TooEarly,
+}
+
+/// What the next block takes from the previous one.
+#[derive(Clone, Copy)]
+pub(super) struct Tip {
+    pub height: Height,
+    pub view: View,
+    pub proposal: Digest,
+    pub digest: Digest,
+    pub timestamp_ms: u64,
+    next_sequence: u64,
+}
+
+impl Tip {
+    pub fn from_genesis(network: &Network) -> Self {
+        Self {
+            height: Height(0),
+            view: View(0),
+            proposal: network.id,
+            digest: network.id,
+            timestamp_ms: 0,
+            next_sequence: 1,
+        }
+    }
+
+    pub fn from_header(header: &LogHeader) -> Self {
+        Self {
+            height: header.height,
+            view: header.view,
+            proposal: header.proposal,
+            digest: header.compute_digest(),
+            timestamp_ms: header.timestamp_ms,
+            next_sequence: header.get_next_sequence(),
+        }
+    }
+}
+
+pub(crate) struct SequenceTask {
+    pub(super) previous: Tip,
+    pub(super) proposal_digest: Digest,
+    pub(super) finality: Finality,
+    pub(super) expansion: Expansion,
+    pub(super) window: DuplicateWindow,
+    pub(super) own_lane: ValidatorIndex,
+}
+
+/// A block that awaits its durability certificate.
+pub(super) struct SequencedBlock {
+    pub header: LogHeader,
+    pub lane_indexes: Vec<u64>,
+    pub body: BlockBody,
+    pub finality: Finality,
+    /// For the batches of this validator's lane.
+    pub placements: Vec<(BatchId, Vec<Placement>)>,
+    /// The data log count at which the block's batches are synced.
+    pub write_count: u64,
+}
+
+pub(crate) struct SequenceOutcome {
+    pub(super) block: SequencedBlock,
+    pub(super) window: DuplicateWindow,
+}
+
+#[derive(Default)]
+struct BodyBuilder {
+    parts: Vec<BlockPart>,
+    keys: Vec<TransferKey>,
+    leaves: Vec<Digest>,
+    byte_count: usize,
+}
+
+impl BodyBuilder {
+    /// Appends the transfer at `index` of a batch, and returns its position.
+    fn push(&mut self, hashed: &HashedBatch, index: usize, byte_count: usize) -> u32 {
+        let (position, batch) = (self.keys.len() as u32, Some(hashed.batch.id));
+        match self.parts.last_mut() {
+            Some(part) if part.range.end == index && part.batch == batch => part.range.end += 1,
+            _ => {
+                let transfers = hashed.batch.transfers.clone();
+                self.parts.push(BlockPart {
+                    batch,
+                    transfers,
+                    range: index..index + 1,
+                    first_position: position,
+                });
+            }
+        }
+        self.keys.push(hashed.keys[index]);
+        self.leaves.push(hashed.leaves[index]);
+        self.byte_count += byte_count;
+        position
+    }
+}
+
+impl SequenceTask {
+    pub fn run(mut self, network: &Network, work: &mut Work) -> SequenceOutcome {
+        let timestamp_ms = self
+            .finality
+            .proposal
+            .timestamp_ms
+            .max(self.previous.timestamp_ms.saturating_add(1));
+        self.window.expire(network, timestamp_ms);
+        work.sequenced_count = self
+            .expansion
+            .batches
+            .iter()
+            .map(|hashed| hashed.keys.len())
+            .sum();
+        let mut builder = BodyBuilder::default();
+        builder.keys.reserve(work.sequenced_count);
+        builder.leaves.reserve(work.sequenced_count);
+        let mut placements = Vec::new();
+        for hashed in &self.expansion.batches {
+            let transfers = hashed.batch.transfers.iter().enumerate();
+            let placed = transfers.map(|(index, transfer)| {
+                match network.get_id_age(transfer.get_id().get_created_ms(), timestamp_ms) {
+                    IdAge::TooEarly => Placement::TooEarly,
+                    IdAge::Current if self.window.insert(&hashed.keys[index]) => {
+                        Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))
+                    }
+                    IdAge::Current | IdAge::Expired => Placement::Dropped,
+                }
+            });
+            let placed: Vec<Placement> = placed.collect();
+            if hashed.batch.id.lane == self.own_lane {
+                placements.push((hashed.batch.id, placed));
+            }
+        }
+        let body = BlockBody {
+            parts: builder.parts,
+            keys: builder.keys,
+            tree: MerkleTree::new(builder.leaves),
+        };
+        let Expansion {
+            lane_indexes,
+            write_count,
+            ..
+        } = self.expansion;
+        let header = LogHeader {
+            height: self.previous.height.plus(1),
+            view: self.finality.proposal.view,
+            timestamp_ms,
+            proposal: self.proposal_digest,
+            previous: self.previous.digest,
+            first_sequence: self.previous.next_sequence,
+            transfer_count: body.keys.len() as u32,
+            transfer_bytes: builder.byte_count as u64,
+            transfers_root: body.tree.get_root(),
+            lanes_digest: hash_lane_indexes(&lane_indexes),
+        };
+        let block = SequencedBlock {
+            header,
+            lane_indexes,
+            body,
+            finality: self.finality,
+            placements,
+            write_count,
+        };
+        SequenceOutcome {
+            block,
+            window: self.window,
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! Catch-up: which durable blocks to fetch, and how to apply them.
+//!
+//! Only a verified durability certificate moves the target. A short gap is fetched in order. After
+//! a long one the validator jumps close to the target, fetches the duplicate window downward,
+//! resumes work, and fills in the rest of history in the background.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{DataRecord, DurableBlock, Height, MAX_ID_LEAD_MS};
+
+use super::download::Downloads;
+use super::sequencer::Tip;
+use super::{Chain, MAX_PENDING_BLOCKS};
+use crate::Event;
+use crate::context::Context;
+use crate::lanes::Lanes;
+
+/// Up to this many blocks behind the target, lanes and consensus usually close the gap themselves.
+const MAX_LIVE_LAG: u64 = 2;
+/// The memory that parallel downloads aim at, and the bounds on their number.
+const DOWNLOAD_BYTES: u64 = 192 << 20;
+const DOWNLOAD_COUNT: RangeInclusive<u64> = 2..=16;
+/// History is fetched more gently, because its writes share the disk with live batches.
+const MAX_BACKFILL_COUNT: usize = 6;
+/// After this many refusals of the next block, peers are taken to have pruned it.
+const MAX_FORWARD_ATTEMPTS: u32 = 16;
+
+pub(crate) struct Sync {
+    /// The highest height with a verified durability certificate.
+    pub network_height: Height,
+    pub downloads: Downloads,
+    /// Since when the durable height has been below `network_height` without rising.
+    waiting_since: Duration,
+    jump_height: Option<Height>,
+    /// The next block, counting down, whose keys the duplicate window lacks. 0 if it is complete.
+    window_height: Height,
+    /// Blocks below the durable height that storage lacks, ascending.
+    missing: Vec<RangeInclusive<Height>>,
+    /// The data log counts of fetched blocks that are not yet synced.
+    unsynced: VecDeque<u64>,
+    recent_block_bytes: u64,
+    retention_ms: Option<u64>,
+}
+
+impl Sync {
+    pub(super) fn new(
+        context: &Context,
+        height: Height,
+        mut missing: Vec<RangeInclusive<Height>>,
+        retention_ms: Option<u64>,
+    ) -> Self {
+        missing.sort_by_key(|range| *range.start());
+        Self {
+            network_height: height,
+            downloads: Downloads::default(),
+            waiting_since: context.now,
+            jump_height: None,
+            window_height: height,
+            missing,
+            unsynced: VecDeque::new(),
+            recent_block_bytes: 0,
+            retention_ms,
+        }
+    }
+
+    pub fn is_window_complete(&self) -> bool {
+        self.window_height == Height(0)
+    }
+
+    pub fn get_missing_count(&self) -> u64 {
+        self.missing
+            .iter()
+            .map(|range| range.end().0 - range.start().0 + 1)
+            .sum()
+    }
+
+    pub(super) fn raise_target(
+        &mut self,
+        context: &Context,
+        durable_height: Height,
+        height: Height,
+    ) {
+        if self.network_height <= durable_height {
+            self.waiting_since = context.now;
+        }
+        self.network_height = self.network_height.max(height);
+    }
+
+    pub(super) fn record_progress(&mut self, now: Duration) {
+        self.waiting_since = now;
+    }
+
+    /// Records that the window holds the keys of the block at `window_height`.
+    pub(super) fn record_window_block(
+        &mut self,
+        context: &Context,
+        tip: &Tip,
+        height: Height,
+        timestamp_ms: u64,
+    ) {
+        if height == self.window_height {
+            let is_last = timestamp_ms < context.network.get_window_start_ms(tip.timestamp_ms);
+            self.window_height = if is_last { Height(0) } else { height.minus(1) };
+        }
+    }
+
+    pub fn add_missing(&mut self, heights: RangeInclusive<Height>) {
+        if !heights.is_empty()
+            && !self
+                .missing
+                .iter()
+                .any(|range| range.contains(heights.start()))
+        {
+            self.missing.insert(
+                self.missing
+                    .partition_point(|range| range.start() < heights.start()),
+                heights,
+            );
+        }
+    }
+
+    /// Returns whether `height` was missing.
+    fn remove_missing(&mut self, height: Height) -> bool {
+        let Some(index) = self
+            .missing
+            .iter()
+            .position(|range| range.contains(&height))
+        else {
+            return false;
+        };
+        let range = self.missing[index].clone();
+        let rest = [
+            *range.start()..=height.minus(1),
+            height.plus(1)..=*range.end(),
+        ];
+        self.missing.splice(
+            index..=index,
+            rest.into_iter().filter(|range| !range.is_empty()),
+        );
+        true
+    }
+
+    fn iter_missing_downward(&self) -> impl Iterator<Item = Height> {
+        self.missing
+            .iter()
+            .rev()
+            .flat_map(|range| (range.start().0..=range.end().0).rev().map(Height))
+    }
+
+    /// Writes an older block if storage lacks it, and stops the backfill at the retention period.
+    fn store_history(&mut self, context: &mut Context, tip: &Tip, block: Arc<DurableBlock>) {
+        let header = block.certified.header;
+        if self.remove_missing(header.height) {
+            self.unsynced
+                .push_back(context.write_data(DataRecord::Block(block)));
+        }
+        let retained_ms = self
+            .retention_ms
+            .map_or(0, |period| tip.timestamp_ms.saturating_sub(period));
+        if header.timestamp_ms
+            < retained_ms.min(context.network.get_window_start_ms(tip.timestamp_ms))
+        {
+            self.missing.retain(|range| *range.end() > header.height);
+        }
+    }
+}
+
+impl Chain {
+    /// Returns whether the validator depends on fetching whole blocks.
+    pub fn is_behind(&self) -> bool {
+        self.sync.network_height > self.tip.height.plus(MAX_LIVE_LAG)
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        !self.is_behind() && self.sync.is_window_complete()
+    }
+
+    /// Decides whether to skip ahead. A signer of a certificate is at most `MAX_PENDING_BLOCKS`
+    /// above its durable height, so every skipped height has a certificate of its own.
+    fn update_jump(&mut self, context: &Context) {
+        let (parameters, next_height) = (
+            context.network.parameters,
+            self.get_durable_height().plus(1),
+        );
+        let window_length =
+            (parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS) / parameters.block_interval_ms;
+        let target = self.sync.network_height.minus(MAX_PENDING_BLOCKS);
+        let awaited = self.sync.jump_height.filter(|height| *height > next_height);
+        let is_refused = self
+            .sync
+            .downloads
+            .get_attempt_count(awaited.unwrap_or(next_height))
+            >= MAX_FORWARD_ATTEMPTS;
+        let is_far = awaited.is_none() && target > next_height.plus(window_length);
+        self.sync.jump_height = if (is_far || is_refused) && target > next_height {
+            Some(target)
+        } else {
+            awaited
+        };
+    }
+
+    pub(super) fn start_downloads(&mut self, context: &mut Context) {
+        let durable_height = self.get_durable_height();
+        self.update_jump(context);
+        let sync = &mut self.sync;
+        while sync
+            .unsynced
+            .pop_front_if(|count| *count <= context.data.synced)
+            .is_some()
+        {}
+        let count = (DOWNLOAD_BYTES / sync.recent_block_bytes.max(1))
+            .clamp(*DOWNLOAD_COUNT.start(), *DOWNLOAD_COUNT.end());
+        let mut heights = Vec::new();
+        if let Some(height) = sync.jump_height {
+            heights.push(height);
+        } else if sync.network_height > durable_height
+            && (sync.network_height > self.tip.height.plus(MAX_LIVE_LAG)
+                || !sync.is_window_complete()
+                || sync.downloads.has_above(durable_height)
+                || context.is_due(sync.waiting_since + context.get_resend_period()))
+        {
+            heights.extend(
+                (durable_height.0 + 1..=sync.network_height.0)
+                    .take(count as usize)
+                    .map(Height),
+            );
+        }
+        if sync.jump_height.is_none() {
+            let free_count = (count as usize).saturating_sub(heights.len()).max(1);
+            if sync.is_window_complete() {
+                heights.extend(
+                    sync.iter_missing_downward()
+                        .take(free_count.min(MAX_BACKFILL_COUNT)),
+                );
+            } else {
+                heights.extend(
+                    (1..=sync.window_height.0)
+                        .rev()
+                        .take(free_count)
+                        .map(Height),
+                );
+            }
+        }
+        let may_start = (sync.unsynced.len() as u64) < count;
+        sync.downloads.update(context, &heights, may_start);
+    }
+
+    /// Applies one finished download that is next in its order, and returns whether it did.
+    pub(super) fn apply_download(&mut self, context: &mut Context, lanes: &mut Lanes) -> bool {
+        let (next_height, window_height) =
+            (self.get_durable_height().plus(1), self.sync.window_height);
+        let forward_height = self.sync.jump_height.unwrap_or(next_height);
+        if forward_height == next_height && !self.pending.is_empty() {
+            // The block is already sequenced here, so only its certificate is needed.
+            if let Some(certified) = self.sync.downloads.get_verified_header(next_height) {
+                return self
+                    .certificates
+                    .insert(next_height, Arc::new(certified.to_certificate()))
+                    .is_none();
+            }
+        } else if self.window.is_some()
+            && let Some(block) = self
+                .sync
+                .downloads
+                .take_block(|height| height == forward_height && height >= next_height)
+        {
+            self.append_fetched(context, lanes, block);
+            return true;
+        }
+        let is_complete = self.sync.is_window_complete();
+        let is_next = |height| height < next_height && (is_complete || height == window_height);
+        let Some(block) = self.sync.downloads.take_block(is_next) else {
+            return false;
+        };
+        let header = block.certified.header;
+        if let Some(window) = self.window.as_mut().filter(|_| !is_complete) {
+            window.extend(&block.body.keys);
+            self.sync
+                .record_window_block(context, &self.tip, header.height, header.timestamp_ms);
+        }
+        self.sync.recent_block_bytes = header.transfer_bytes;
+        self.sync.store_history(context, &self.tip, block);
+        true
+    }
+
+    fn append_fetched(
+        &mut self,
+        context: &mut Context,
+        lanes: &mut Lanes,
+        block: Arc<DurableBlock>,
+    ) {
+        let (header, next_height) = (block.certified.header, self.get_durable_height().plus(1));
+        if header.height > next_height {
+            self.pending.clear();
+            self.sync.add_missing(next_height..=header.height.minus(1));
+            self.sync.window_height = header.height.minus(1);
+        } else if header.previous != self.tip.digest {
+            return context.emit(Event::Diverged {
+                height: header.height,
+            });
+        }
+        self.sync.jump_height = None;
+        self.sync.recent_block_bytes = header.transfer_bytes;
+        self.tip = Tip::from_header(&header);
+        if let Some(window) = &mut self.window {
+            window.extend(&block.body.keys);
+            window.expire(&context.network, header.timestamp_ms);
+            self.window_key_count = window.get_key_count();
+        }
+        lanes.skip_to(context, &block.lane_indexes);
+        self.commit(context, lanes, block, &[]);
+        self.sync.unsynced.push_back(context.data.written);
+    }
+}

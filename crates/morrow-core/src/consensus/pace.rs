@@ -1,0 +1,134 @@
+//! When this validator expects the next proposal. It is a local judgement; see `ready`.
+//!
+//! Only a finalized block that leaves no overdue tip behind restarts the pace. A failed, an
+//! unfinalized or a censoring block therefore buys its leader no idle interval.
+
+use std::time::Duration;
+
+use morrow_types::{Proposal, View};
+
+use crate::context::Context;
+
+/// A block this long after the pace time, in percent of Δ, turns on the strict timings.
+const LATE_BLOCK_DELAY: u32 = 300;
+
+/// What a proposal means for the pace, judged when it arrived.
+#[derive(Clone, Copy)]
+pub(super) struct BlockTiming {
+    /// The pace time that it sets if it is finalized. `None` if it omits an overdue tip.
+    pub next_at: Option<Duration>,
+}
+
+impl BlockTiming {
+    /// Blocks aim at multiples of the interval on the proposer's clock, so an early or a late
+    /// block does not move later ones. A wrong clock can shorten the wait, but never lengthen it.
+    pub fn new(context: &Context, proposal: &Proposal, is_complete: bool) -> Self {
+        let interval_ms = context.network.parameters.block_interval_ms;
+        let tolerance_ms = interval_ms / 8;
+        let phase_ms = proposal.timestamp_ms.saturating_add(tolerance_ms) % interval_ms;
+        let wait_ms = interval_ms - phase_ms.saturating_sub(tolerance_ms);
+        let age = Duration::from_millis(context.unix_ms.saturating_sub(proposal.timestamp_ms));
+        let next_at = (context.now + Duration::from_millis(wait_ms))
+            .saturating_sub(age.min(context.get_delay(100)));
+        Self {
+            next_at: is_complete.then_some(next_at),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// Set by the latest finalized complete block. `None` until this run has seen one.
+    next_at: Option<Duration>,
+    /// A notarized view, and until when its finalization is awaited.
+    awaited: Option<(View, Duration)>,
+    /// The pace time that the latest proposal would set, while it can still be finalized in time.
+    provisional_at: Option<Duration>,
+    strict_until: Duration,
+}
+
+impl Pace {
+    fn is_strict(&self, context: &Context) -> bool {
+        context.now < self.strict_until
+    }
+
+    pub fn observe_proposal(&mut self, timing: BlockTiming) {
+        self.provisional_at = timing.next_at;
+    }
+
+    /// `notarized` is `None` for a nullified view, and holds `None` if the proposal is not held.
+    pub fn end_view(
+        &mut self,
+        context: &Context,
+        view: View,
+        notarized: Option<Option<BlockTiming>>,
+        started_at: Option<Duration>,
+    ) {
+        if self
+            .next_at
+            .is_some_and(|next_at| context.now > next_at + context.get_delay(LATE_BLOCK_DELAY))
+        {
+            self.strict_until =
+                context.now + context.get_block_interval() * context.timing.strict_interval_count;
+        }
+        let Some(timing) = notarized else {
+            self.provisional_at = self.provisional_at.filter(|_| self.awaited.is_some());
+            return;
+        };
+        let strict_wait = context.get_delay(context.timing.strict_finalization_wait);
+        let wait = match started_at {
+            _ if !self.is_strict(context) => context.get_delay(context.timing.finalization_wait),
+            Some(started_at) if context.now > started_at + strict_wait => Duration::ZERO,
+            _ => strict_wait,
+        };
+        let limit = timing.map_or(Duration::MAX, |timing| timing.next_at.unwrap_or_default());
+        self.awaited = Some((view, limit.min(context.now + wait)));
+    }
+
+    /// Applies the highest finalized block, whose `timing` is known once its proposal is held.
+    pub fn update(
+        &mut self,
+        context: &mut Context,
+        finalized_view: View,
+        timing: Option<BlockTiming>,
+    ) {
+        self.next_at = self.next_at.max(timing.and_then(|timing| timing.next_at));
+        let Some((view, until)) = self.awaited else {
+            return;
+        };
+        if view <= finalized_view && timing.is_some() {
+            self.awaited = None;
+        } else if context.is_due(until) {
+            self.awaited = None;
+            self.provisional_at = None;
+        }
+    }
+
+    fn get_due_time(&self) -> Duration {
+        self.next_at
+            .max(self.awaited.map(|(_, until)| until))
+            .unwrap_or_default()
+    }
+
+    pub fn is_proposal_due(&self, context: &mut Context) -> bool {
+        context.is_due(self.get_due_time())
+    }
+
+    /// The delay runs from the pace time, so views that follow a failure do not pay it again.
+    pub fn is_ready_due(&self, context: &mut Context, entered_at: Duration) -> bool {
+        let delay = if self.is_strict(context) {
+            0
+        } else {
+            context.timing.ready_delay
+        };
+        let ready_at = self.next_at.unwrap_or(entered_at) + context.get_delay(delay);
+        context.is_due(ready_at.max(self.get_due_time()))
+    }
+
+    /// Returns the best estimate of the next proposal's time, which may be in the past.
+    pub fn get_expected_time(&self, now: Duration) -> Option<Duration> {
+        self.provisional_at
+            .filter(|time| *time > now)
+            .max(self.next_at)
+    }
+}

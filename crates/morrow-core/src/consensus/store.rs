@@ -1,0 +1,190 @@
+//! The certificates and proposals of views that are not yet pruned.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use morrow_crypto::{Digest, ThresholdSignature};
+use morrow_types::{Certificate, LogRecord, Proposal, Subject, View};
+
+use super::pace::BlockTiming;
+use crate::context::Context;
+
+struct StoredProposal {
+    proposal: Arc<Proposal>,
+    /// Absent for a proposal from the vote log.
+    timing: Option<BlockTiming>,
+    is_logged: bool,
+}
+
+pub(crate) struct ViewStore {
+    certificates: BTreeMap<View, Vec<Arc<Certificate>>>,
+    proposals: BTreeMap<(View, Digest), StoredProposal>,
+    /// The highest view that has ended, and its seed.
+    ended: (View, ThresholdSignature),
+    /// The highest finalized view and its proposal.
+    finalized: (View, Digest),
+}
+
+impl ViewStore {
+    pub(super) fn restore(context: &Context, log: &[LogRecord]) -> Self {
+        let mut store = Self {
+            certificates: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            ended: (View(0), context.network.initial_seed),
+            finalized: (View(0), context.network.id),
+        };
+        for record in log {
+            match record {
+                LogRecord::Certificate(certificate) => {
+                    store.insert_certificate(Arc::clone(certificate))
+                }
+                LogRecord::Proposal(proposal) => {
+                    let stored = StoredProposal {
+                        proposal: Arc::clone(proposal),
+                        timing: None,
+                        is_logged: true,
+                    };
+                    store
+                        .proposals
+                        .insert((proposal.view, proposal.compute_digest()), stored);
+                }
+                _ => {}
+            }
+        }
+        store
+    }
+
+    pub(super) fn insert_certificate(&mut self, certificate: Arc<Certificate>) {
+        let Some(view) = certificate.subject.get_view() else {
+            return;
+        };
+        if let Some(seed) = certificate.signature.seed.filter(|_| view > self.ended.0) {
+            self.ended = (view, seed);
+        }
+        if let Subject::Finalize { proposal, .. } = certificate.subject {
+            self.finalized = self.finalized.max((view, proposal));
+        }
+        self.certificates.entry(view).or_default().push(certificate);
+    }
+
+    /// Returns the first view that has not ended, and the seed that elects its leader.
+    pub(super) fn get_next_view(&self) -> (View, ThresholdSignature) {
+        (self.ended.0.plus(1), self.ended.1)
+    }
+
+    pub(super) fn get_finalized(&self) -> (View, Digest) {
+        self.finalized
+    }
+
+    pub fn get_finalized_view(&self) -> View {
+        self.finalized.0
+    }
+
+    pub fn iter_certificates(
+        &self,
+        views: RangeInclusive<View>,
+    ) -> impl Iterator<Item = &Arc<Certificate>> {
+        let last = *views.end();
+        let entries = self
+            .certificates
+            .range(*views.start()..)
+            .take_while(move |(view, _)| **view <= last);
+        entries.flat_map(|(_, certificates)| certificates)
+    }
+
+    fn iter_subjects(&self, view: View) -> impl Iterator<Item = Subject> {
+        self.certificates
+            .get(&view)
+            .into_iter()
+            .flatten()
+            .map(|certificate| certificate.subject)
+    }
+
+    /// Returns the certificate that opened the current view. A finalization tells a peer the most.
+    pub fn get_entry_certificate(&self) -> Option<&Arc<Certificate>> {
+        let view = self.ended.0;
+        let finalization = self.get_finalization_from(view);
+        finalization.or_else(|| {
+            self.iter_certificates(view..=view)
+                .find(|c| c.subject.ends_view())
+        })
+    }
+
+    /// Returns the lowest finalization of `view` or a later one.
+    pub fn get_finalization_from(&self, view: View) -> Option<&Arc<Certificate>> {
+        let mut certificates = self.iter_certificates(view..=self.finalized.0);
+        certificates.find(|certificate| matches!(certificate.subject, Subject::Finalize { .. }))
+    }
+
+    /// A finalization implies the notarization of the same proposal.
+    pub(super) fn get_notarized(&self, view: View) -> Option<Digest> {
+        if view == self.finalized.0 {
+            return Some(self.finalized.1);
+        }
+        self.iter_subjects(view).find_map(|subject| match subject {
+            Subject::Notarize { proposal, .. } | Subject::Finalize { proposal, .. } => {
+                Some(proposal)
+            }
+            _ => None,
+        })
+    }
+
+    pub(super) fn is_certified(&self, subject: Subject) -> bool {
+        subject
+            .get_view()
+            .is_some_and(|view| self.iter_subjects(view).any(|other| other == subject))
+    }
+
+    pub(super) fn get_candidate(&self, view: View, rank: u8) -> Option<Digest> {
+        self.iter_subjects(view).find_map(|subject| match subject {
+            Subject::Endorse {
+                rank: other,
+                proposal,
+                ..
+            } if other == rank => Some(proposal),
+            _ => None,
+        })
+    }
+
+    pub(super) fn insert_proposal(
+        &mut self,
+        digest: Digest,
+        proposal: Arc<Proposal>,
+        timing: BlockTiming,
+    ) {
+        let key = (proposal.view, digest);
+        self.proposals.entry(key).or_insert(StoredProposal {
+            proposal,
+            timing: Some(timing),
+            is_logged: false,
+        });
+    }
+
+    pub fn get_proposal(&self, view: View, digest: &Digest) -> Option<&Arc<Proposal>> {
+        self.proposals
+            .get(&(view, *digest))
+            .map(|stored| &stored.proposal)
+    }
+
+    pub(super) fn get_block_timing(&self, view: View, digest: &Digest) -> Option<BlockTiming> {
+        self.proposals.get(&(view, *digest))?.timing
+    }
+
+    /// Writes a held proposal to the vote log, once.
+    pub(super) fn log_proposal(&mut self, context: &mut Context, view: View, digest: &Digest) {
+        if let Some(stored) = self
+            .proposals
+            .get_mut(&(view, *digest))
+            .filter(|stored| !stored.is_logged)
+        {
+            stored.is_logged = true;
+            context.write_log(LogRecord::Proposal(Arc::clone(&stored.proposal)));
+        }
+    }
+
+    pub(super) fn prune(&mut self, floor: View) {
+        self.certificates = self.certificates.split_off(&floor);
+        self.proposals = self.proposals.split_off(&(floor, Digest::ZERO));
+    }
+}

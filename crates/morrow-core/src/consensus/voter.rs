@@ -1,0 +1,122 @@
+//! The one gate through which consensus votes are cast, resends included.
+
+use std::collections::BTreeMap;
+
+use morrow_types::{LogRecord, Message, Subject, View, Vote};
+
+use crate::context::Context;
+
+pub(crate) struct Voter {
+    /// Every vote of this and earlier runs, from `prune_floor` on.
+    votes: BTreeMap<View, Vec<Vote>>,
+    /// Views up to this one may hold forgotten votes. `None` while state is lost.
+    vote_floor: Option<View>,
+    prune_floor: View,
+    /// Set by the restart protocol.
+    is_enabled: bool,
+}
+
+impl Voter {
+    pub(super) fn restore(context: &Context, log: &[LogRecord]) -> Self {
+        let mut voter = Self {
+            votes: BTreeMap::new(),
+            vote_floor: None,
+            prune_floor: View(0),
+            is_enabled: false,
+        };
+        for record in log {
+            match record {
+                LogRecord::VoteFloor(floor) => voter.vote_floor = *floor,
+                LogRecord::PruneFloor(floor) => voter.prune_floor = voter.prune_floor.max(*floor),
+                _ => {}
+            }
+        }
+        for record in log {
+            if let LogRecord::Vote(subject) = record
+                && let Some(view) = subject.get_view().filter(|view| *view >= voter.prune_floor)
+            {
+                voter
+                    .votes
+                    .entry(view)
+                    .or_default()
+                    .push(context.sign_vote(*subject));
+            }
+        }
+        voter
+    }
+
+    pub fn get_vote_floor(&self) -> Option<View> {
+        self.vote_floor
+    }
+
+    /// Stops voting until `enable`, also across a restart.
+    pub fn mark_lost(&mut self, context: &mut Context) {
+        self.is_enabled = false;
+        self.vote_floor = None;
+        context.write_log(LogRecord::VoteFloor(None));
+    }
+
+    /// Allows votes in views above `floor`.
+    pub fn enable(&mut self, context: &mut Context, floor: View) {
+        if self.vote_floor != Some(floor) {
+            context.write_log(LogRecord::VoteFloor(Some(floor)));
+        }
+        self.vote_floor = Some(floor);
+        self.is_enabled = true;
+    }
+
+    /// Returns whether the log would hold `subject` if this data directory had cast it, and does not.
+    pub fn is_unknown_vote(&self, subject: &Subject) -> bool {
+        self.get_recorded_view(subject)
+            .is_some_and(|view| self.iter_votes(view).all(|vote| vote.subject != *subject))
+    }
+
+    /// Returns the subject's view if the log holds every vote of that view.
+    fn get_recorded_view(&self, subject: &Subject) -> Option<View> {
+        let floor = self.vote_floor?;
+        subject
+            .get_view()
+            .filter(|view| *view > floor && *view >= self.prune_floor)
+    }
+
+    pub(super) fn iter_votes(&self, view: View) -> impl Iterator<Item = &Vote> {
+        self.votes.get(&view).into_iter().flatten()
+    }
+
+    pub(super) fn can_cast(&self, subject: &Subject) -> bool {
+        let is_compatible =
+            |vote: &Vote| vote.subject != *subject && !vote.subject.conflicts_with(subject);
+        self.is_enabled
+            && self
+                .get_recorded_view(subject)
+                .is_some_and(|view| self.iter_votes(view).all(is_compatible))
+    }
+
+    /// Logs and signs a vote unless it repeats or contradicts one, and returns whether it did.
+    /// The vote leaves once it and all earlier records, its view's certificate among them, are synced.
+    pub(super) fn cast(&mut self, context: &mut Context, subject: Subject) -> bool {
+        let Some(view) = subject.get_view().filter(|_| self.can_cast(&subject)) else {
+            return false;
+        };
+        context.write_log(LogRecord::Vote(subject));
+        let vote = context.sign_vote(subject);
+        self.votes.entry(view).or_default().push(vote.clone());
+        context.broadcast_after_sync(Message::Vote(vote));
+        true
+    }
+
+    /// Repeats the logged votes of `view`. It never makes a new one.
+    pub(super) fn resend(&self, context: &mut Context, view: View) {
+        for vote in self.iter_votes(view) {
+            context.broadcast_after_sync(Message::Vote(vote.clone()));
+        }
+    }
+
+    pub(super) fn prune(&mut self, context: &mut Context, floor: View) {
+        if floor > self.prune_floor {
+            self.prune_floor = floor;
+            self.votes = self.votes.split_off(&floor);
+            context.write_log(LogRecord::PruneFloor(floor));
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! Erasure-coded broadcast of large batches.
+//!
+//! The owner sends shard i to validator i, who echoes it to all. Any quorum of shards restores the
+//! batch, so every link carries about 1.5 times the data, however unevenly the lanes are loaded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{
+    Batch, Fragment, MAX_BATCH_BYTES, MerkleTree, Message, Network, Offense, ValidatorIndex,
+    ValidatorSet, compute_path_root, encode, hash_leaf,
+};
+
+use super::Lanes;
+use super::lane::Usage;
+use crate::Work;
+use crate::context::Context;
+use crate::job::Task;
+
+/// Room for a batch's fields beside its transfers.
+const BATCH_HEADER_BYTES: usize = 128;
+/// The limit on the shard bytes of one sender in assemblies that their owner has not confirmed.
+const MAX_UNCONFIRMED_BYTES: usize = 4 << 20;
+/// What an assembly's bookkeeping adds to the charge for a shard.
+const SHARD_OVERHEAD_BYTES: usize = 1024;
+/// How long an assembly is kept, in percent of Δ. The owner's resend starts a new one.
+const ASSEMBLY_LIFETIME: u32 = 1000;
+
+/// The lane and the Merkle root of its shards.
+pub(crate) type AssemblyKey = (ValidatorIndex, Digest);
+
+/// The codec works on 64-byte blocks.
+fn get_shard_length(network: &Network, byte_count: usize) -> usize {
+    byte_count.div_ceil(network.quorum).next_multiple_of(64)
+}
+
+/// Splits `batch` into one fragment per validator. `None` if the codec refuses the network's size.
+pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment>> {
+    let mut bytes = encode(batch);
+    let shard_length = get_shard_length(network, bytes.len());
+    bytes.resize(shard_length * network.quorum, 0);
+    let recovery_count = network.validator_count - network.quorum;
+    let recovery =
+        reed_solomon_simd::encode(network.quorum, recovery_count, bytes.chunks(shard_length))
+            .ok()?;
+    let shards: Vec<Vec<u8>> = bytes
+        .chunks(shard_length)
+        .map(<[u8]>::to_vec)
+        .chain(recovery)
+        .collect();
+    let tree = MerkleTree::new(shards.iter().map(|shard| hash_leaf(shard)).collect());
+    let (lane, root) = (batch.id.lane, tree.get_root());
+    let to_fragment = |(index, data): (ValidatorIndex, Vec<u8>)| Fragment {
+        lane,
+        root,
+        index,
+        path: tree.get_path(index.as_usize()),
+        data,
+    };
+    Some(
+        network
+            .iter_validators()
+            .zip(shards)
+            .map(to_fragment)
+            .collect(),
+    )
+}
+
+#[derive(PartialEq, Eq)]
+enum Phase {
+    /// Only echoes have arrived, which anyone can invent.
+    Unconfirmed,
+    /// The owner has sent a shard. The value is charged to its lane's window.
+    Collecting(usize),
+    Decoding(usize),
+    /// Kept so that late shards are ignored.
+    Done,
+}
+
+struct Assembly {
+    phase: Phase,
+    indexes: ValidatorSet,
+    fragments: Vec<Arc<Fragment>>,
+    expires_at: Duration,
+}
+
+pub(super) struct Dispersal {
+    assemblies: BTreeMap<AssemblyKey, Assembly>,
+    /// Confirmed assemblies that are not done, by lane.
+    usage: Vec<Usage>,
+    /// By sender.
+    unconfirmed_bytes: Vec<usize>,
+}
+
+impl Dispersal {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            assemblies: BTreeMap::new(),
+            usage: vec![Usage::default(); validator_count],
+            unconfirmed_bytes: vec![0; validator_count],
+        }
+    }
+
+    /// Moves an assembly to `phase`, and refunds what its previous phase was charged.
+    fn set_phase(&mut self, key: &AssemblyKey, phase: Phase) {
+        let Some(assembly) = self.assemblies.get_mut(key) else {
+            return;
+        };
+        let usage = &mut self.usage[key.0.as_usize()];
+        match assembly.phase {
+            Phase::Unconfirmed => {
+                for fragment in &assembly.fragments {
+                    self.unconfirmed_bytes[fragment.index.as_usize()] -=
+                        fragment.data.len() + SHARD_OVERHEAD_BYTES;
+                }
+            }
+            Phase::Collecting(bytes) | Phase::Decoding(bytes) => {
+                *usage = Usage {
+                    count: usage.count - 1,
+                    bytes: usage.bytes - bytes,
+                }
+            }
+            Phase::Done => {}
+        }
+        if let Phase::Collecting(bytes) | Phase::Decoding(bytes) = phase {
+            *usage = Usage {
+                count: usage.count + 1,
+                bytes: usage.bytes + bytes,
+            };
+        }
+        assembly.phase = phase;
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        let is_expired = |assembly: &Assembly| {
+            now >= assembly.expires_at && !matches!(assembly.phase, Phase::Decoding(_))
+        };
+        let keys: Vec<AssemblyKey> = self
+            .assemblies
+            .iter()
+            .filter(|(_, a)| is_expired(a))
+            .map(|(key, _)| *key)
+            .collect();
+        for key in keys {
+            self.set_phase(&key, Phase::Done);
+            self.assemblies.remove(&key);
+        }
+    }
+
+    /// Adds a checked fragment, and starts decoding at a quorum.
+    fn insert(&mut self, context: &mut Context, fragment: Arc<Fragment>, is_from_owner: bool) {
+        let key = (fragment.lane, fragment.root);
+        let assembly = self.assemblies.entry(key).or_insert_with(|| Assembly {
+            phase: Phase::Unconfirmed,
+            indexes: ValidatorSet::default(),
+            fragments: Vec::new(),
+            expires_at: context.now + context.get_delay(ASSEMBLY_LIFETIME),
+        });
+        let (is_unconfirmed, shard_length) =
+            (assembly.phase == Phase::Unconfirmed, fragment.data.len());
+        assembly.indexes.insert(fragment.index);
+        if matches!(assembly.phase, Phase::Decoding(_) | Phase::Done) {
+            return;
+        }
+        if is_unconfirmed {
+            self.unconfirmed_bytes[fragment.index.as_usize()] +=
+                shard_length + SHARD_OVERHEAD_BYTES;
+        }
+        assembly.fragments.push(fragment);
+        if is_unconfirmed && is_from_owner {
+            self.set_phase(
+                &key,
+                Phase::Collecting(shard_length * context.network.quorum),
+            );
+        }
+        if let Some(assembly) = self.assemblies.get_mut(&key)
+            && let Phase::Collecting(bytes) = assembly.phase
+            && assembly.fragments.len() >= context.network.quorum
+        {
+            assembly.phase = Phase::Decoding(bytes);
+            let fragments = std::mem::take(&mut assembly.fragments);
+            context.start_job(Task::Decode(DecodeTask { key, fragments }));
+        }
+    }
+}
+
+impl Lanes {
+    pub fn receive_fragment(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorIndex,
+        fragment: Arc<Fragment>,
+    ) {
+        let (lane, network) = (fragment.lane, context.network);
+        let is_own_shard = from == lane && fragment.index == context.index;
+        if !network.contains(lane)
+            || (fragment.index != from && !is_own_shard)
+            || fragment.data.len()
+                > get_shard_length(&network, MAX_BATCH_BYTES + BATCH_HEADER_BYTES)
+        {
+            return context.blame(from, Offense::MalformedMessage);
+        }
+        if !self.needs_fragment(context, from, &fragment) {
+            return;
+        }
+        let (index, count) = (u32::from(fragment.index.0), network.validator_count as u32);
+        if compute_path_root(hash_leaf(&fragment.data), index, count, &fragment.path)
+            != Some(fragment.root)
+        {
+            return context.blame(from, Offense::InvalidFragment);
+        }
+        if is_own_shard {
+            context.broadcast(Message::Fragment(Arc::clone(&fragment)));
+        }
+        self.dispersal.insert(context, fragment, from == lane);
+    }
+
+    fn needs_fragment(&self, context: &Context, from: ValidatorIndex, fragment: &Fragment) -> bool {
+        let lane = fragment.lane;
+        let assembly = self.dispersal.assemblies.get(&(lane, fragment.root));
+        if lane == context.index
+            || assembly.is_some_and(|assembly| assembly.indexes.contains(fragment.index))
+            || context
+                .peers
+                .is_penalized(from, Offense::InvalidFragment, context.now)
+            || context
+                .peers
+                .is_penalized(lane, Offense::InvalidBatch, context.now)
+        {
+            return false;
+        }
+        match assembly.map(|assembly| &assembly.phase) {
+            Some(Phase::Collecting(_)) => true,
+            // Other validators may still need the echo.
+            Some(Phase::Decoding(_) | Phase::Done) => fragment.index == context.index,
+            _ if from == lane => {
+                let (usage, window) = (
+                    self.dispersal.usage[lane.as_usize()],
+                    self.lanes[lane.as_usize()].get_window(),
+                );
+                usage.count < 2 * window.count && usage.bytes < 2 * window.bytes
+            }
+            _ => self.dispersal.unconfirmed_bytes[from.as_usize()] < MAX_UNCONFIRMED_BYTES,
+        }
+    }
+
+    /// Every shard was under the root that the owner sent, so a failure is the owner's fault.
+    pub fn complete_decode(
+        &mut self,
+        context: &mut Context,
+        key: AssemblyKey,
+        batch: Option<Batch>,
+    ) {
+        self.dispersal.set_phase(&key, Phase::Done);
+        match batch {
+            Some(batch) => self.receive_batch(context, key.0, Arc::new(batch)),
+            None => context.blame(key.0, Offense::InvalidBatch),
+        }
+    }
+}
+
+pub(crate) struct DecodeTask {
+    pub key: AssemblyKey,
+    fragments: Vec<Arc<Fragment>>,
+}
+
+impl DecodeTask {
+    pub fn run(self, network: &Network, work: &mut Work) -> Option<Batch> {
+        let quorum = network.quorum;
+        let shards = self
+            .fragments
+            .iter()
+            .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
+        let originals: BTreeMap<usize, &[u8]> = shards
+            .clone()
+            .filter(|(index, _)| *index < quorum)
+            .collect();
+        let recovery = shards.filter_map(|(index, data)| Some((index.checked_sub(quorum)?, data)));
+        let recovery_count = network.validator_count - quorum;
+        let restored =
+            reed_solomon_simd::decode(quorum, recovery_count, originals.clone(), recovery).ok()?;
+        let get_shard = |index| {
+            originals
+                .get(&index)
+                .copied()
+                .or(restored.get(&index).map(Vec::as_slice))
+        };
+        let bytes = (0..quorum)
+            .map(get_shard)
+            .collect::<Option<Vec<&[u8]>>>()?
+            .concat();
+        work.hashed_bytes += bytes.len();
+        borsh::BorshDeserialize::deserialize(&mut bytes.as_slice()).ok()
+    }
+}

@@ -1,0 +1,87 @@
+//! When the owner closes a batch that is not full: just in time for the next proposal.
+//!
+//! A batch is flushed one *lead* before the proposal, and another one two leads before, so that a
+//! miss delays few transfers. The lead follows the network: it grows after each miss and shrinks
+//! after each hit, which settles at about one miss in 25 blocks.
+
+use std::time::Duration;
+
+use morrow_types::BatchId;
+
+use crate::context::Context;
+
+/// Bounds and start value of the lead, in percent of Δ.
+const MIN_LEAD: u32 = 30;
+const INITIAL_LEAD: u32 = 130;
+const MAX_LEAD: u32 = 400;
+
+/// The last batch that was flushed with a full lead.
+#[derive(Clone, Copy)]
+struct Probe {
+    index: u64,
+    /// The expected timestamp of the proposal that should order it.
+    proposal_ms: u64,
+}
+
+pub(super) struct FlushTimer {
+    lead: Duration,
+    flushed_at: Duration,
+    probe: Option<Probe>,
+}
+
+impl FlushTimer {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            lead: context.get_delay(INITIAL_LEAD),
+            flushed_at: Duration::ZERO,
+            probe: None,
+        }
+    }
+
+    /// Returns the first flush time after the previous flush. While the proposal is overdue, that
+    /// is once per Δ.
+    pub fn get_flush_time(&self, context: &Context, proposal_at: Option<Duration>) -> Duration {
+        let proposal_at = proposal_at.unwrap_or_default();
+        let timely = [2 * self.lead, self.lead].map(|lead| proposal_at.saturating_sub(lead));
+        let overdue = proposal_at.max(self.flushed_at) + context.get_delay(100);
+        timely
+            .into_iter()
+            .find(|time| *time > self.flushed_at)
+            .unwrap_or(overdue)
+    }
+
+    /// Records a flush whose last batch will have `index`.
+    pub fn record_flush(&mut self, context: &Context, proposal_at: Option<Duration>, index: u64) {
+        self.flushed_at = context.now;
+        let remaining = proposal_at.unwrap_or_default().saturating_sub(context.now);
+        if remaining <= self.lead && remaining > self.lead * 7 / 8 {
+            self.probe = Some(Probe {
+                index,
+                proposal_ms: context.unix_ms + remaining.as_millis() as u64,
+            });
+        }
+    }
+
+    /// Adjusts the lead if the block with `timestamp_ms` is the one that the probe aimed at.
+    pub fn observe_block(
+        &mut self,
+        context: &Context,
+        timestamp_ms: u64,
+        own_tip: Option<BatchId>,
+    ) {
+        let tolerance_ms = context.network.parameters.delay_bound_ms / 4;
+        let Some(probe) = self
+            .probe
+            .take_if(|probe| timestamp_ms + tolerance_ms >= probe.proposal_ms)
+        else {
+            return;
+        };
+        let is_hit = own_tip.is_some_and(|tip| tip.index >= probe.index);
+        let lead = if is_hit {
+            self.lead - self.lead / 128
+        } else {
+            self.lead + self.lead / 5
+        };
+        self.lead = lead.clamp(context.get_delay(MIN_LEAD), context.get_delay(MAX_LEAD));
+    }
+}

@@ -1,0 +1,193 @@
+//! Verification of received batches. Signatures are pooled across lanes, which take turns.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use morrow_crypto::Verifier;
+use morrow_types::{Batch, BatchId, HashedBatch, Network, ValidatorIndex};
+
+use super::admission::verify_transfers;
+use super::lane::{Lane, Usage};
+use crate::Work;
+use crate::context::Context;
+use crate::job::Task;
+
+/// A job takes batches until it has this many transfer bytes. Larger pools gain little.
+const JOB_BYTES: usize = 256 << 10;
+/// The limit on running jobs. Beyond the first, a job starts only when it would be full.
+const MAX_JOB_COUNT: usize = 8;
+
+/// Who supplied a batch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    Owner,
+    /// An answer to a request, which is made only for a digest that an honest validator verified.
+    Peer(ValidatorIndex),
+}
+
+pub(super) struct Intake {
+    queues: Vec<VecDeque<(Arc<Batch>, Source)>>,
+    /// The lanes with a non-empty queue, in turn order.
+    turns: VecDeque<ValidatorIndex>,
+    /// Queued or running. A forged copy from one source must not hide another source's.
+    pending: BTreeSet<(BatchId, Source)>,
+    /// Pending batches from each lane's owner.
+    usage: Vec<Usage>,
+    queued_bytes: usize,
+    job_count: usize,
+}
+
+impl Intake {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            queues: vec![VecDeque::new(); validator_count],
+            turns: VecDeque::new(),
+            pending: BTreeSet::new(),
+            usage: vec![Usage::default(); validator_count],
+            queued_bytes: 0,
+            job_count: 0,
+        }
+    }
+
+    pub fn get_usage(&self, lane: ValidatorIndex) -> Usage {
+        self.usage[lane.as_usize()]
+    }
+
+    pub fn contains(&self, id: &BatchId) -> bool {
+        self.pending
+            .range((*id, Source::Owner)..)
+            .next()
+            .is_some_and(|(other, _)| other == id)
+    }
+
+    pub fn push(&mut self, batch: Arc<Batch>, source: Source) {
+        if !self.pending.insert((batch.id, source)) {
+            return;
+        }
+        let (lane, byte_count) = (batch.id.lane, batch.transfers.as_bytes().len());
+        if source == Source::Owner {
+            self.usage[lane.as_usize()].count += 1;
+            self.usage[lane.as_usize()].bytes += byte_count;
+        }
+        if self.queues[lane.as_usize()].is_empty() {
+            self.turns.push_back(lane);
+        }
+        self.queued_bytes += byte_count;
+        self.queues[lane.as_usize()].push_back((batch, source));
+    }
+
+    pub fn start_jobs(&mut self, context: &mut Context, lanes: &[Lane]) {
+        while !self.turns.is_empty()
+            && (self.job_count == 0
+                || (self.job_count < MAX_JOB_COUNT && self.queued_bytes >= JOB_BYTES))
+        {
+            let (mut entries, mut byte_count) = (Vec::new(), 0);
+            while byte_count < JOB_BYTES
+                && let Some((batch, source)) = self.pop_next()
+            {
+                byte_count += batch.transfers.as_bytes().len();
+                // An honest validator has verified what f + 1 report, so a slow one can catch up.
+                let reporter_count = lanes[batch.id.lane.as_usize()]
+                    .get_reporters(&batch.id)
+                    .len();
+                let is_vouched = source != Source::Owner
+                    || reporter_count >= context.network.get_honest_threshold();
+                entries.push(Entry {
+                    batch,
+                    source,
+                    is_vouched,
+                });
+            }
+            self.queued_bytes -= byte_count;
+            self.job_count += 1;
+            let entropy = context.draw_bytes();
+            context.start_job(Task::Batches(BatchTask { entries, entropy }));
+        }
+    }
+
+    fn pop_next(&mut self) -> Option<(Arc<Batch>, Source)> {
+        let lane = self.turns.pop_front()?;
+        let queue = &mut self.queues[lane.as_usize()];
+        if queue.len() > 1 {
+            self.turns.push_back(lane);
+        }
+        queue.pop_front()
+    }
+
+    pub fn complete(&mut self, outcomes: &[BatchOutcome]) {
+        self.job_count -= 1;
+        for outcome in outcomes {
+            self.pending.remove(&(outcome.id, outcome.source));
+            if outcome.source == Source::Owner {
+                self.usage[outcome.id.lane.as_usize()].count -= 1;
+                self.usage[outcome.id.lane.as_usize()].bytes -= outcome.byte_count;
+            }
+        }
+    }
+}
+
+struct Entry {
+    batch: Arc<Batch>,
+    source: Source,
+    is_vouched: bool,
+}
+
+pub(crate) struct BatchTask {
+    entries: Vec<Entry>,
+    entropy: [u8; 32],
+}
+
+pub(crate) struct BatchOutcome {
+    pub(super) id: BatchId,
+    source: Source,
+    byte_count: usize,
+    /// `None` for a wrong digest or an invalid signature.
+    pub(super) hashed: Option<HashedBatch>,
+}
+
+impl BatchOutcome {
+    pub(super) fn get_sender(&self) -> ValidatorIndex {
+        match self.source {
+            Source::Owner => self.id.lane,
+            Source::Peer(peer) => peer,
+        }
+    }
+}
+
+impl BatchTask {
+    /// A failed pool is checked again batch by batch, which at most doubles the cost. The owner's
+    /// penalty then keeps it out of later pools.
+    pub fn run(
+        self,
+        network: &Network,
+        verifier: &dyn Verifier,
+        work: &mut Work,
+    ) -> Vec<BatchOutcome> {
+        let unverified = self.entries.iter().filter(|entry| !entry.is_vouched);
+        let transfers = unverified.flat_map(|entry| entry.batch.transfers.iter());
+        let is_pool_valid = verify_transfers(network, verifier, transfers, self.entropy, work);
+        let check_entry = |entry: &Entry| {
+            let byte_count = entry.batch.transfers.as_bytes().len();
+            work.hashed_bytes += byte_count;
+            let is_signed = is_pool_valid
+                || entry.is_vouched
+                || verify_transfers(
+                    network,
+                    verifier,
+                    entry.batch.transfers.iter(),
+                    self.entropy,
+                    work,
+                );
+            let hashed = is_signed
+                .then(|| HashedBatch::from_batch(&entry.batch))
+                .flatten();
+            BatchOutcome {
+                id: entry.batch.id,
+                source: entry.source,
+                byte_count,
+                hashed,
+            }
+        };
+        self.entries.iter().map(check_entry).collect()
+    }
+}

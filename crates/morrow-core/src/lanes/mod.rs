@@ -1,0 +1,300 @@
+//! Lanes move transfers outside consensus. Each validator owns one hash chain of batches.
+//!
+//! `owner` builds this validator's batches, and `dispersal` erasure-codes the large ones. `intake`
+//! verifies the batches of other lanes. A synced batch is reported to all by `reporter`, and `lane`
+//! counts the reports.
+//!
+//! A leader takes tips that a quorum reports. A voter accepts a tip that it holds or that f + 1
+//! report. So an honest leader's cut passes everywhere, and no vote waits for data.
+
+mod admission;
+mod cut;
+mod dispersal;
+mod flush;
+mod intake;
+mod lane;
+mod owner;
+mod reporter;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{
+    Batch, BatchId, DataRecord, HashedBatch, MAX_BATCH_BYTES, Message, Offense, ValidatorIndex,
+};
+
+pub(crate) use self::admission::{AdmissionOutcome, AdmissionTask};
+pub(crate) use self::cut::Expansion;
+use self::dispersal::Dispersal;
+pub use self::dispersal::encode_fragments;
+pub(crate) use self::dispersal::{AssemblyKey, DecodeTask};
+pub(crate) use self::intake::{BatchOutcome, BatchTask};
+use self::intake::{Intake, Source};
+use self::lane::Lane;
+use self::owner::Owner;
+use self::reporter::Reporter;
+use crate::context::Context;
+use crate::fetch::Fetcher;
+
+/// Above this total of held batches, a lane gets no more than an equal share of it.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// The limit on outstanding batch requests that no finalized block needs.
+const MAX_FETCH_COUNT: usize = 1024;
+
+/// What consensus expects next.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Schedule {
+    /// The time of the next proposal, if this run has seen a block.
+    pub proposal_at: Option<Duration>,
+    pub leader: ValidatorIndex,
+    /// Whether a view timeout may be running.
+    pub is_urgent: bool,
+}
+
+pub(crate) struct Lanes {
+    lanes: Vec<Lane>,
+    owner: Owner,
+    intake: Intake,
+    dispersal: Dispersal,
+    reporter: Reporter,
+    fetcher: Fetcher<BatchId>,
+    /// Written batches with the data log count at which each is synced.
+    unsynced: VecDeque<(u64, BatchId)>,
+    schedule: Schedule,
+    /// While whole blocks are being fetched, single batches are not.
+    pub is_behind: bool,
+}
+
+impl Lanes {
+    pub fn new(
+        context: &mut Context,
+        ordered_indexes: Option<&[u64]>,
+        batches: &[Arc<Batch>],
+    ) -> Self {
+        let count = context.network.validator_count;
+        let get_index =
+            |lane: usize| ordered_indexes.and_then(|indexes| indexes.get(lane).copied());
+        let mut lanes = Self {
+            lanes: (0..count)
+                .map(|lane| Lane::new(count, get_index(lane).unwrap_or(0)))
+                .collect(),
+            owner: Owner::new(context),
+            intake: Intake::new(count),
+            dispersal: Dispersal::new(count),
+            reporter: Reporter::default(),
+            fetcher: Fetcher::new(),
+            unsynced: VecDeque::new(),
+            schedule: Schedule::default(),
+            is_behind: false,
+        };
+        for hashed in batches
+            .iter()
+            .filter_map(|batch| HashedBatch::from_batch(batch))
+        {
+            if let Some(lane) = lanes.lanes.get_mut(hashed.batch.id.lane.as_usize()) {
+                lane.hold(Arc::new(hashed), 0);
+            }
+        }
+        for lane in context.network.iter_validators() {
+            lanes.report_lane(context, lane);
+        }
+        if let Some(tip) = lanes.lanes[context.index.as_usize()].iter_reported().last() {
+            lanes.owner.tip = tip;
+        }
+        lanes
+    }
+
+    pub fn get_ordered_index(&self, lane: ValidatorIndex) -> u64 {
+        self.lanes[lane.as_usize()].ordered_index
+    }
+
+    pub fn get_held_bytes(&self, lane: ValidatorIndex) -> usize {
+        self.lanes[lane.as_usize()].held_bytes
+    }
+
+    pub fn get_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+        Some(
+            &self
+                .lanes
+                .get(id.lane.as_usize())?
+                .get_held(id)?
+                .hashed
+                .batch,
+        )
+    }
+
+    /// Takes a batch that `owner` sent, whole or in fragments.
+    pub fn receive_batch(
+        &mut self,
+        context: &mut Context,
+        owner: ValidatorIndex,
+        batch: Arc<Batch>,
+    ) {
+        if batch.id.lane != owner || batch.transfers.as_bytes().len() > MAX_BATCH_BYTES {
+            return context.blame(owner, Offense::MalformedMessage);
+        }
+        let is_over_share =
+            self.get_held_bytes(owner) > MAX_HELD_BYTES / self.lanes.len() && self.is_full();
+        let lane = &self.lanes[owner.as_usize()];
+        // A batch that is refused here is fetched if f + 1 others report it.
+        if !is_over_share
+            && lane.needs(&batch.id)
+            && lane.has_room_for(&batch, self.intake.get_usage(owner))
+            && !context
+                .peers
+                .is_penalized(owner, Offense::InvalidBatch, context.now)
+        {
+            self.intake.push(batch, Source::Owner);
+            self.intake.start_jobs(context, &self.lanes);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.lanes.iter().map(|lane| lane.held_bytes).sum::<usize>() > MAX_HELD_BYTES
+    }
+
+    pub fn receive_fetched_batch(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorIndex,
+        batch: Arc<Batch>,
+    ) {
+        if self.fetcher.contains(&batch.id)
+            && batch.transfers.as_bytes().len() <= MAX_BATCH_BYTES
+            && !context
+                .peers
+                .is_penalized(from, Offense::InvalidBatch, context.now)
+        {
+            self.intake.push(batch, Source::Peer(from));
+            self.intake.start_jobs(context, &self.lanes);
+        }
+    }
+
+    pub fn complete_batches(&mut self, context: &mut Context, outcomes: Vec<BatchOutcome>) {
+        self.intake.complete(&outcomes);
+        for outcome in outcomes {
+            let source = outcome.get_sender();
+            match outcome.hashed {
+                Some(hashed) => {
+                    self.fetcher.complete(context, &outcome.id, source);
+                    self.store_batch(context, hashed);
+                }
+                None => context.blame(source, Offense::InvalidBatch),
+            }
+        }
+        self.intake.start_jobs(context, &self.lanes);
+    }
+
+    fn store_batch(&mut self, context: &mut Context, hashed: HashedBatch) {
+        let batch = Arc::clone(&hashed.batch);
+        let lane = &mut self.lanes[batch.id.lane.as_usize()];
+        if lane.needs(&batch.id) {
+            let count = context.write_data(DataRecord::Batch(Arc::clone(&batch)));
+            lane.hold(Arc::new(hashed), count);
+            self.unsynced.push_back((count, batch.id));
+            self.fetch_vouched(context, batch.id);
+        }
+    }
+
+    /// Reports the batches that the latest sync has made safe.
+    pub fn report_synced(&mut self, context: &mut Context) {
+        while let Some((_, id)) = self
+            .unsynced
+            .pop_front_if(|(count, _)| *count <= context.data.synced)
+        {
+            self.report_lane(context, id.lane);
+        }
+    }
+
+    fn report_lane(&mut self, context: &mut Context, lane: ValidatorIndex) {
+        for (id, byte_count) in self.lanes[lane.as_usize()].take_reportable(context.data.synced) {
+            self.lanes[lane.as_usize()].record_report(context, context.index, &id);
+            self.reporter.push(context, id, byte_count);
+        }
+    }
+
+    /// Returns whether a vote or the own lane's window may have been waiting for one of `ids`.
+    pub fn receive_report(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorIndex,
+        ids: &[BatchId],
+    ) -> bool {
+        let mut is_relevant = false;
+        let (honest_threshold, quorum) = (
+            context.network.get_honest_threshold(),
+            context.network.quorum,
+        );
+        for id in ids {
+            let Some(lane) = self.lanes.get_mut(id.lane.as_usize()) else {
+                context.blame(from, Offense::MalformedMessage);
+                break;
+            };
+            let Some(count) = lane.record_report(context, from, id) else {
+                continue;
+            };
+            is_relevant |= count == quorum && id.lane == context.index;
+            if (count == honest_threshold || count == quorum) && !lane.is_reported(id) {
+                is_relevant = true;
+                self.fetch_vouched(context, *id);
+            }
+        }
+        is_relevant
+    }
+
+    /// If f + 1 validators report `tip`, fetches the highest batch of its chain that is not held.
+    fn fetch_vouched(&mut self, context: &mut Context, tip: BatchId) {
+        let lane = &self.lanes[tip.lane.as_usize()];
+        let holders = lane.get_reporters(&tip);
+        if holders.len() < context.network.get_honest_threshold() || self.is_behind {
+            return;
+        }
+        let Err(missing) = lane.collect_chain(tip) else {
+            return;
+        };
+        let has_room = holders.len() >= context.network.quorum || lane.has_room_for_vouched();
+        if has_room && !self.is_full() && self.fetcher.iter_keys().len() < MAX_FETCH_COUNT {
+            // The owner's copy is usually on its way or being verified.
+            self.fetcher
+                .request(context, missing, Some(holders), context.get_delay(50));
+        }
+    }
+
+    /// Sends the batches, reports and requests that are due.
+    pub fn advance(&mut self, context: &mut Context, schedule: Schedule) {
+        self.schedule = schedule;
+        self.advance_owner(context);
+        self.reporter.poll(context, &schedule);
+    }
+
+    pub fn poll_fetcher(&mut self, context: &mut Context) {
+        let intake = &self.intake;
+        self.fetcher
+            .poll_unless(context, |id| intake.contains(id), Message::GetBatch);
+    }
+
+    /// A voter that lacks a proposed tip needs these reports now.
+    pub fn flush_reports(&mut self, context: &mut Context) {
+        self.reporter.broadcast(context);
+    }
+
+    /// Repairs the effects of lost messages. Call once per resend period.
+    pub fn maintain(&mut self, context: &mut Context) {
+        let stale_age = context.get_block_interval() + context.get_resend_period();
+        let (lanes, is_behind) = (&self.lanes, self.is_behind);
+        self.fetcher
+            .retain(|id| !is_behind && lanes[id.lane.as_usize()].needs(id));
+        for index in context.network.iter_validators() {
+            let lane = &mut self.lanes[index.as_usize()];
+            for id in lane.take_stale_reports(context.now, stale_age) {
+                self.reporter.push(context, id, 0);
+            }
+            for tip in lane.list_vouched_tips(index, context.network.get_honest_threshold()) {
+                self.fetch_vouched(context, tip);
+            }
+        }
+        self.dispersal.expire(context.now);
+        self.resend_own_batches(context);
+    }
+}

@@ -1,0 +1,324 @@
+//! This validator's own lane: from a submission to a batch, and from a durable block to an answer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{Batch, BatchId, HashedBatch, MAX_BATCH_BYTES, Message, Transfer, TransferList};
+
+use super::flush::FlushTimer;
+use super::lane::Usage;
+use super::{AdmissionOutcome, AdmissionTask, Lanes, encode_fragments};
+use crate::chain::Placement;
+use crate::context::Context;
+use crate::job::Task;
+use crate::{Output, Refusal, Ticket};
+
+/// The limit on submitted bytes that are in no batch yet.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// The limit on the own lane's bytes that are not yet durable.
+const MAX_OWN_HELD_BYTES: usize = 96 << 20;
+/// The limit on running admission jobs.
+const MAX_JOB_COUNT: usize = 4;
+/// The upload that one directly broadcast batch may cost: 16 ms at 1 Gbit/s.
+const DIRECT_BURST_BYTES: usize = 2 << 20;
+/// Above this upload rate for direct broadcast, a quarter of 1 Gbit/s, batches are erasure-coded.
+const DIRECT_BYTES_PER_SECOND: usize = 30 << 20;
+/// Below this size, the owner's upload with erasure coding is most of the direct one.
+const MIN_DISPERSAL_VALIDATORS: usize = 7;
+/// After this many resend periods without progress, the owner sends a filler batch.
+const STUCK_PERIOD_COUNT: u32 = 10;
+
+/// The answers that one durable block gives.
+#[derive(Default)]
+pub(crate) struct Settlement {
+    pub receipts: Vec<(Ticket, u32)>,
+    /// Duplicates and expired transfers, which only storage can answer.
+    pub lookups: Vec<(Ticket, Transfer)>,
+}
+
+pub(super) struct Owner {
+    pub tip: BatchId,
+    pub flush: FlushTimer,
+    queue: VecDeque<(Ticket, Transfer)>,
+    queued_bytes: usize,
+    /// Admission jobs by number, with their size and their result. Batches keep this order.
+    jobs: BTreeMap<u64, (usize, Option<AdmissionOutcome>)>,
+    next_job_number: u64,
+    /// Batches that are not yet durable, by index, with the ticket of each transfer.
+    sent: BTreeMap<u64, (Arc<Batch>, Vec<Ticket>)>,
+    /// Submitted bytes in the current and the previous second.
+    rate: (u64, usize, usize),
+    /// The tip index at the previous resend period.
+    resend_index: u64,
+    /// The ordered index at the previous resend period, and for how many periods it was stuck.
+    stuck: (u64, u32),
+}
+
+impl Owner {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            tip: BatchId {
+                lane: context.index,
+                index: 0,
+                digest: Digest::ZERO,
+            },
+            flush: FlushTimer::new(context),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            jobs: BTreeMap::new(),
+            next_job_number: 0,
+            sent: BTreeMap::new(),
+            rate: (0, 0, 0),
+            resend_index: 0,
+            stuck: (0, 0),
+        }
+    }
+
+    fn enqueue(&mut self, ticket: Ticket, transfer: Transfer) {
+        self.queued_bytes += transfer.to_ref().as_bytes().len();
+        self.queue.push_back((ticket, transfer));
+    }
+
+    fn count_bytes(&mut self, now: Duration, byte_count: usize) {
+        let (second, current, previous) = &mut self.rate;
+        if now.as_secs() != *second {
+            *previous = if now.as_secs() == *second + 1 {
+                *current
+            } else {
+                0
+            };
+            (*second, *current) = (now.as_secs(), 0);
+        }
+        *current += byte_count;
+    }
+
+    /// Returns the size at which a batch is full.
+    fn get_batch_limit(&self, context: &Context) -> usize {
+        let count = context.network.validator_count;
+        let upload_rate = self.rate.1.max(self.rate.2).max(self.queued_bytes) * (count - 1);
+        if count >= MIN_DISPERSAL_VALIDATORS && upload_rate > DIRECT_BYTES_PER_SECOND {
+            return MAX_BATCH_BYTES;
+        }
+        (DIRECT_BURST_BYTES / (count - 1)).min(MAX_BATCH_BYTES)
+    }
+
+    fn start_job(&mut self, context: &mut Context, limit: usize) {
+        let (mut submissions, mut byte_count) = (Vec::new(), 0);
+        while let Some(submission) = self
+            .queue
+            .pop_front_if(|(_, t)| byte_count + t.to_ref().as_bytes().len() <= limit)
+        {
+            byte_count += submission.1.to_ref().as_bytes().len();
+            submissions.push(submission);
+        }
+        self.queued_bytes -= byte_count;
+        let (number, entropy) = (self.next_job_number, context.draw_bytes());
+        self.next_job_number += 1;
+        self.jobs.insert(number, (byte_count, None));
+        context.start_job(Task::Admission(AdmissionTask {
+            number,
+            submissions,
+            entropy,
+        }));
+    }
+}
+
+impl Lanes {
+    pub fn get_pending_transfer_count(&self) -> usize {
+        self.owner.queue.len()
+            + self
+                .owner
+                .sent
+                .values()
+                .map(|(_, tickets)| tickets.len())
+                .sum::<usize>()
+    }
+
+    pub fn submit(&mut self, context: &mut Context, ticket: Ticket, transfer: Transfer) {
+        if self.owner.queued_bytes >= MAX_QUEUED_BYTES {
+            return context.outputs.push_back(Output::Refuse {
+                ticket,
+                refusal: Refusal::Overloaded,
+            });
+        }
+        self.owner
+            .count_bytes(context.now, transfer.to_ref().as_bytes().len());
+        self.owner.enqueue(ticket, transfer);
+    }
+
+    /// Starts the admission of every batch that is full or due and that fits the window.
+    pub(super) fn advance_owner(&mut self, context: &mut Context) {
+        let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
+        let limit = owner.get_batch_limit(context);
+        while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
+            let flush_at = owner
+                .flush
+                .get_flush_time(context, self.schedule.proposal_at);
+            let is_flush_due = context.is_due(flush_at);
+            if !is_flush_due && owner.queued_bytes < limit {
+                return;
+            }
+            let running = Usage {
+                count: owner.jobs.len(),
+                bytes: owner.jobs.values().map(|job| job.0).sum(),
+            };
+            let index = owner.tip.index.max(lane.ordered_index) + running.count as u64 + 1;
+            if lane.held_bytes >= MAX_OWN_HELD_BYTES || !lane.is_within_window(index, running, 1) {
+                return;
+            }
+            owner.start_job(context, limit);
+            if is_flush_due && owner.queue.is_empty() {
+                owner
+                    .flush
+                    .record_flush(context, self.schedule.proposal_at, index);
+            }
+        }
+    }
+
+    pub fn complete_admission(&mut self, context: &mut Context, outcome: AdmissionOutcome) {
+        for &ticket in &outcome.invalid {
+            context.outputs.push_back(Output::Refuse {
+                ticket,
+                refusal: Refusal::InvalidSignature,
+            });
+        }
+        if let Some(job) = self.owner.jobs.get_mut(&outcome.number) {
+            job.1 = Some(outcome);
+        }
+        while let Some(entry) = self
+            .owner
+            .jobs
+            .first_entry()
+            .filter(|entry| entry.get().1.is_some())
+        {
+            if let Some(outcome) = entry
+                .remove()
+                .1
+                .filter(|outcome| !outcome.tickets.is_empty())
+            {
+                self.append_batch(context, outcome.transfers, outcome.tickets);
+            }
+        }
+    }
+
+    /// The batch leaves before it is synced. Losing it forks the lane, which is harmless.
+    fn append_batch(
+        &mut self,
+        context: &mut Context,
+        transfers: TransferList,
+        tickets: Vec<Ticket>,
+    ) {
+        let index = self
+            .owner
+            .tip
+            .index
+            .max(self.get_ordered_index(context.index))
+            + 1;
+        let hashed = HashedBatch::new(context.index, index, self.owner.tip.digest, transfers);
+        self.owner.tip = hashed.batch.id;
+        self.owner
+            .sent
+            .insert(index, (Arc::clone(&hashed.batch), tickets));
+        transmit_batch(context, &hashed.batch);
+        self.store_batch(context, hashed);
+    }
+
+    /// Answers the tickets of own batches up to `ordered_index`. A transfer is queued again if it
+    /// was too early, or if `placements` lacks its batch: a fork took the index, or the block was
+    /// fetched whole. In the last case it comes back as a duplicate.
+    pub fn settle(
+        &mut self,
+        ordered_index: u64,
+        placements: &[(BatchId, Vec<Placement>)],
+    ) -> Settlement {
+        let mut settlement = Settlement::default();
+        while let Some(entry) = self
+            .owner
+            .sent
+            .first_entry()
+            .filter(|entry| *entry.key() <= ordered_index)
+        {
+            let (batch, tickets) = entry.remove();
+            let placed = placements
+                .iter()
+                .find(|(id, _)| *id == batch.id)
+                .map(|(_, placed)| placed);
+            for (index, (ticket, transfer)) in
+                tickets.into_iter().zip(batch.transfers.iter()).enumerate()
+            {
+                match placed.and_then(|placed| placed.get(index)) {
+                    Some(Placement::At(position)) => settlement.receipts.push((ticket, *position)),
+                    Some(Placement::Dropped) => {
+                        settlement.lookups.push((ticket, transfer.to_transfer()))
+                    }
+                    Some(Placement::TooEarly) | None => {
+                        self.owner.enqueue(ticket, transfer.to_transfer())
+                    }
+                }
+            }
+        }
+        settlement
+    }
+
+    /// Repeats the oldest own batches that no quorum has reported for a whole resend period.
+    pub(super) fn resend_own_batches(&mut self, context: &mut Context) {
+        let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
+        let is_old = |batch: &&Arc<Batch>| batch.id.index <= owner.resend_index;
+        // What f + 1 validators report, the others fetch.
+        let threshold = context.network.get_honest_threshold();
+        let is_scarce = |batch: &&Arc<Batch>| lane.get_reporters(&batch.id).len() < threshold;
+        let mut byte_count = 0;
+        for batch in lane
+            .iter_unavailable()
+            .filter(is_old)
+            .filter(is_scarce)
+            .filter(|_| !self.is_behind)
+        {
+            transmit_batch(context, batch);
+            byte_count += batch.transfers.as_bytes().len();
+            if byte_count > lane.get_window().bytes / 2 {
+                break;
+            }
+        }
+        owner.resend_index = owner.tip.index;
+        let is_waiting = lane.iter_unavailable().next().is_some()
+            && lane.get_available_tip(context.index).is_none();
+        let is_stuck = is_waiting && owner.stuck.0 == lane.ordered_index;
+        owner.stuck = (
+            lane.ordered_index,
+            if is_stuck {
+                owner.stuck.1.saturating_add(1)
+            } else {
+                0
+            },
+        );
+        if owner.stuck.1 >= STUCK_PERIOD_COUNT {
+            let filler = HashedBatch::new(
+                context.index,
+                lane.ordered_index + 1,
+                Digest::ZERO,
+                TransferList::default(),
+            );
+            transmit_batch(context, &filler.batch);
+            self.store_batch(context, filler);
+        }
+    }
+}
+
+fn transmit_batch(context: &mut Context, batch: &Arc<Batch>) {
+    let count = context.network.validator_count;
+    let is_large = batch.transfers.as_bytes().len() * (count - 1) > DIRECT_BURST_BYTES;
+    let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS)
+        .then(|| encode_fragments(&context.network, batch));
+    let Some(fragments) = fragments.flatten() else {
+        return context.broadcast(Message::Batch(Arc::clone(batch)));
+    };
+    for fragment in fragments {
+        match fragment.index {
+            to if to == context.index => context.broadcast(Message::Fragment(Arc::new(fragment))),
+            to => context.send(to, Message::Fragment(Arc::new(fragment))),
+        }
+    }
+}

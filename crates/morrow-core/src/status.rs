@@ -1,0 +1,83 @@
+//! A snapshot of a validator for operators.
+
+use morrow_types::{Height, Offense, ValidatorIndex, View};
+use serde::Serialize;
+
+/// Whether the validator casts consensus votes, and if not, what it is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "state", rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum VotingState {
+    /// Waiting for peers to confirm that the vote log is current.
+    Starting {
+        answer_count: usize,
+        required_count: usize,
+    },
+    /// State was lost. Waiting for answers from validators that have not lost theirs.
+    Recovering {
+        answer_count: usize,
+        required_count: usize,
+    },
+    /// Waiting for the network to pass `floor`, up to which an earlier run may have voted.
+    Abstaining { floor: View },
+    /// Voting.
+    Voting,
+}
+
+/// What the validator knows about one validator and its lane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PeerStatus {
+    /// Time since its last message, or `None` if it has sent none.
+    pub silent_ms: Option<u64>,
+    /// Whether a vote of it is held for the current view.
+    pub has_voted: bool,
+    /// Whether its stored vote is held for the lowest block that is sequenced and not durable.
+    pub has_stored: bool,
+    /// Its offenses.
+    pub offenses: Vec<Offense>,
+    /// The highest index of its lane that is in a sequenced block.
+    pub lane_ordered_index: u64,
+    /// The bytes of its lane that are held and not yet durable.
+    pub lane_pending_bytes: usize,
+}
+
+/// A snapshot of a validator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// This validator.
+    pub index: ValidatorIndex,
+    /// The current view.
+    pub view: View,
+    /// The leader of the current view.
+    pub leader: ValidatorIndex,
+    /// Whether the current view is guarded.
+    pub is_guarded: bool,
+    /// Time since the current view was entered.
+    pub view_duration_ms: u64,
+    /// The highest view with a finalization.
+    pub finalized_view: View,
+    /// The highest sequenced block.
+    pub finalized_height: Height,
+    /// The highest durable block.
+    pub durable_height: Height,
+    /// Time since a block last became durable in this run.
+    pub durable_age_ms: Option<u64>,
+    /// The highest height for which a durability certificate was verified.
+    pub network_height: Height,
+    /// Whether the validator is at the end of the log with a complete duplicate window.
+    pub is_caught_up: bool,
+    /// The number of older blocks that remain to be fetched or repaired.
+    pub missing_block_count: u64,
+    /// Whether the validator votes.
+    pub voting: VotingState,
+    /// Whether another process is known to use this validator's key.
+    pub has_twin: bool,
+    /// The number of submissions that await an answer.
+    pub pending_transfer_count: usize,
+    /// The number of keys in the duplicate window.
+    pub window_key_count: usize,
+    /// Validators with at least one offense, ascending.
+    pub offenders: Vec<ValidatorIndex>,
+    /// Every validator, by index.
+    pub peers: Vec<PeerStatus>,
+}

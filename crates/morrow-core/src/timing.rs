@@ -1,0 +1,48 @@
+//! Protocol timings. `docs/protocol.md` derives each one.
+
+/// The timings of consensus. Durations are in percent of Δ, the delay bound in genesis.
+///
+/// A validator always uses the default. The simulator replaces single values to show what each
+/// one prevents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// From a quorum of `Ready` to the nullify vote: the leader's lag, the proposal and the votes.
+    pub view_timeout: u32,
+    /// How long past the pace time `Ready` is held back while blocks are on time. It saves n^2
+    /// messages per block.
+    pub ready_delay: u32,
+    /// How long a notarized block can hold back the next one before it is finalized.
+    pub finalization_wait: u32,
+    /// The same wait after a late block. A slower notarization then earns no wait at all.
+    pub strict_finalization_wait: u32,
+    /// For how many block intervals after a late block the strict timings apply.
+    pub strict_interval_count: u32,
+    /// A block restarts the pace only if it orders every tip that was available for this long.
+    pub overdue_age: u32,
+    /// From entering a rank of a guarded view to the last moment to vote for its candidate.
+    pub guard_vote_window: u32,
+    /// From entering a rank to closing it: the vote window, plus entry skew, plus one delay.
+    pub guard_close_timeout: u32,
+    /// From leaving the last rank to the nullify vote.
+    pub guard_final_timeout: u32,
+    /// Whether the ordinary timeout starts again when a late finalization ends the guard.
+    pub restarts_timer_after_guard: bool,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            view_timeout: 300,
+            ready_delay: 200,
+            finalization_wait: 400,
+            strict_finalization_wait: 150,
+            strict_interval_count: 30,
+            overdue_age: 200,
+            guard_vote_window: 300,
+            guard_close_timeout: 500,
+            guard_final_timeout: 300,
+            restarts_timer_after_guard: true,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Routes each peer message to the component that handles it.
+
+use std::sync::Arc;
+
+use morrow_types::{Certificate, Message, Progress, RestartAnswer, Subject, ValidatorIndex, Vote};
+
+use super::Validator;
+use crate::Output;
+use crate::consensus::Offer;
+
+impl Validator {
+    /// Returns whether the message can enable another step. Most cannot: they only add to a count
+    /// or start a job.
+    pub(super) fn receive_message(&mut self, from: ValidatorIndex, message: Message) -> bool {
+        let (context, consensus, lanes) = (&mut self.context, &mut self.consensus, &mut self.lanes);
+        context.peers.record_message(from, context.now);
+        match message {
+            Message::Vote(vote) => return self.receive_vote(from, vote),
+            Message::Certificate(certificate) => self.receive_certificate(from, certificate),
+            Message::Propose { rank, proposal } => {
+                return consensus.receive_offer(
+                    context,
+                    lanes,
+                    from,
+                    Offer::from_proposal(rank, proposal),
+                );
+            }
+            Message::Repropose { view, rank, digest } => {
+                return consensus.receive_offer(
+                    context,
+                    lanes,
+                    from,
+                    Offer::from_candidate(view, rank, digest),
+                );
+            }
+            Message::Proposal(proposal) => {
+                return consensus.receive_fetched_proposal(context, lanes, from, proposal);
+            }
+            Message::Ready(view) => return consensus.receive_ready(context, from, view),
+            Message::Report(ids) => return lanes.receive_report(context, from, &ids),
+            Message::Batch(batch) => lanes.receive_batch(context, from, batch),
+            Message::Fragment(fragment) => lanes.receive_fragment(context, from, fragment),
+            Message::FetchedBatch(batch) => lanes.receive_fetched_batch(context, from, batch),
+            Message::BlockChunk(chunk) => self
+                .chain
+                .sync
+                .downloads
+                .receive_chunk(context, from, chunk),
+            Message::BlockUnavailable(height) => self
+                .chain
+                .sync
+                .downloads
+                .receive_unavailable(context, from, height),
+            Message::RestartAnswer(answer) => {
+                let is_current =
+                    self.restart
+                        .receive_answer(context, &consensus.voter, from, &answer);
+                if let Some(certificate) = &answer.certificate {
+                    self.receive_certificate(from, Arc::clone(certificate));
+                }
+                return is_current;
+            }
+            request => self.answer_request(from, request),
+        }
+        false
+    }
+
+    fn receive_vote(&mut self, from: ValidatorIndex, vote: Vote) -> bool {
+        let subject = vote.subject;
+        self.tally.add_vote(&mut self.context, from, vote);
+        // The link authenticates the sender, so these votes count before their shares are checked.
+        subject
+            == Subject::Nullify {
+                view: self.consensus.get_view(),
+            }
+            && self.tally.get_voters(&subject).len() == self.context.network.get_honest_threshold()
+    }
+
+    fn receive_certificate(&mut self, from: ValidatorIndex, certificate: Arc<Certificate>) {
+        if !matches!(certificate.subject, Subject::Stored { height, .. } if !self.chain.needs_certificate(height))
+        {
+            self.tally
+                .add_certificate(&mut self.context, from, certificate);
+        }
+    }
+
+    fn answer_request(&mut self, from: ValidatorIndex, request: Message) {
+        let (context, consensus) = (&mut self.context, &self.consensus);
+        let batch = match &request {
+            Message::GetBatch(id) => self.lanes.get_batch(id).cloned(),
+            _ => None,
+        };
+        let byte_count = batch
+            .as_ref()
+            .map_or(0, |batch| batch.transfers.as_bytes().len());
+        if !context.peers.charge_request(from, byte_count, context.now) {
+            return;
+        }
+        let response = match request {
+            Message::Heartbeat(progress) => self.answer_heartbeat(from, &progress),
+            Message::GetCertificates { first, last } => {
+                return consensus.answer_certificate_request(context, from, first, last);
+            }
+            Message::GetProposal { view, digest } => consensus
+                .store
+                .get_proposal(view, &digest)
+                .cloned()
+                .map(Message::Proposal),
+            Message::GetBlock { height, position } => {
+                return context.outputs.push_back(Output::ServeBlock {
+                    to: from,
+                    height,
+                    position,
+                });
+            }
+            Message::RestartQuery { nonce } => {
+                let answer = RestartAnswer {
+                    nonce,
+                    is_recovering: consensus.voter.get_vote_floor().is_none(),
+                    certificate: consensus.store.get_entry_certificate().cloned(),
+                    vote: self.tally.get_latest_vote(from),
+                };
+                Some(Message::RestartAnswer(Arc::new(answer)))
+            }
+            _ => batch.map(Message::FetchedBatch),
+        };
+        if let Some(response) = response {
+            self.context.send(from, response);
+        }
+    }
+
+    /// Sends the consensus certificates that `from` lacks, and returns the durability certificate.
+    fn answer_heartbeat(&mut self, from: ValidatorIndex, progress: &Progress) -> Option<Message> {
+        self.consensus
+            .answer_heartbeat(&mut self.context, from, progress);
+        let durable = self
+            .chain
+            .get_durable_header()
+            .filter(|durable| durable.header.height > progress.durable_height)?;
+        Some(Message::Certificate(Arc::new(durable.to_certificate())))
+    }
+}

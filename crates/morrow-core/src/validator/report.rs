@@ -1,0 +1,70 @@
+//! Builds the status snapshot.
+
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::Subject;
+
+use super::Validator;
+use crate::{PeerStatus, Status};
+
+impl Validator {
+    pub(super) fn build_status(&self, now: Duration) -> Status {
+        let (context, view) = (&self.context, self.consensus.get_view());
+        let get_age_ms = |time: Duration| now.saturating_sub(time).as_millis() as u64;
+        let voters = [
+            Subject::Notarize {
+                view,
+                proposal: Digest::ZERO,
+            },
+            Subject::Nullify { view },
+            Subject::Endorse {
+                view,
+                rank: 0,
+                proposal: Digest::ZERO,
+            },
+            Subject::Close { view, rank: 0 },
+        ]
+        .map(|subject| self.tally.get_voters(&subject));
+        let stored_voters = self
+            .chain
+            .get_awaited_subject()
+            .map(|subject| self.tally.get_voters(&subject));
+        let peers = context.network.iter_validators().map(|peer| PeerStatus {
+            silent_ms: context
+                .peers
+                .get_silence(peer, now)
+                .map(|silence| silence.as_millis() as u64),
+            has_voted: voters.iter().any(|voters| voters.contains(peer)),
+            has_stored: stored_voters.is_some_and(|voters| voters.contains(peer)),
+            offenses: context.peers.get_offenses(peer),
+            lane_ordered_index: self.lanes.get_ordered_index(peer),
+            lane_pending_bytes: self.lanes.get_held_bytes(peer),
+        });
+        let peers: Vec<PeerStatus> = peers.collect();
+        Status {
+            index: context.index,
+            view,
+            leader: self.consensus.get_leader(),
+            is_guarded: self.consensus.is_guarded(),
+            view_duration_ms: get_age_ms(self.consensus.get_entered_at()),
+            finalized_view: self.consensus.store.get_finalized_view(),
+            finalized_height: self.chain.get_sequenced_height(),
+            durable_height: self.chain.get_durable_height(),
+            durable_age_ms: self.chain.get_durable_at().map(get_age_ms),
+            network_height: self.chain.sync.network_height,
+            is_caught_up: self.chain.is_caught_up(),
+            missing_block_count: self.chain.sync.get_missing_count(),
+            voting: self.get_voting_state(),
+            has_twin: self.restart.has_twin(),
+            pending_transfer_count: self.lanes.get_pending_transfer_count(),
+            window_key_count: self.chain.get_window_key_count(),
+            offenders: context
+                .network
+                .iter_validators()
+                .filter(|peer| !peers[peer.as_usize()].offenses.is_empty())
+                .collect(),
+            peers,
+        }
+    }
+}
