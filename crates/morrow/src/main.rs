@@ -40,6 +40,8 @@ define_commands! {
     Verify => verify,
     Status => status,
     Follow => follow,
+    #[cfg(feature = "simulation")]
+    Sim => sim,
     Completions => completions,
 }
 

@@ -6,3 +6,5 @@ pub mod follow;
 pub mod receipt;
 pub mod status;
 pub mod verify;
+#[cfg(feature = "simulation")]
+pub mod sim;

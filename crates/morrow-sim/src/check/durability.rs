@@ -1,0 +1,115 @@
+//! P2: what a validator's disk would restore if power failed now.
+//!
+//! Reopening every disk for every block would make a run quadratic in its length. Each disk
+//! therefore has a mirror that changes only when a sync completes, and the runtime applies the
+//! same test to reopened copies of the disks for a sample of the blocks.
+
+use morrow_crypto::Digest;
+use morrow_types::{
+    Checkpoint, DataRecord, DurableBlock, LogHeader, LogRecord, Restored, Subject, View,
+};
+
+/// The synced records of one disk that matter to P2.
+#[derive(Default)]
+pub(crate) struct SyncedRecords(pub Restored);
+
+impl SyncedRecords {
+    /// Starts from what a start restored, all of which is synced.
+    pub fn new(restored: &Restored) -> Self {
+        Self(Restored {
+            log: restored.log.clone(),
+            checkpoint: restored.checkpoint.clone(),
+            missing: restored.missing.clone(),
+            batches: restored.batches.clone(),
+            ..Restored::default()
+        })
+    }
+
+    pub fn add_log_record(&mut self, record: LogRecord) {
+        match record {
+            LogRecord::PruneFloor(floor) => {
+                self.0.log.retain(|record| record.get_view() >= Some(floor));
+            }
+            LogRecord::Proposal(_) | LogRecord::Certificate(_) => self.0.log.push(record),
+            LogRecord::VoteFloor(_) | LogRecord::Vote(_) => {}
+        }
+    }
+
+    pub fn add_data_record(&mut self, record: DataRecord) {
+        match record {
+            DataRecord::Batch(batch) => self.0.batches.push(batch),
+            DataRecord::Block(block) => self.add_block(&block),
+            DataRecord::Evidence(_) => {}
+        }
+    }
+
+    fn add_block(&mut self, block: &DurableBlock) {
+        let (synced, height) = (&mut self.0, block.certified.header.height);
+        let highest = synced
+            .checkpoint
+            .as_ref()
+            .map(|c| c.certified.header.height);
+        let next = highest.unwrap_or_default().plus(1);
+        if height < next {
+            return;
+        }
+        if height > next {
+            synced.missing.push(next..=height.minus(1));
+        }
+        let lane_indexes = block.lane_indexes.clone();
+        synced
+            .batches
+            .retain(|batch| batch.id.index > lane_indexes[batch.id.lane.as_usize()]);
+        synced.checkpoint = Some(Checkpoint {
+            certified: block.certified,
+            lane_indexes,
+        });
+    }
+}
+
+/// Returns what `restored` lacks to rebuild `block` and to prove that it is final.
+pub(crate) fn find_missing_part(restored: &Restored, block: &DurableBlock) -> Option<&'static str> {
+    let header = &block.certified.header;
+    let stored_height = restored
+        .checkpoint
+        .as_ref()
+        .map(|c| c.certified.header.height);
+    if stored_height >= Some(header.height)
+        && !restored
+            .missing
+            .iter()
+            .any(|range| range.contains(&header.height))
+    {
+        return None;
+    }
+    let mut batch_ids = block.body.parts.iter().filter_map(|part| part.batch);
+    if !batch_ids.all(|id| restored.batches.iter().any(|batch| batch.id == id)) {
+        return Some("a batch");
+    }
+    let proves_block = |record: &LogRecord| match record {
+        LogRecord::Certificate(certificate) => match certificate.subject {
+            Subject::Finalize { view, proposal } => {
+                has_chain(&restored.log, view, proposal, header)
+            }
+            _ => false,
+        },
+        _ => false,
+    };
+    (!restored.log.iter().any(proves_block)).then_some("the finalization or a proposal")
+}
+
+/// Returns whether `log` holds every proposal from `digest` down to the one of `header`.
+fn has_chain(log: &[LogRecord], mut view: View, mut digest: Digest, header: &LogHeader) -> bool {
+    while view >= header.view {
+        let proposal = log.iter().find_map(|record| match record {
+            LogRecord::Proposal(p) if p.view == view && p.compute_digest() == digest => Some(p),
+            _ => None,
+        });
+        match proposal {
+            Some(_) if digest == header.proposal => return true,
+            Some(proposal) => (view, digest) = (proposal.parent_view, proposal.parent),
+            None => break,
+        }
+    }
+    false
+}

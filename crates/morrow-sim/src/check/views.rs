@@ -1,0 +1,297 @@
+//! Per-view checks: votes and certificates (P1), seeds and leaders (P3), and progress (P4).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use morrow_types::{Certificate, Offense, Subject, ValidatorIndex, ValidatorSet, View};
+
+use super::Violations;
+use crate::keys::Keys;
+use crate::report::{Distribution, Promise};
+use crate::time::Micros;
+use crate::trace::{SubjectText, get_certificate_label};
+
+/// The bound of P4.
+const MAX_VIEWS_TO_FINALIZE: u64 = 5;
+/// Votes this far above the highest entered view are not recorded. No honest one is.
+const MAX_VIEW_LEAD: u64 = 16;
+
+/// What was observed in one view.
+#[derive(Default)]
+pub(crate) struct ViewRecord {
+    pub view: View,
+    /// When the first honest validator entered.
+    pub entered: Option<Micros>,
+    pub proposed: Option<Micros>,
+    pub leader: Option<ValidatorIndex>,
+    pub is_guarded: bool,
+    /// Whether the leader was honest and allowed to vote when the view opened.
+    has_honest_leader: bool,
+    /// The distinct certificates that honest validators accepted.
+    pub certificates: Vec<Arc<Certificate>>,
+    /// The senders of each distinct vote.
+    pub votes: Vec<(Subject, ValidatorSet)>,
+    /// The validators that were blamed for the first time while this was the highest view.
+    pub blamed: Vec<(ValidatorIndex, Offense)>,
+}
+
+impl ViewRecord {
+    pub fn is_finalized(&self) -> bool {
+        let is_finalization = |c: &Arc<Certificate>| matches!(c.subject, Subject::Finalize { .. });
+        self.certificates.iter().any(is_finalization)
+    }
+}
+
+pub(crate) struct ViewChecker<'a> {
+    keys: &'a Keys,
+    stabilization: Micros,
+    /// Consecutive views, from `first_view`.
+    records: VecDeque<ViewRecord>,
+    first_view: View,
+    /// Retired records, if a timeline is kept.
+    pub timeline: Option<Vec<ViewRecord>>,
+    pub highest_view: View,
+    /// The first view that opened after stabilization.
+    pub first_stable_view: Option<View>,
+    pub highest_finalized_view: View,
+    /// By validator, the view above which it votes. `None` unless it is honest and has resumed.
+    vote_floors: Vec<Option<View>>,
+    /// The length of the current run of retired stable views with no finalization.
+    failed_view_count: u64,
+    pub views_to_finalize: BTreeMap<u64, u64>,
+    pub view_durations: Distribution,
+    pub guarded_view_count: u64,
+}
+
+impl<'a> ViewChecker<'a> {
+    pub fn new(keys: &'a Keys, stabilization: Micros, keeps_timeline: bool) -> Self {
+        Self {
+            keys,
+            stabilization,
+            records: VecDeque::new(),
+            first_view: View(1),
+            timeline: keeps_timeline.then(Vec::new),
+            highest_view: View(0),
+            first_stable_view: None,
+            highest_finalized_view: View(0),
+            vote_floors: vec![None; keys.network.validator_count],
+            failed_view_count: 0,
+            views_to_finalize: BTreeMap::new(),
+            view_durations: Distribution::default(),
+            guarded_view_count: 0,
+        }
+    }
+
+    /// Returns the highest view, if it opened after stabilization.
+    pub fn get_stable_view(&self) -> Option<View> {
+        self.first_stable_view.map(|_| self.highest_view)
+    }
+
+    pub fn set_vote_floor(&mut self, validator: ValidatorIndex, floor: Option<View>) {
+        self.vote_floors[validator.as_usize()] = floor;
+    }
+
+    pub fn observe_proposal(&mut self, now: Micros, view: View) {
+        if let Some(record) = self.get_record(view) {
+            record.proposed.get_or_insert(now);
+        }
+    }
+
+    pub fn observe_blame(&mut self, validator: ValidatorIndex, offense: Offense) {
+        if let Some(record) = self.get_record(self.highest_view) {
+            record.blamed.push((validator, offense));
+        }
+    }
+
+    /// Records a vote, and describes its conflict with an earlier one of the same sender.
+    pub fn observe_vote(&mut self, sender: ValidatorIndex, subject: &Subject) -> Option<String> {
+        let votes = &mut self.get_record(subject.get_view()?)?.votes;
+        match votes.iter_mut().find(|(other, _)| other == subject) {
+            Some((_, senders)) => senders.insert(sender).then_some(())?,
+            None => votes.push((*subject, ValidatorSet::from_iter([sender]))),
+        }
+        let is_conflict = |(other, senders): &&(Subject, ValidatorSet)| {
+            senders.contains(sender) && other.conflicts_with(subject)
+        };
+        let (earlier, _) = votes.iter().find(is_conflict)?;
+        Some(format!(
+            "honest validator {sender} signed {} {} after {} {}",
+            subject.get_kind_name(),
+            SubjectText(subject),
+            earlier.get_kind_name(),
+            SubjectText(earlier),
+        ))
+    }
+
+    pub fn observe_entry(
+        &mut self,
+        now: Micros,
+        observer: ValidatorIndex,
+        view: View,
+        leader: ValidatorIndex,
+        is_guarded: bool,
+        violations: &mut Violations,
+    ) {
+        if view > self.highest_view && now >= self.stabilization {
+            self.first_stable_view.get_or_insert(view);
+        }
+        self.highest_view = self.highest_view.max(view);
+        if self.first_stable_view.is_some_and(|first| view > first)
+            && let Some(proposed) = self.get_record(view.minus(1)).and_then(|r| r.proposed)
+        {
+            self.view_durations.record(now - proposed);
+        }
+        let floor = self.vote_floors[leader.as_usize()];
+        let Some(record) = self.get_record(view) else {
+            return;
+        };
+        if record.entered.is_none() {
+            record.entered = Some(now);
+            record.has_honest_leader = floor.is_some_and(|floor| view > floor);
+        }
+        record.is_guarded |= is_guarded;
+        let expected = *record.leader.get_or_insert(leader);
+        if leader != expected {
+            let message = format!(
+                "the leader of view {view} is {leader} at validator {observer}, and {expected} at another"
+            );
+            violations.add(now, Promise::P3, "different-leaders", message);
+        }
+    }
+
+    pub fn observe_certificate(
+        &mut self,
+        now: Micros,
+        observer: ValidatorIndex,
+        certificate: &Arc<Certificate>,
+        violations: &mut Violations,
+    ) {
+        let (keys, subject) = (self.keys, &certificate.subject);
+        let Some(view) = subject.get_view() else {
+            return;
+        };
+        if matches!(subject, Subject::Finalize { .. }) {
+            self.highest_finalized_view = self.highest_finalized_view.max(view);
+        }
+        let Some(record) = self.get_record(view) else {
+            return;
+        };
+        if record.certificates.contains(certificate) {
+            return;
+        }
+        let describe = |subject: &Subject| {
+            format!(
+                "{} {}",
+                get_certificate_label(subject),
+                SubjectText(subject)
+            )
+        };
+        let mut report = |promise, check, cause: &str| {
+            let message = format!(
+                "validator {observer} accepted {}, {cause}",
+                describe(subject)
+            );
+            violations.add(now, promise, check, message);
+        };
+        let statement = subject.to_certificate_statement(&keys.network);
+        if certificate.signature.seed != statement.seed.map(|seed| keys.dealing.sign(&seed)) {
+            report(
+                Promise::P3,
+                "wrong-seed",
+                "whose seed is not the one that the keys determine",
+            );
+        } else if certificate.signature.vote != keys.dealing.sign(&statement.vote) {
+            report(
+                Promise::P1,
+                "forged-certificate",
+                "whose signature is invalid",
+            );
+        }
+        let mut subjects = record.certificates.iter().map(|other| &other.subject);
+        if let Some(other) = subjects.find(|other| other.conflicts_with(subject)) {
+            let cause = format!("and an honest validator holds {}", describe(other));
+            report(Promise::P1, "conflicting-certificates", &cause);
+        }
+        record.certificates.push(certificate.clone());
+    }
+
+    /// Judges and drops the views below `end`, for which no further certificate is expected.
+    pub fn retire_views(&mut self, end: View, violations: &mut Violations) {
+        while self.first_view < end
+            && let Some(record) = self.records.pop_front()
+        {
+            self.first_view = self.first_view.plus(1);
+            self.guarded_view_count += u64::from(record.is_guarded);
+            if self
+                .first_stable_view
+                .is_some_and(|first| record.view >= first)
+            {
+                self.judge_stable_view(&record, violations);
+            }
+            if let Some(timeline) = &mut self.timeline {
+                timeline.push(record);
+            }
+        }
+    }
+
+    /// Retires every view whose outcome is settled, at the end of a run.
+    pub fn finish(&mut self, violations: &mut Violations) {
+        // The finalization of the previous view may still be in flight.
+        let end = self
+            .highest_view
+            .minus(1)
+            .max(self.highest_finalized_view.plus(1));
+        self.retire_views(end, violations);
+        if let Some(timeline) = &mut self.timeline {
+            timeline.extend(
+                self.records
+                    .drain(..)
+                    .filter(|record| record.entered.is_some()),
+            );
+        }
+    }
+
+    pub fn get_max_views_to_finalize(&self) -> u64 {
+        let longest = self
+            .views_to_finalize
+            .last_key_value()
+            .map_or(0, |(count, _)| *count);
+        longest.max(self.failed_view_count + 1)
+    }
+
+    fn judge_stable_view(&mut self, record: &ViewRecord, violations: &mut Violations) {
+        if record.is_finalized() {
+            *self
+                .views_to_finalize
+                .entry(self.failed_view_count + 1)
+                .or_default() += 1;
+            self.failed_view_count = 0;
+            return;
+        }
+        self.failed_view_count += 1;
+        let (view, time) = (record.view, record.entered.unwrap_or(self.stabilization));
+        if let Some(leader) = record.leader.filter(|_| record.has_honest_leader) {
+            let message = format!(
+                "view {view} opened after stabilization with honest leader {leader}, and was not finalized"
+            );
+            violations.add(time, Promise::P4, "honest-leader-failed", message);
+        }
+        if self.failed_view_count == MAX_VIEWS_TO_FINALIZE {
+            let first = view.minus(MAX_VIEWS_TO_FINALIZE - 1);
+            let message = format!("none of views {first} to {view} was finalized");
+            violations.add(time, Promise::P4, "five-views", message);
+        }
+    }
+
+    fn get_record(&mut self, view: View) -> Option<&mut ViewRecord> {
+        let index = view.0.checked_sub(self.first_view.0)? as usize;
+        while self.records.len() <= index && view <= self.highest_view.plus(MAX_VIEW_LEAD) {
+            let view = self.first_view.plus(self.records.len() as u64);
+            self.records.push_back(ViewRecord {
+                view,
+                ..ViewRecord::default()
+            });
+        }
+        self.records.get_mut(index)
+    }
+}

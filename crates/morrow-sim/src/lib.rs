@@ -1,0 +1,42 @@
+//! A deterministic simulator of a Morrow network.
+//!
+//! It drives the production validator, storage and client code under virtual time, with a
+//! simulated network, disks and CPUs, and checks the promises from outside the validators. A
+//! [`Scenario`] holds every input of a run, so equal scenarios yield equal traces.
+//!
+//! ```
+//! let scenario = morrow_sim::Scenario::generate("partition", 1, 4, 20)?;
+//! assert_eq!(morrow_sim::run(&scenario)?.violations, []);
+//! # Ok::<(), morrow_sim::ScenarioError>(())
+//! ```
+
+mod adversary;
+mod check;
+mod html;
+mod keys;
+mod random;
+mod replay;
+mod report;
+mod runtime;
+mod scenario;
+mod shrink;
+mod sweep;
+mod time;
+mod trace;
+mod weakening;
+mod workload;
+
+pub use html::render_html;
+pub use morrow_core::Timing;
+pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
+pub use report::{BankLatency, Counters, Distribution, Percentiles, Promise, Report, Violation};
+pub use runtime::{RunOptions, run, run_with_options};
+pub use scenario::{
+    BuiltinScenario, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault, FaultKind,
+    LinkFault, LoadSettings, MachineSettings, NetworkSettings, ProtocolSettings, Scenario,
+    ScenarioError, list_scenarios,
+};
+pub use shrink::{Shrunk, shrink};
+pub use sweep::{SweepControl, SweepSummary, get_current_scenario, sweep};
+pub use trace::{Detail, TraceSink};
+pub use weakening::Weakening;

@@ -1,0 +1,332 @@
+//! Passes inputs to a machine, and carries out its outputs.
+
+use morrow_core::{Event, Input, Output};
+use morrow_storage::StorageError;
+use morrow_types::{DurableBlock, Height, Message, Subject, ValidatorIndex};
+
+use super::queue::TICK;
+use super::storage::{self, Record};
+use super::{Action, Packet, World};
+use crate::check::find_missing_part;
+use crate::report::Promise;
+use crate::scenario::Role;
+use crate::time::{Micros, to_micros};
+use crate::trace::{Entry, SubjectText, describe_message, get_certificate_label};
+
+impl World<'_, '_> {
+    #[inline]
+    pub(super) fn handle_input(&mut self, process: u16, input: Input) {
+        let state = &mut self.processes[usize::from(process)];
+        let now = state.read_clocks(self.now);
+        if let Some(instance) = &mut state.instance {
+            instance.machine.handle(now, input);
+            self.drain_outputs(process);
+        }
+    }
+
+    /// An output can stop the process, so each iteration looks the instance up again.
+    #[inline]
+    pub(super) fn drain_outputs(&mut self, process: u16) {
+        while let Some(instance) = &mut self.processes[usize::from(process)].instance {
+            if let Some(output) = instance.machine.poll_output() {
+                self.run_output(process, output);
+                continue;
+            }
+            let deadline = to_micros(instance.machine.get_deadline());
+            if deadline < instance.timer && instance.timer > self.now + TICK {
+                instance.timer = deadline.max(self.now + TICK);
+                self.queue.push(instance.timer, Action::Timer { process });
+            }
+            if std::mem::take(&mut instance.has_new_records) {
+                self.start_syncs(process);
+            }
+            return;
+        }
+    }
+
+    /// A deadline that moves later leaves its action in the queue, and is armed again here.
+    pub(super) fn fire_timer(&mut self, process: u16) {
+        let now = self.now;
+        let instance = self.get_process(process).instance.as_mut();
+        let Some(instance) = instance.filter(|instance| instance.timer <= now) else {
+            return;
+        };
+        instance.timer = Micros::MAX;
+        if to_micros(instance.machine.get_deadline()) > now {
+            return self.drain_outputs(process);
+        }
+        self.trace
+            .record(now, Some(process), Entry::Timer, 0, String::new);
+        self.handle_input(process, Input::Tick);
+    }
+
+    #[inline(never)]
+    fn run_output(&mut self, process: u16, output: Output) {
+        match output {
+            Output::Send { to, message } => self.send_message(process, Some(to), message),
+            Output::Broadcast(message) => self.send_message(process, None, message),
+            Output::WriteLog(record) => self.write_record(process, Record::Vote(record)),
+            Output::WriteData(record) => self.write_record(process, Record::Data(record)),
+            Output::Job(job) => self.submit_job(process, job),
+            Output::ServeBlock {
+                to,
+                height,
+                position,
+            } => {
+                self.serve_block(process, to, height, position);
+            }
+            Output::Durable { block, receipts } => {
+                self.observe_durable(process, &block);
+                self.answer_with_receipts(process, &block, receipts);
+            }
+            Output::Lookup { ticket, transfer } => {
+                self.answer_from_storage(process, ticket, &transfer)
+            }
+            Output::Refuse { ticket, refusal } => {
+                self.answer_with_refusal(process, ticket, refusal)
+            }
+            Output::Event(event) => self.observe_event(process, &event),
+        }
+    }
+
+    fn send_message(&mut self, process: u16, to: Option<ValidatorIndex>, message: Message) {
+        if !self.take_step(process) {
+            return;
+        }
+        let (now, from) = (self.now, self.get_process(process).validator);
+        self.checkers
+            .observe_send(now, from, &message, &mut self.counters);
+        let (hash, byte_count) = self.trace.hash_value(&message);
+        let hash = hash ^ u64::from(from.0) << 16 ^ to.map_or(0xffff, |to| u64::from(to.0));
+        self.trace
+            .record(now, Some(process), Entry::Send, hash, || {
+                let to = to.map_or("all".to_owned(), |to| to.to_string());
+                format!("to {to}: {}", describe_message(&message))
+            });
+        if byte_count > message.get_channel().get_max_message_bytes() {
+            return self.reject_oversized(process, to, &message, byte_count);
+        }
+        let transmission = self
+            .links
+            .begin_transmission(now, process, &message, byte_count);
+        let (packet, mut copy_count) = (self.packets.vacant_key() as u32, 0);
+        for receiver in self.list_receivers(to) {
+            let validator = self.running[usize::from(receiver)];
+            if validator.is_some_and(|v| v != from && to.is_none_or(|to| to == v)) {
+                self.links
+                    .route_copy(&transmission, receiver, &mut self.counters, |arrival| {
+                        self.queue.push(
+                            arrival,
+                            Action::Deliver {
+                                process: receiver,
+                                packet,
+                            },
+                        );
+                        copy_count += 1;
+                    });
+            }
+        }
+        if copy_count > 0 {
+            self.packets.insert(Packet {
+                message,
+                from,
+                copy_count,
+                hash,
+            });
+        }
+    }
+
+    /// Returns a superset of the processes of `to`: its first process, and all second ones.
+    fn list_receivers(&self, to: Option<ValidatorIndex>) -> impl Iterator<Item = u16> + use<> {
+        let validator_count = self.scenario.validators as u16;
+        let first_processes = match to {
+            Some(to) => to.0..to.0.saturating_add(1).min(validator_count),
+            None => 0..validator_count,
+        };
+        first_processes.chain(validator_count..self.processes.len() as u16)
+    }
+
+    /// A real connection refuses such a message before it is decoded.
+    #[cold]
+    fn reject_oversized(
+        &mut self,
+        process: u16,
+        to: Option<ValidatorIndex>,
+        message: &Message,
+        byte_count: usize,
+    ) {
+        let from = self.get_process(process).validator;
+        if self.get_process(process).role == Role::Honest {
+            let kind = message.get_kind_name();
+            let text = format!("validator {from} sent a {kind} of {byte_count} bytes");
+            return self
+                .checkers
+                .violations
+                .add(self.now, Promise::P4, "oversized-message", text);
+        }
+        for receiver in self.list_receivers(to) {
+            let state = self.get_process(receiver);
+            if state.role == Role::Honest && state.pause_count == 0 {
+                self.handle_input(receiver, Input::Malformed { from });
+            }
+        }
+    }
+
+    fn serve_block(&mut self, process: u16, to: ValidatorIndex, height: Height, position: u32) {
+        let Some(instance) = &self.get_process(process).instance else {
+            return;
+        };
+        let chunk = instance.storage.reader.read_chunk(height, position);
+        let message = match self.handle_read_result(process, chunk).flatten() {
+            Some(chunk) => Message::BlockChunk(chunk.into()),
+            None => Message::BlockUnavailable(height),
+        };
+        self.send_message(process, Some(to), message);
+    }
+
+    /// Reports damage to the machine, which repairs the block.
+    pub(super) fn handle_read_result<T>(
+        &mut self,
+        process: u16,
+        result: Result<T, StorageError>,
+    ) -> Option<T> {
+        match result {
+            Ok(value) => return Some(value),
+            Err(StorageError::Damaged(height)) => {
+                self.handle_input(process, Input::BlockDamaged(height));
+            }
+            Err(error) => self.handle_storage_error(process, &error),
+        }
+        None
+    }
+
+    fn observe_event(&mut self, process: u16, event: &Event) {
+        let content = match event {
+            Event::EnteredView { view, leader, .. } => view.0 << 16 | u64::from(leader.0),
+            Event::Certified(certificate) => self.trace.hash_value(&certificate.subject).0,
+            Event::Sequenced { digest, .. } => self.trace.hash_value(digest).0,
+            _ => self.trace.hash_value(&describe_event(event)).0,
+        };
+        self.trace
+            .record(self.now, Some(process), Entry::Event, content, || {
+                describe_event(event)
+            });
+        self.counters.twin_detections += u64::from(matches!(event, Event::TwinDetected { .. }));
+        let state = &mut self.processes[usize::from(process)];
+        match event {
+            Event::EnteredView { view, .. } => state.view = *view,
+            // An operator keeps `--recover` until the validator has reported its floor.
+            Event::VotingResumed { .. } => state.recover = false,
+            _ => {}
+        }
+        if state.role == Role::Honest {
+            self.checkers
+                .observe_event(self.now, state.validator, event, &mut self.counters);
+        }
+        if matches!(event, Event::Diverged { .. }) {
+            state.stop_count += 1;
+            self.stop_process(process, "diverged");
+        }
+    }
+
+    fn observe_durable(&mut self, process: u16, block: &DurableBlock) {
+        let header = &block.certified.header;
+        self.trace.record(
+            self.now,
+            Some(process),
+            Entry::Event,
+            header.height.0,
+            || {
+                format!(
+                    "durable height={} transfers={}",
+                    header.height, header.transfer_count
+                )
+            },
+        );
+        let (state, checkers) = (&self.processes[usize::from(process)], &mut self.checkers);
+        if state.role == Role::Honest
+            && checkers.log.observe_durable(
+                self.now,
+                state.validator,
+                block,
+                &mut checkers.violations,
+            )
+        {
+            self.check_durability(state.validator, block);
+        }
+    }
+
+    /// Checks P2 at the first moment at which an honest validator can issue a receipt for `block`.
+    fn check_durability(&mut self, observer: ValidatorIndex, block: &DurableBlock) {
+        let height = block.certified.header.height;
+        let reopens_disks = height.0 >= 4 && height.0.is_power_of_two();
+        let validators = &self.processes[..self.scenario.validators];
+        // A faulty validator's attestation may be a lie, so it counts without a copy.
+        let (trusted, faulty): (Vec<_>, Vec<_>) = validators
+            .iter()
+            .filter(|state| state.role != Role::Crashed)
+            .partition(|state| state.role == Role::Honest && !state.has_lost_state);
+        let required_count = self.keys.network.quorum.saturating_sub(faulty.len());
+        let (mut copy_count, mut example) = (0, None);
+        for state in trusted {
+            let missing_part = find_missing_part(&state.synced.0, block).or_else(|| {
+                let disk = reopens_disks.then(|| state.disk.take_durable_snapshot())?;
+                let options = storage::get_options(self.scenario);
+                match morrow_storage::open(disk, &self.keys.network, state.validator, options) {
+                    Ok(opened) => find_missing_part(&opened.restored, block),
+                    Err(_) => Some("a data directory that opens"),
+                }
+            });
+            match missing_part {
+                Some(part) => example = Some((state.validator, part)),
+                None => copy_count += 1,
+            }
+            if copy_count >= required_count {
+                return;
+            }
+        }
+        let example = example.map(|(index, part)| format!("; validator {index} lacks {part}"));
+        let message = format!(
+            "validator {observer} acknowledged height {height} while {copy_count} honest disks would restore it after a power cut, expected at least {required_count}{}",
+            example.unwrap_or_default(),
+        );
+        self.checkers
+            .violations
+            .add(self.now, Promise::P2, "not-durable", message);
+    }
+}
+
+fn describe_event(event: &Event) -> String {
+    match event {
+        Event::EnteredView {
+            view,
+            leader,
+            is_guarded,
+        } => {
+            let guard = if *is_guarded { " guarded" } else { "" };
+            format!("entered view={view} leader={leader}{guard}")
+        }
+        Event::Certified(certificate) => {
+            let subject: &Subject = &certificate.subject;
+            format!(
+                "{} {}",
+                get_certificate_label(subject),
+                SubjectText(subject)
+            )
+        }
+        Event::Sequenced { header, digest } => format!(
+            "sequenced height={} view={} transfers={} header={digest:.8}",
+            header.height, header.view, header.transfer_count
+        ),
+        Event::Offense { validator, offense } => {
+            format!(
+                "blames validator={validator} offense={}",
+                offense.get_name()
+            )
+        }
+        Event::StateLost => "state-lost".to_owned(),
+        Event::VotingResumed { floor } => format!("voting-resumed floor={floor}"),
+        Event::TwinDetected { view } => format!("twin-detected view={view}"),
+        Event::Diverged { height } => format!("diverged height={height}"),
+    }
+}

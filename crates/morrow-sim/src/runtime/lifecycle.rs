@@ -1,0 +1,117 @@
+//! Starts and stops processes.
+
+use morrow_core::{Config, Machine, Validator};
+use morrow_storage::Opened;
+use morrow_types::Restored;
+
+use super::World;
+use super::process::Instance;
+use super::storage::{self, Storage};
+use crate::check::SyncedRecords;
+use crate::random::derive_seed;
+use crate::scenario::Role;
+use crate::time::Micros;
+use crate::trace::Entry;
+
+impl World<'_, '_> {
+    /// Every process exists before any of them sends, so that no first message is lost.
+    pub(super) fn start_cluster(&mut self) {
+        let processes = 0..self.processes.len() as u16;
+        for process in processes.clone() {
+            let state = &self.processes[usize::from(process)];
+            morrow_storage::initialize(state.disk.clone(), &self.keys.network, state.validator)
+                .expect("an empty simulated disk can be initialized");
+            self.create_instance(process);
+        }
+        processes.for_each(|process| self.drain_outputs(process));
+    }
+
+    /// Starts a stopped process, unless a fault keeps it down.
+    pub(super) fn restart_process(&mut self, process: u16) {
+        if self.create_instance(process) {
+            self.counters.restarts += 1;
+            self.announce_to_clients(process, true);
+            self.drain_outputs(process);
+        }
+    }
+
+    pub(super) fn stop_process(&mut self, process: u16, cause: &str) {
+        let state = &mut self.processes[usize::from(process)];
+        if state.instance.take().is_none() {
+            return;
+        }
+        self.running[usize::from(process)] = None;
+        if state.role == Role::Honest {
+            self.checkers.views.set_vote_floor(state.validator, None);
+        }
+        self.trace
+            .record(self.now, Some(process), Entry::Stop, 0, || cause.to_owned());
+        self.announce_to_clients(process, false);
+    }
+
+    /// Returns whether the process started.
+    fn create_instance(&mut self, process: u16) -> bool {
+        let state = &self.processes[usize::from(process)];
+        if state.instance.is_some() || state.stop_count > 0 {
+            return false;
+        }
+        let (network, options) = (&self.keys.network, storage::get_options(self.scenario));
+        let opened = morrow_storage::open(state.disk.clone(), network, state.validator, options);
+        let Ok(Opened {
+            vote_log,
+            data_log,
+            reader,
+            restored,
+        }) = opened.inspect_err(|error| self.handle_storage_error(process, error))
+        else {
+            return false;
+        };
+        let (record_count, height) = (restored.log.len(), reader.get_height());
+        self.trace.record(self.now, Some(process), Entry::Start, record_count as u64, || {
+            let (batch_count, missing) = (restored.batches.len(), &restored.missing);
+            format!("log_records={record_count} height={height} batches={batch_count} missing={missing:?}")
+        });
+        let state = self.get_process(process);
+        state.epoch = state.epoch.wrapping_add(1);
+        state.synced = SyncedRecords::new(&restored);
+        let machine = self.create_machine(process, restored);
+        let state = &mut self.processes[usize::from(process)];
+        state.instance = Some(Instance {
+            machine,
+            timer: Micros::MAX,
+            has_new_records: false,
+            busy_worker_count: 0,
+            waiting_jobs: Default::default(),
+            storage: Storage::new(vote_log, data_log, reader),
+            has_writeback: false,
+        });
+        self.running[usize::from(process)] = Some(state.validator);
+        true
+    }
+
+    fn create_machine(&self, process: u16, restored: Restored) -> Box<dyn Machine> {
+        let state = &self.processes[usize::from(process)];
+        let start = u64::from(process) << 16 | u64::from(state.epoch);
+        let config = Config {
+            network: self.keys.network,
+            index: state.validator,
+            seed: derive_seed(self.scenario.seed, "validator", start),
+            recover: state.recover,
+            retention_ms: self.scenario.protocol.retention_ms,
+        };
+        let now = state.read_clocks(self.now);
+        if let Some(adversary) = self
+            .adversary
+            .as_ref()
+            .filter(|_| state.role == Role::Byzantine)
+        {
+            return adversary.create_machine(config, restored, now);
+        }
+        let signer = self.keys.signers[state.validator.as_usize()].clone();
+        let validator = Validator::new(config, signer, restored, now);
+        Box::new(match self.scenario.timing {
+            Some(timing) => validator.with_timing(timing),
+            None => validator,
+        })
+    }
+}

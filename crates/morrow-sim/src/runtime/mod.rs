@@ -1,0 +1,269 @@
+//! The single-threaded event loop that drives the production validator, storage and client code.
+
+mod clients;
+mod cost;
+mod driver;
+mod faults;
+mod lifecycle;
+mod network;
+mod process;
+mod progress;
+mod queue;
+mod storage;
+mod work;
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use morrow_core::{Input, JobOutput};
+use morrow_storage::MemoryDisk;
+use morrow_types::{Message, ValidatorIndex};
+use slab::Slab;
+
+use self::clients::{ClientAction, Clients};
+use self::network::Links;
+use self::process::Process;
+use self::progress::Phase;
+use self::queue::EventQueue;
+use self::storage::LogKind;
+use crate::adversary::Adversary;
+use crate::check::{Checkers, ViewRecord};
+use crate::keys::Keys;
+use crate::random::create_stream;
+use crate::report::{Counters, Report};
+use crate::scenario::{Scenario, ScenarioError};
+use crate::time::Micros;
+use crate::trace::{Entry, Trace, TraceSink, describe_message};
+
+/// Settings that a scenario file cannot hold.
+#[derive(Default)]
+pub struct RunOptions<'a> {
+    /// Receives the text of the trace. It does not change the run.
+    pub sink: Option<TraceSink<'a>>,
+}
+
+/// Runs `scenario` to its end.
+pub fn run(scenario: &Scenario) -> Result<Report, ScenarioError> {
+    run_with_options(scenario, RunOptions::default())
+}
+
+/// Runs `scenario` to its end.
+pub fn run_with_options(scenario: &Scenario, options: RunOptions) -> Result<Report, ScenarioError> {
+    Ok(run_world(scenario, options, false)?.0)
+}
+
+/// Returns the report, and a record of every view if `keeps_timeline`.
+pub(crate) fn run_world(
+    scenario: &Scenario,
+    options: RunOptions,
+    keeps_timeline: bool,
+) -> Result<(Report, Vec<ViewRecord>), ScenarioError> {
+    scenario.validate()?;
+    let keys = Keys::new(scenario);
+    let mut world = World::new(scenario, &keys, options, keeps_timeline);
+    world.run_to_end();
+    let timeline = world.checkers.views.timeline.take();
+    Ok((world.into_report(), timeline.unwrap_or_default()))
+}
+
+/// Something that is due at a virtual time. It is eight bytes, because a view has 200,000.
+#[derive(Clone, Copy)]
+enum Action {
+    Deliver {
+        process: u16,
+        packet: u32,
+    },
+    Timer {
+        process: u16,
+    },
+    FinishJob {
+        process: u16,
+        job: u32,
+    },
+    FinishSync {
+        process: u16,
+        epoch: u16,
+        log: LogKind,
+    },
+    WriteBack {
+        process: u16,
+        epoch: u16,
+        log: LogKind,
+    },
+    TakeBackup {
+        fault: u32,
+    },
+    StartFault {
+        fault: u32,
+    },
+    EndFault {
+        fault: u32,
+    },
+    Client {
+        action: u32,
+    },
+    CheckProgress,
+}
+
+/// A message in flight. All of its copies share one entry.
+struct Packet {
+    message: Message,
+    from: ValidatorIndex,
+    copy_count: u32,
+    hash: u64,
+}
+
+struct World<'a, 'sink> {
+    scenario: &'a Scenario,
+    keys: &'a Keys,
+    adversary: Option<Adversary>,
+    now: Micros,
+    phase: Phase,
+    queue: EventQueue<Action>,
+    links: Links,
+    packets: Slab<Packet>,
+    /// The results of running jobs, each with the epoch of its process.
+    job_outputs: Slab<(u16, JobOutput)>,
+    client_actions: Slab<ClientAction>,
+    processes: Vec<Process>,
+    /// By process, its validator while it runs. A broadcast reads this instead of `processes`.
+    running: Vec<Option<ValidatorIndex>>,
+    /// By fault index, whether the fault has stopped its processes.
+    fired_faults: Vec<bool>,
+    /// By fault index, one backup per validator of the fault.
+    backups: BTreeMap<u32, Vec<MemoryDisk>>,
+    clients: Clients<'a>,
+    checkers: Checkers<'a>,
+    traced_violation_count: usize,
+    counters: Counters,
+    trace: Trace<'sink>,
+    /// Sync times and disk damage.
+    random: Rng,
+}
+
+impl<'a, 'sink> World<'a, 'sink> {
+    fn new(
+        scenario: &'a Scenario,
+        keys: &'a Keys,
+        options: RunOptions<'sink>,
+        keeps_timeline: bool,
+    ) -> Self {
+        let mut clocks = create_stream(scenario.seed, "clocks");
+        let error_ms = i64::from(scenario.machine.clock_error_ms);
+        let processes = (0..scenario.count_processes() as u16).map(|process| {
+            let validator = ValidatorIndex(scenario.get_validator(process));
+            Process::new(
+                validator,
+                scenario.get_role(process),
+                clocks.i64(-error_ms..=error_ms),
+            )
+        });
+        Self {
+            scenario,
+            keys,
+            adversary: Adversary::new(scenario, keys),
+            now: 0,
+            phase: Phase::Loading,
+            queue: EventQueue::new(),
+            links: Links::new(scenario),
+            packets: Slab::new(),
+            job_outputs: Slab::new(),
+            client_actions: Slab::new(),
+            processes: processes.collect(),
+            running: vec![None; scenario.count_processes()],
+            fired_faults: vec![false; scenario.faults.len()],
+            backups: BTreeMap::new(),
+            clients: Clients::new(scenario, keys),
+            checkers: Checkers::new(scenario, keys, keeps_timeline),
+            traced_violation_count: 0,
+            counters: Counters::default(),
+            trace: Trace::new(options.sink),
+            random: create_stream(scenario.seed, "disks"),
+        }
+    }
+
+    fn run_to_end(&mut self) {
+        self.start_cluster();
+        self.schedule_faults();
+        self.start_clients();
+        self.queue.push(0, Action::CheckProgress);
+        let mut actions = Vec::new();
+        while self.phase != Phase::Finished
+            && let Some(time) = self.queue.pop_tick(&mut actions)
+        {
+            self.now = time;
+            for action in actions.drain(..) {
+                self.run_action(action);
+            }
+            self.trace_violations();
+        }
+        self.checkers.views.finish(&mut self.checkers.violations);
+        self.checkers.check_attribution(self.now);
+        self.trace_violations();
+    }
+
+    #[inline]
+    fn run_action(&mut self, action: Action) {
+        match action {
+            Action::Deliver { process, .. }
+            | Action::Timer { process }
+            | Action::FinishJob { process, .. }
+            | Action::FinishSync { process, .. }
+                if self.get_process(process).pause_count > 0 =>
+            {
+                self.get_process(process).deferred.push(action);
+            }
+            Action::Deliver { process, packet } => self.deliver_packet(process, packet as usize),
+            Action::Timer { process } => self.fire_timer(process),
+            Action::FinishJob { process, job } => self.finish_job(process, job as usize),
+            Action::FinishSync {
+                process,
+                epoch,
+                log,
+            } => self.finish_sync(process, epoch, log),
+            Action::WriteBack {
+                process,
+                epoch,
+                log,
+            } => self.write_back(process, epoch, log),
+            Action::TakeBackup { fault } => self.take_backup(fault),
+            Action::StartFault { fault } => self.start_fault(fault),
+            Action::EndFault { fault } => self.end_fault(fault),
+            Action::Client { action } => self.run_client_action(action),
+            Action::CheckProgress => self.check_progress(),
+        }
+    }
+
+    #[inline]
+    fn deliver_packet(&mut self, process: u16, key: usize) {
+        let packet = &mut self.packets[key];
+        let (from, hash) = (packet.from, packet.hash);
+        packet.copy_count -= 1;
+        let message = match packet.copy_count {
+            0 => self.packets.remove(key).message,
+            _ => packet.message.clone(),
+        };
+        if self.running[usize::from(process)].is_none() {
+            return;
+        }
+        self.counters.delivered_messages += 1;
+        let describe = || format!("from {from}: {}", describe_message(&message));
+        self.trace
+            .record(self.now, Some(process), Entry::Receive, hash, describe);
+        self.handle_input(process, Input::Message { from, message });
+    }
+
+    #[inline]
+    fn get_process(&mut self, process: u16) -> &mut Process {
+        &mut self.processes[usize::from(process)]
+    }
+
+    fn trace_violations(&mut self) {
+        for violation in &self.checkers.violations.list[self.traced_violation_count..] {
+            let (content, describe) = (violation.promise as u64, || violation.to_string());
+            self.trace
+                .record(self.now, None, Entry::Violation, content, describe);
+            self.traced_violation_count += 1;
+        }
+    }
+}

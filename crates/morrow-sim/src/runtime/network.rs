@@ -1,0 +1,209 @@
+//! Links between processes: propagation delay, egress bandwidth and scheduled faults.
+
+use fastrand::Rng;
+use morrow_types::{Channel, Message};
+
+use crate::random::{create_stream, draw_chance};
+use crate::report::Counters;
+use crate::scenario::{Fault, FaultKind, LinkFault, Scenario};
+use crate::time::{MILLISECOND, Micros};
+use crate::trace::get_message_label;
+
+/// The TCP, TLS and framing overhead of one message.
+const FRAME_BYTES: u64 = 80;
+
+/// An active partition or link fault.
+struct LinkRule {
+    fault_index: usize,
+    is_sender: Vec<bool>,
+    is_receiver: Vec<bool>,
+    effect: LinkFault,
+    /// No message is held back beyond this time.
+    end: Micros,
+}
+
+/// A process as the network sees it.
+#[derive(Clone, Copy)]
+struct Endpoint {
+    site: u8,
+    is_colluder: bool,
+}
+
+/// One message that is being sent to one or more processes.
+pub(crate) struct Transmission {
+    from: usize,
+    channel: usize,
+    /// The time that one copy occupies the sender's interface.
+    transmit_ns: u64,
+    now: Micros,
+}
+
+pub(crate) struct Links {
+    endpoints: Vec<Endpoint>,
+    /// One-way delays between sites.
+    delays: Vec<Vec<Micros>>,
+    jitter_us: u64,
+    bandwidth_mbit_s: u64,
+    /// When each sender's interface is free, per channel. Control never waits for bulk data.
+    egress_free_ns: Vec<[u64; 2]>,
+    /// The latest arrival per sender, channel and receiver, which keeps a connection in order.
+    last_arrivals: Vec<Micros>,
+    rules: Vec<LinkRule>,
+    /// The indexes in `rules` that apply to the current transmission.
+    selected_rules: Vec<usize>,
+    random: Rng,
+}
+
+impl Links {
+    pub fn new(scenario: &Scenario) -> Self {
+        let network = &scenario.network;
+        let process_count = scenario.count_processes();
+        let endpoints = (0..process_count as u16).map(|process| Endpoint {
+            site: (usize::from(process) % network.round_trip_ms.len()) as u8,
+            is_colluder: scenario.byzantine.contains(&process),
+        });
+        let to_delays = |row: &Vec<u64>| row.iter().map(|ms| ms * MILLISECOND / 2).collect();
+        Self {
+            endpoints: endpoints.collect(),
+            delays: network.round_trip_ms.iter().map(to_delays).collect(),
+            jitter_us: network.jitter_us,
+            bandwidth_mbit_s: network.bandwidth_mbit_s,
+            egress_free_ns: vec![[0; 2]; process_count],
+            last_arrivals: vec![0; 2 * process_count * process_count],
+            rules: Vec::new(),
+            selected_rules: Vec::new(),
+            random: create_stream(scenario.seed, "network"),
+        }
+    }
+
+    /// Returns the propagation delay between the sites of two processes.
+    pub fn get_delay(&self, from: usize, to: usize) -> Micros {
+        self.delays[usize::from(self.endpoints[from].site)][usize::from(self.endpoints[to].site)]
+    }
+
+    /// Activates a partition or link fault.
+    pub fn start_fault(&mut self, fault_index: usize, fault: &Fault) {
+        let to_mask = |members: &[u16]| -> Vec<bool> {
+            (0..self.endpoints.len() as u16)
+                .map(|process| members.contains(&process))
+                .collect()
+        };
+        let inside = to_mask(&fault.validators);
+        let outside: Vec<bool> = inside.iter().map(|is_inside| !is_inside).collect();
+        let total_loss = LinkFault {
+            loss_percent: 100,
+            ..LinkFault::default()
+        };
+        let directions = match &fault.kind {
+            FaultKind::Partition { one_way: true } => vec![(inside, outside, total_loss)],
+            FaultKind::Partition { one_way: false } => vec![
+                (inside.clone(), outside.clone(), total_loss.clone()),
+                (outside, inside, total_loss),
+            ],
+            FaultKind::Link(link) if link.to.is_empty() => {
+                vec![(inside, vec![true; outside.len()], link.clone())]
+            }
+            FaultKind::Link(link) => vec![(inside, to_mask(&link.to), link.clone())],
+            _ => Vec::new(),
+        };
+        let end = fault.get_end_ms() * MILLISECOND;
+        for (is_sender, is_receiver, effect) in directions {
+            self.rules.push(LinkRule {
+                fault_index,
+                is_sender,
+                is_receiver,
+                effect,
+                end,
+            });
+        }
+    }
+
+    pub fn end_fault(&mut self, fault_index: usize) {
+        self.rules.retain(|rule| rule.fault_index != fault_index);
+    }
+
+    /// Does the work that all copies of `message` share.
+    pub fn begin_transmission(
+        &mut self,
+        now: Micros,
+        from: u16,
+        message: &Message,
+        byte_count: usize,
+    ) -> Transmission {
+        let from = usize::from(from);
+        let channel = usize::from(message.get_channel() == Channel::Bulk);
+        let free_ns = &mut self.egress_free_ns[from][channel];
+        *free_ns = (*free_ns).max(now * 1_000);
+        self.selected_rules.clear();
+        for (index, rule) in self.rules.iter().enumerate() {
+            let labels = &rule.effect.messages;
+            if rule.is_sender[from]
+                && (labels.is_empty() || labels.iter().any(|l| l == get_message_label(message)))
+            {
+                self.selected_rules.push(index);
+            }
+        }
+        let transmit_ns = (byte_count as u64 + FRAME_BYTES) * 8_000 / self.bandwidth_mbit_s;
+        Transmission {
+            from,
+            channel,
+            transmit_ns,
+            now,
+        }
+    }
+
+    /// Calls `deliver` with each time at which a copy arrives at `to`: none, one or several.
+    #[inline]
+    pub fn route_copy(
+        &mut self,
+        transmission: &Transmission,
+        to: u16,
+        counters: &mut Counters,
+        mut deliver: impl FnMut(Micros),
+    ) {
+        let (from, to) = (transmission.from, usize::from(to));
+        if self.endpoints[from].is_colluder && self.endpoints[to].is_colluder {
+            return deliver(transmission.now);
+        }
+        let free_ns = &mut self.egress_free_ns[from][transmission.channel];
+        *free_ns += transmission.transmit_ns;
+        let departure = *free_ns / 1_000;
+        let jitter = (u64::from(self.random.u32(..)) * self.jitter_us) >> 32;
+        let arrival = departure + self.get_delay(from, to) + jitter;
+        let connection = (2 * from + transmission.channel) * self.endpoints.len() + to;
+        let last_arrival = &mut self.last_arrivals[connection];
+        *last_arrival = arrival.max(*last_arrival);
+        let arrival = *last_arrival;
+        if self.selected_rules.is_empty() {
+            return deliver(arrival);
+        }
+        self.apply_rules(arrival, to, counters, &mut deliver);
+    }
+
+    fn apply_rules(
+        &mut self,
+        mut arrival: Micros,
+        to: usize,
+        counters: &mut Counters,
+        deliver: &mut dyn FnMut(Micros),
+    ) {
+        let mut is_duplicated = false;
+        let rules = self.selected_rules.iter().map(|index| &self.rules[*index]);
+        for rule in rules.filter(|rule| rule.is_receiver[to]) {
+            if draw_chance(&mut self.random, rule.effect.loss_percent) {
+                counters.lost_messages += 1;
+                return;
+            }
+            is_duplicated |= draw_chance(&mut self.random, rule.effect.duplicate_percent);
+            let jitter = self.random.u64(..=rule.effect.jitter_ms * MILLISECOND);
+            let delayed = (arrival + rule.effect.delay_ms * MILLISECOND + jitter).min(rule.end);
+            counters.delayed_messages += u64::from(delayed > arrival);
+            arrival = arrival.max(delayed);
+        }
+        deliver(arrival);
+        if is_duplicated {
+            counters.duplicated_messages += 1;
+            deliver(arrival + self.random.u64(..100 * MILLISECOND));
+        }
+    }
+}

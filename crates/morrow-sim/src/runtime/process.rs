@@ -1,0 +1,88 @@
+//! One simulated validator process, and what outlives its restarts.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use morrow_core::{Job, Machine, Now};
+use morrow_storage::MemoryDisk;
+use morrow_types::{ValidatorIndex, View};
+
+use super::Action;
+use super::storage::Storage;
+use crate::check::SyncedRecords;
+use crate::scenario::Role;
+use crate::time::{Micros, to_unix_ms};
+
+/// The state that a stop discards.
+pub(super) struct Instance {
+    pub machine: Box<dyn Machine>,
+    /// When the pending timer action is due.
+    pub timer: Micros,
+    /// Whether a record may be waiting for an idle log.
+    pub has_new_records: bool,
+    pub busy_worker_count: usize,
+    /// Jobs that wait for a worker, by priority.
+    pub waiting_jobs: [VecDeque<Job>; 3],
+    pub storage: Storage,
+    /// Whether a writeback of a log that is reported before its sync is scheduled.
+    pub has_writeback: bool,
+}
+
+pub(super) struct Process {
+    pub validator: ValidatorIndex,
+    pub role: Role,
+    pub instance: Option<Instance>,
+    /// The number of starts. Actions of an earlier run are ignored.
+    pub epoch: u16,
+    /// The number of active faults that suspend the process.
+    pub pause_count: u16,
+    /// The number of active faults that keep it from starting.
+    pub stop_count: u16,
+    /// The number of active faults that make storage errors expected.
+    pub disk_error_count: u16,
+    /// What became due during a pause.
+    pub deferred: Vec<Action>,
+    pub clock_offset_ms: i64,
+    pub extra_sync_time: Micros,
+    /// A power loss that waits for this process: its fault index and the steps that remain.
+    pub armed_cut: Option<(u32, u32)>,
+    pub disk: MemoryDisk,
+    pub synced: SyncedRecords,
+    /// Whether the disk ever lost synced data, after which its attestations prove nothing.
+    pub has_lost_state: bool,
+    /// Whether the next start has `--recover`.
+    pub recover: bool,
+    /// The last view entered.
+    pub view: View,
+}
+
+impl Process {
+    pub fn new(validator: ValidatorIndex, role: Role, clock_offset_ms: i64) -> Self {
+        Self {
+            validator,
+            role,
+            instance: None,
+            epoch: 0,
+            pause_count: 0,
+            stop_count: u16::from(role == Role::Crashed),
+            disk_error_count: 0,
+            deferred: Vec::new(),
+            clock_offset_ms,
+            extra_sync_time: 0,
+            armed_cut: None,
+            disk: MemoryDisk::new(),
+            synced: SyncedRecords::default(),
+            has_lost_state: false,
+            recover: false,
+            view: View(0),
+        }
+    }
+
+    #[inline]
+    pub fn read_clocks(&self, time: Micros) -> Now {
+        Now {
+            monotonic: Duration::from_micros(time),
+            unix_ms: to_unix_ms(time).saturating_add_signed(self.clock_offset_ms),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A process's two log writers. Each appends a group of records, waits for one sync, and only then
+//! appends the records that arrived meanwhile, as the node's writer threads do.
+
+use morrow_storage::{BlockReader, DataLog, Options, StorageError, VoteLog};
+use morrow_types::{DataRecord, LogRecord};
+
+use crate::check::SyncedRecords;
+use crate::scenario::Scenario;
+
+/// Selects one of the two logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LogKind {
+    Votes,
+    Data,
+}
+
+pub(super) enum Record {
+    Vote(LogRecord),
+    Data(DataRecord),
+}
+
+/// Small files, so that short runs reach compaction, new segments and manifests.
+pub(super) fn get_options(scenario: &Scenario) -> Options {
+    Options {
+        retention_ms: scenario.protocol.retention_ms,
+        segment_bytes: 64 << 10,
+        manifest_interval_blocks: 24,
+        vote_log_bytes: 16 << 10,
+        cache_bytes: 256 << 10,
+        ..Options::default()
+    }
+}
+
+/// The records of one log that are not durable.
+#[derive(Default)]
+struct Backlog {
+    /// Not yet appended.
+    waiting: Vec<Record>,
+    /// Appended and not synced.
+    appended: Vec<Record>,
+    appended_count: u64,
+    is_busy: bool,
+}
+
+pub(super) struct Storage {
+    vote_log: VoteLog,
+    data_log: DataLog,
+    pub reader: BlockReader,
+    backlogs: [Backlog; 2],
+}
+
+impl Storage {
+    pub fn new(vote_log: VoteLog, data_log: DataLog, reader: BlockReader) -> Self {
+        Self {
+            vote_log,
+            data_log,
+            reader,
+            backlogs: Default::default(),
+        }
+    }
+
+    pub fn push_record(&mut self, record: Record) {
+        let kind = match record {
+            Record::Vote(_) => LogKind::Votes,
+            Record::Data(_) => LogKind::Data,
+        };
+        self.backlogs[kind as usize].waiting.push(record);
+    }
+
+    pub fn can_start_group(&self, kind: LogKind) -> bool {
+        let backlog = &self.backlogs[kind as usize];
+        !backlog.is_busy && !backlog.waiting.is_empty()
+    }
+
+    /// Appends the waiting records, and returns their transfer bytes.
+    pub fn start_group(&mut self, kind: LogKind) -> Result<u64, StorageError> {
+        let backlog = &mut self.backlogs[kind as usize];
+        backlog.is_busy = true;
+        let mut byte_count = 0;
+        for record in backlog.waiting.drain(..) {
+            match &record {
+                Record::Vote(record) => self.vote_log.append(record)?,
+                Record::Data(record) => self.data_log.append(record)?,
+            }
+            if let Record::Data(DataRecord::Batch(batch)) = &record {
+                byte_count += batch.transfers.as_bytes().len() as u64;
+            }
+            backlog.appended.push(record);
+            backlog.appended_count += 1;
+        }
+        Ok(byte_count)
+    }
+
+    /// Ends the current group, and returns the number of records appended in this run.
+    pub fn end_group(&mut self, kind: LogKind) -> u64 {
+        let backlog = &mut self.backlogs[kind as usize];
+        backlog.is_busy = false;
+        backlog.appended_count
+    }
+
+    /// Makes the appended records durable, and moves them to `synced`.
+    pub fn sync(&mut self, kind: LogKind, synced: &mut SyncedRecords) -> Result<(), StorageError> {
+        match kind {
+            LogKind::Votes => self
+                .vote_log
+                .sync()
+                .and_then(|()| self.vote_log.compact())?,
+            LogKind::Data => self.data_log.sync()?,
+        }
+        for record in self.backlogs[kind as usize].appended.drain(..) {
+            match record {
+                Record::Vote(record) => synced.add_log_record(record),
+                Record::Data(record) => synced.add_data_record(record),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn count_unsynced_records(&self) -> usize {
+        self.backlogs
+            .iter()
+            .map(|backlog| backlog.waiting.len() + backlog.appended.len())
+            .sum()
+    }
+}

@@ -1,0 +1,249 @@
+//! What a process does in the background: jobs on its workers, and writes to its logs.
+
+use morrow_core::{Input, Job};
+use morrow_storage::StorageError;
+use morrow_types::{DataRecord, LogRecord};
+
+use super::cost::compute_cost;
+use super::process::Instance;
+use super::storage::{LogKind, Record};
+use super::{Action, World};
+use crate::Weakening;
+use crate::report::Promise;
+use crate::scenario::Role;
+use crate::time::{Micros, SECOND};
+use crate::trace::{Entry, SubjectText, get_certificate_label};
+
+/// The sequential write rate of a disk, 280 MB/s.
+const DISK_BYTES_PER_MICROSECOND: u64 = 280;
+/// How long a weakened log leaves its writes in the page cache.
+const WRITEBACK_DELAY: Micros = SECOND;
+
+impl World<'_, '_> {
+    pub(super) fn submit_job(&mut self, process: u16, job: Job) {
+        if let Some(instance) = &mut self.get_process(process).instance {
+            instance.waiting_jobs[job.get_priority() as usize].push_back(job);
+            self.start_job(process);
+        }
+    }
+
+    /// Runs the next job now, and holds its result back for its virtual cost.
+    fn start_job(&mut self, process: u16) {
+        let state = &mut self.processes[usize::from(process)];
+        let Some(instance) = &mut state.instance else {
+            return;
+        };
+        if instance.busy_worker_count == self.scenario.machine.worker_count {
+            return;
+        }
+        let Some(job) = instance
+            .waiting_jobs
+            .iter_mut()
+            .find_map(|jobs| jobs.pop_front())
+        else {
+            return;
+        };
+        instance.busy_worker_count += 1;
+        let (priority, auditor) = (job.get_priority(), self.checkers.shares.create_auditor());
+        let output = job.run(&auditor);
+        if let Some((signer, subject)) = auditor.accepted.into_inner()
+            && state.role == Role::Honest
+        {
+            let (kind, fields) = (subject.get_kind_name(), SubjectText(&subject));
+            let message = format!(
+                "validator {process} accepted an invalid share of validator {signer} for {kind} {fields}"
+            );
+            self.checkers
+                .violations
+                .add(self.now, Promise::P5, "invalid-share-accepted", message);
+        }
+        // The adversary's machines are arbitrarily fast.
+        let cost = match state.role {
+            Role::Byzantine => 0,
+            _ => compute_cost(&output.get_work(), self.keys.network.quorum),
+        };
+        self.trace
+            .record(self.now, Some(process), Entry::Job, cost, || {
+                format!("priority={priority:?} cost_us={cost}").to_lowercase()
+            });
+        let job = self.job_outputs.insert((state.epoch, output)) as u32;
+        self.queue
+            .push(self.now + cost, Action::FinishJob { process, job });
+    }
+
+    pub(super) fn finish_job(&mut self, process: u16, job: usize) {
+        let (epoch, output) = self.job_outputs.remove(job);
+        if let Some(instance) = self.get_instance(process, epoch) {
+            instance.busy_worker_count -= 1;
+            self.start_job(process);
+            self.handle_input(process, Input::JobDone(output));
+        }
+    }
+
+    pub(super) fn write_record(&mut self, process: u16, record: Record) {
+        if !self.take_step(process) {
+            return;
+        }
+        let (hash, _) = match &record {
+            Record::Vote(record) => self.trace.hash_value(record),
+            Record::Data(DataRecord::Batch(batch)) => self.trace.hash_value(&batch.id),
+            Record::Data(DataRecord::Block(block)) => self.trace.hash_value(&block.certified),
+            Record::Data(DataRecord::Evidence(evidence)) => self.trace.hash_value(evidence),
+        };
+        self.trace
+            .record(self.now, Some(process), Entry::Write, hash, || {
+                describe_record(&record)
+            });
+        if let Some(instance) = &mut self.get_process(process).instance {
+            instance.storage.push_record(record);
+            instance.has_new_records = true;
+        }
+    }
+
+    /// Starts a group on each idle log that has waiting records.
+    pub(super) fn start_syncs(&mut self, process: u16) {
+        for log in [LogKind::Votes, LogKind::Data] {
+            let state = &mut self.processes[usize::from(process)];
+            let instance = state.instance.as_mut();
+            let Some(instance) = instance.filter(|i| i.storage.can_start_group(log)) else {
+                continue;
+            };
+            let byte_count = match instance.storage.start_group(log) {
+                Ok(byte_count) => byte_count,
+                Err(error) => return self.handle_storage_error(process, &error),
+            };
+            let mean = self.scenario.machine.sync_us;
+            let duration = match state.role {
+                Role::Byzantine => 0,
+                _ => {
+                    self.random.u64(mean / 2..=mean * 3 / 2)
+                        + byte_count / DISK_BYTES_PER_MICROSECOND
+                }
+            };
+            let action = Action::FinishSync {
+                process,
+                epoch: state.epoch,
+                log,
+            };
+            self.queue
+                .push(self.now + duration + state.extra_sync_time, action);
+        }
+    }
+
+    pub(super) fn finish_sync(&mut self, process: u16, epoch: u16, log: LogKind) {
+        if self.get_instance(process, epoch).is_none() || !self.take_step(process) {
+            return;
+        }
+        let weakening = match log {
+            LogKind::Votes => Weakening::VoteBeforeSync,
+            LogKind::Data => Weakening::AckBeforeDurable,
+        };
+        if self.scenario.weaken == Some(weakening) {
+            self.schedule_writeback(process, epoch, log);
+        } else {
+            self.sync_log(process, log);
+        }
+        let Some(instance) = self.get_instance(process, epoch) else {
+            return;
+        };
+        let count = instance.storage.end_group(log);
+        instance.has_new_records = true;
+        self.trace.record(
+            self.now,
+            Some(process),
+            Entry::Sync,
+            count << 1 | log as u64,
+            || format!("log={log:?} count={count}").to_lowercase(),
+        );
+        let input = match log {
+            LogKind::Votes => Input::LogSynced { count },
+            LogKind::Data => Input::DataSynced { count },
+        };
+        self.handle_input(process, input);
+    }
+
+    fn schedule_writeback(&mut self, process: u16, epoch: u16, log: LogKind) {
+        if let Some(instance) = self.get_instance(process, epoch)
+            && !std::mem::replace(&mut instance.has_writeback, true)
+        {
+            self.queue.push(
+                self.now + WRITEBACK_DELAY,
+                Action::WriteBack {
+                    process,
+                    epoch,
+                    log,
+                },
+            );
+        }
+    }
+
+    pub(super) fn write_back(&mut self, process: u16, epoch: u16, log: LogKind) {
+        if let Some(instance) = self.get_instance(process, epoch) {
+            instance.has_writeback = false;
+            self.sync_log(process, log);
+        }
+    }
+
+    fn sync_log(&mut self, process: u16, log: LogKind) {
+        let state = self.get_process(process);
+        if let Some(instance) = &mut state.instance
+            && let Err(error) = instance.storage.sync(log, &mut state.synced)
+        {
+            self.handle_storage_error(process, &error);
+        }
+    }
+
+    /// Any storage error stops the process. One that no fault injected is a bug.
+    pub(super) fn handle_storage_error(&mut self, process: u16, error: &StorageError) {
+        let state = self.get_process(process);
+        if state.disk_error_count > 0 && matches!(error, StorageError::Io { .. }) {
+            *self.counters.faults.entry("disk-error").or_default() += 1;
+        } else if state.role != Role::Byzantine {
+            let message = format!("the storage of process {process} failed: {error}");
+            self.checkers
+                .violations
+                .add(self.now, Promise::P2, "storage-error", message);
+        }
+        self.stop_process(process, "storage error");
+    }
+
+    fn get_instance(&mut self, process: u16, epoch: u16) -> Option<&mut Instance> {
+        let state = self.get_process(process);
+        state.instance.as_mut().filter(|_| state.epoch == epoch)
+    }
+}
+
+fn describe_record(record: &Record) -> String {
+    match record {
+        Record::Vote(LogRecord::VoteFloor(Some(view))) => format!("vote-floor view={view}"),
+        Record::Vote(LogRecord::VoteFloor(None)) => "vote-floor none".to_owned(),
+        Record::Vote(LogRecord::PruneFloor(view)) => format!("prune-floor view={view}"),
+        Record::Vote(LogRecord::Vote(subject)) => {
+            format!("{} {}", subject.get_kind_name(), SubjectText(subject))
+        }
+        Record::Vote(LogRecord::Proposal(proposal)) => {
+            format!(
+                "proposal view={} proposal={:.8}",
+                proposal.view,
+                proposal.compute_digest()
+            )
+        }
+        Record::Vote(LogRecord::Certificate(certificate)) => {
+            let subject = &certificate.subject;
+            format!(
+                "{} {}",
+                get_certificate_label(subject),
+                SubjectText(subject)
+            )
+        }
+        Record::Data(DataRecord::Batch(batch)) => {
+            format!("batch {}:{}", batch.id.lane, batch.id.index)
+        }
+        Record::Data(DataRecord::Block(block)) => {
+            format!("block height={}", block.certified.header.height)
+        }
+        Record::Data(DataRecord::Evidence(evidence)) => {
+            format!("evidence signer={}", evidence.get_signer())
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The named scenarios. The seed picks the faulty validators and the fault schedule.
+
+use morrow_types::get_fault_count;
+use serde::Serialize;
+
+use super::schedule::ScheduleBuilder;
+use super::validate::check_name;
+use super::{FaultKind, Scenario, ScenarioError};
+use crate::adversary::list_behaviors;
+use crate::random::draw_subset;
+
+/// An entry of `sim list`.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BuiltinScenario {
+    /// The value of `--scenario`.
+    pub name: &'static str,
+    /// What happens in it.
+    pub description: &'static str,
+}
+
+type Generator = fn(&mut ScheduleBuilder);
+
+const GENERATORS: [(&str, &str, Generator); 7] = [
+    ("honest", "no faults", |_| {}),
+    ("crashed", "f validators never start", generate_crashed),
+    (
+        "partition",
+        "two-way and one-way partitions, then loss and reordering",
+        generate_partition,
+    ),
+    (
+        "twins",
+        "f keys each run in two processes, on opposite sides of partitions",
+        generate_twins,
+    ),
+    (
+        "power-loss",
+        "power cuts of single validators and of the whole cluster",
+        generate_power_loss,
+    ),
+    (
+        "disk-rollback",
+        "up to f disks are rolled back, wiped or corrupted",
+        generate_disk_rollback,
+    ),
+    (
+        "chaos",
+        "the seed picks the adversary, the faults, the load and the pace",
+        generate_chaos,
+    ),
+];
+
+/// Returns every named scenario: those without an adversary, then one per behavior.
+pub fn list_scenarios() -> Vec<BuiltinScenario> {
+    let generated = GENERATORS
+        .iter()
+        .map(|(name, description, _)| (*name, *description));
+    let entries = generated.chain(list_behaviors());
+    entries
+        .map(|(name, description)| BuiltinScenario { name, description })
+        .collect()
+}
+
+impl Scenario {
+    /// Builds the scenario that `name` denotes for this seed and size.
+    pub fn generate(
+        name: &str,
+        seed: u64,
+        validators: usize,
+        views: u64,
+    ) -> Result<Self, ScenarioError> {
+        let names: Vec<_> = list_scenarios().iter().map(|entry| entry.name).collect();
+        check_name("scenario", name, &names)?;
+        let scenario = Self {
+            name: name.to_owned(),
+            seed,
+            validators,
+            views,
+            ..Self::default()
+        };
+        scenario.validate()?;
+        let mut builder = ScheduleBuilder::new(scenario);
+        match GENERATORS
+            .iter()
+            .find(|(entry_name, ..)| *entry_name == name)
+        {
+            Some((_, _, generate)) => generate(&mut builder),
+            None => {
+                builder.scenario.behavior = Some(name.to_owned());
+                builder.scenario.byzantine = builder.draw_honest(get_fault_count(validators));
+            }
+        }
+        Ok(builder.finish())
+    }
+}
+
+fn generate_crashed(builder: &mut ScheduleBuilder) {
+    builder.scenario.crashed = builder.draw_honest(builder.get_fault_count());
+}
+
+fn generate_partition(builder: &mut ScheduleBuilder) {
+    builder.enable_retries();
+    builder.add_repeatedly(4_000, ScheduleBuilder::add_partition);
+    builder.add_repeatedly(8_000, ScheduleBuilder::add_link_fault);
+}
+
+fn generate_twins(builder: &mut ScheduleBuilder) {
+    builder.scenario.twins = builder.draw_honest(builder.get_fault_count());
+    builder.add_twin_partitions();
+}
+
+fn generate_power_loss(builder: &mut ScheduleBuilder) {
+    builder.enable_retries();
+    builder.add_repeatedly(3_000, ScheduleBuilder::add_power_loss);
+    builder.add_repeatedly(7_000, ScheduleBuilder::add_cluster_power_loss);
+    builder.add_repeatedly(7_000, ScheduleBuilder::add_slow_disk);
+    builder.add_repeatedly(9_000, |builder| builder.add_fault(FaultKind::DiskError {}));
+}
+
+fn generate_disk_rollback(builder: &mut ScheduleBuilder) {
+    builder.enable_retries();
+    let victims = builder.draw_honest(builder.get_fault_count());
+    builder.add_repeatedly(4_000, |builder| builder.add_state_loss(&victims));
+    builder.add_repeatedly(12_000, ScheduleBuilder::add_partition);
+    builder.add_repeatedly(12_000, ScheduleBuilder::add_power_loss);
+}
+
+/// Enables each kind of fault in about half of the seeds, because a fault that is always present
+/// can mask the bugs that another would expose.
+fn generate_chaos(builder: &mut ScheduleBuilder) {
+    draw_chaos_settings(builder);
+    let victims = assign_chaos_roles(builder);
+    if !builder.scenario.twins.is_empty() {
+        builder.add_twin_partitions();
+    }
+    if !victims.is_empty() {
+        builder.add_repeatedly(6_000, |builder| builder.add_state_loss(&victims));
+    }
+    let generators: [(u64, Generator); 9] = [
+        (6_000, ScheduleBuilder::add_partition),
+        (3_000, ScheduleBuilder::add_link_fault),
+        (5_000, ScheduleBuilder::add_power_loss),
+        (12_000, ScheduleBuilder::add_cluster_power_loss),
+        (6_000, ScheduleBuilder::add_slow_disk),
+        (6_000, ScheduleBuilder::add_clock_skew),
+        (6_000, |builder| builder.add_fault(FaultKind::Crash {})),
+        (6_000, |builder| builder.add_fault(FaultKind::Pause {})),
+        (9_000, |builder| builder.add_fault(FaultKind::DiskError {})),
+    ];
+    for (mean_gap_ms, generate) in generators {
+        if builder.random.bool() {
+            builder.add_repeatedly(mean_gap_ms, generate);
+        }
+    }
+}
+
+fn draw_chaos_settings(builder: &mut ScheduleBuilder) {
+    builder.enable_retries();
+    let (scenario, random) = (&mut builder.scenario, &mut builder.random);
+    scenario.protocol.block_interval_ms = [1_000, 1_000, 500, 200][random.usize(..4)];
+    scenario.protocol.transfer_lifetime_ms = [300_000, 8_000][random.usize(..2)];
+    (scenario.load.stale_percent, scenario.load.invalid_percent) = (5, 3);
+    // Bursts of long memos make batches large enough for erasure coding.
+    if random.u8(..8) == 0 {
+        (
+            scenario.load.rate,
+            scenario.load.burst_size,
+            scenario.load.memo_bytes,
+        ) = (20, 20, 4_000);
+    }
+}
+
+/// Splits at most f validators among the faulty roles, and returns those that will lose state.
+fn assign_chaos_roles(builder: &mut ScheduleBuilder) -> Vec<u16> {
+    let fault_count = builder.get_fault_count();
+    let count = [fault_count, builder.random.usize(..=fault_count)][builder.random.usize(..2)];
+    let roles = draw_subset(&mut builder.random, &[0, 0, 0, 1, 2, 3, 3], 2);
+    let behaviors = list_behaviors();
+    let mut victims = Vec::new();
+    for validator in builder.draw_honest(count) {
+        match roles[builder.random.usize(..2)] {
+            0 if !behaviors.is_empty() => builder.scenario.byzantine.push(validator),
+            1 => builder.scenario.twins.push(validator),
+            2 => builder.scenario.crashed.push(validator),
+            _ => victims.push(validator),
+        }
+    }
+    if !builder.scenario.byzantine.is_empty() {
+        let behavior = builder.random.choice(behaviors);
+        builder.scenario.behavior = behavior.map(|(name, _)| name.to_owned());
+    }
+    victims
+}

@@ -1,0 +1,303 @@
+//! A scenario: every input of a run. It is also the schema of a scenario file.
+
+mod builtin;
+mod fault;
+mod schedule;
+mod validate;
+
+use morrow_core::Timing;
+use morrow_types::{Parameters, get_fault_count, get_quorum};
+use serde::{Deserialize, Serialize};
+
+pub use builtin::{BuiltinScenario, list_scenarios};
+pub use fault::{Fault, FaultKind, LinkFault};
+pub use validate::ScenarioError;
+
+use crate::Weakening;
+use crate::time::{MILLISECOND, Micros};
+
+/// The number of validators in the reference deployment.
+pub const DEFAULT_VALIDATOR_COUNT: usize = 150;
+/// The default length of a run.
+pub const DEFAULT_VIEW_COUNT: u64 = 30;
+
+/// Which curve the validators run on.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Crypto {
+    /// A fast, insecure curve with the same linear relations as BLS.
+    #[default]
+    Model,
+    /// BLS12-381 and Ed25519.
+    Bls,
+}
+
+/// Every input of a run. Equal scenarios yield equal traces.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// A label for reports.
+    pub name: String,
+    /// Derives the keys and every random draw.
+    pub seed: u64,
+    /// n.
+    pub validators: usize,
+    /// Clients stop once this view is reached and the network has been stable for some views.
+    pub views: u64,
+    /// The curve.
+    pub crypto: Crypto,
+    /// The defence that is replaced by a naive design.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weaken: Option<Weakening>,
+    /// What the `byzantine` validators do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub behavior: Option<String>,
+    /// The validators that the adversary runs.
+    pub byzantine: Vec<u16>,
+    /// The validators whose key is used by two processes.
+    pub twins: Vec<u16>,
+    /// The validators that never start.
+    pub crashed: Vec<u16>,
+    /// Genesis parameters.
+    pub protocol: ProtocolSettings,
+    /// Replaces the protocol's timings at every validator, to show that each one is needed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
+    /// Sites and links.
+    pub network: NetworkSettings,
+    /// Each validator's hardware.
+    pub machine: MachineSettings,
+    /// What clients submit.
+    pub load: LoadSettings,
+    /// The fault schedule, in any order.
+    pub faults: Vec<Fault>,
+}
+
+/// The protocol's settings, with the meanings that they have in genesis.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct ProtocolSettings {
+    pub block_interval_ms: u64,
+    pub delay_bound_ms: u64,
+    pub transfer_lifetime_ms: u64,
+    pub guard_committee_size: u64,
+    /// How long validators keep blocks. Without it, memory grows with the length of the run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention_ms: Option<u64>,
+}
+
+/// The links between validators. Validator i is at site i modulo the number of sites.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkSettings {
+    /// The round trip from each site to each site.
+    pub round_trip_ms: Vec<Vec<u64>>,
+    /// The limit of a random delay that is added to each message.
+    pub jitter_us: u64,
+    /// Each validator's egress rate, per channel.
+    pub bandwidth_mbit_s: u64,
+}
+
+/// The hardware of an honest validator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MachineSettings {
+    /// The number of jobs that run at once.
+    pub worker_count: usize,
+    /// The mean time of a small append and its sync.
+    pub sync_us: u64,
+    /// The limit of each wall clock's constant error.
+    pub clock_error_ms: u32,
+}
+
+/// The clients' traffic.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LoadSettings {
+    /// Transfers per second, over all banks.
+    pub rate: u64,
+    /// The number of transfers that a bank submits at once.
+    pub burst_size: u64,
+    /// The length of each memo.
+    pub memo_bytes: usize,
+    /// The share of the traffic that one bank sends.
+    pub busiest_bank_percent: u8,
+    /// The share of submissions that repeat an earlier transfer, at any bank.
+    pub repeat_percent: u8,
+    /// The share that reuses an earlier id with other contents.
+    pub conflict_percent: u8,
+    /// The share whose id is at or past the end of its lifetime.
+    pub stale_percent: u8,
+    /// The share with an invalid signature.
+    pub invalid_percent: u8,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            name: "custom".to_owned(),
+            seed: 0,
+            validators: DEFAULT_VALIDATOR_COUNT,
+            views: DEFAULT_VIEW_COUNT,
+            crypto: Crypto::default(),
+            weaken: None,
+            behavior: None,
+            byzantine: Vec::new(),
+            twins: Vec::new(),
+            crashed: Vec::new(),
+            protocol: ProtocolSettings::default(),
+            timing: None,
+            network: NetworkSettings::default(),
+            machine: MachineSettings::default(),
+            load: LoadSettings::default(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Default for ProtocolSettings {
+    fn default() -> Self {
+        let parameters = Parameters::default();
+        Self {
+            block_interval_ms: parameters.block_interval_ms,
+            delay_bound_ms: parameters.delay_bound_ms,
+            transfer_lifetime_ms: parameters.transfer_lifetime_ms,
+            guard_committee_size: parameters.guard_committee_size,
+            retention_ms: None,
+        }
+    }
+}
+
+impl Default for NetworkSettings {
+    fn default() -> Self {
+        Self {
+            round_trip_ms: vec![vec![1, 30, 60], vec![30, 1, 80], vec![60, 80, 1]],
+            jitter_us: 1_000,
+            bandwidth_mbit_s: 1_000,
+        }
+    }
+}
+
+impl Default for MachineSettings {
+    fn default() -> Self {
+        Self {
+            worker_count: 3,
+            sync_us: 500,
+            clock_error_ms: 20,
+        }
+    }
+}
+
+impl Default for LoadSettings {
+    fn default() -> Self {
+        Self {
+            rate: 4,
+            burst_size: 1,
+            memo_bytes: 13,
+            busiest_bank_percent: 30,
+            repeat_percent: 0,
+            conflict_percent: 0,
+            stale_percent: 0,
+            invalid_percent: 0,
+        }
+    }
+}
+
+/// How the checkers treat a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Role {
+    Honest,
+    Byzantine,
+    Twin,
+    Crashed,
+}
+
+impl Scenario {
+    /// Parses and validates the text of a scenario file.
+    pub fn from_toml(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Returns the text of a scenario file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    /// Returns the number of validators plus the number of second processes of twins.
+    pub(crate) fn count_processes(&self) -> usize {
+        self.validators + self.twins.len()
+    }
+
+    /// Returns the validator whose key `process` uses.
+    pub(crate) fn get_validator(&self, process: u16) -> u16 {
+        let twin_index = usize::from(process).checked_sub(self.validators);
+        twin_index.map_or(process, |index| self.twins[index])
+    }
+
+    pub(crate) fn get_role(&self, process: u16) -> Role {
+        let validator = self.get_validator(process);
+        if self.byzantine.contains(&validator) {
+            Role::Byzantine
+        } else if self.twins.contains(&validator) {
+            Role::Twin
+        } else if self.crashed.contains(&validator) {
+            Role::Crashed
+        } else {
+            Role::Honest
+        }
+    }
+
+    pub(crate) fn list_honest(&self) -> Vec<u16> {
+        let validators = 0..self.validators as u16;
+        validators
+            .filter(|index| self.get_role(*index) == Role::Honest)
+            .collect()
+    }
+
+    pub(crate) fn get_quorum(&self) -> usize {
+        match self.weaken {
+            Some(Weakening::Quorum2fPlus1) => 2 * get_fault_count(self.validators) + 1,
+            _ => get_quorum(self.validators),
+        }
+    }
+
+    pub(crate) fn to_parameters(&self) -> Parameters {
+        Parameters {
+            block_interval_ms: self.protocol.block_interval_ms,
+            delay_bound_ms: self.protocol.delay_bound_ms,
+            transfer_lifetime_ms: self.protocol.transfer_lifetime_ms,
+            guard_committee_size: self.protocol.guard_committee_size,
+            ..Parameters::default()
+        }
+    }
+
+    /// Returns the time from which every message arrives within Δ.
+    ///
+    /// Faults lose messages, where the partial synchrony model only delays them. The network is
+    /// therefore stable once the faults have ended and the validators have resent what was lost.
+    pub(crate) fn get_stabilization_time(&self) -> Micros {
+        let last_end_ms = self.faults.iter().map(Fault::get_end_ms).max();
+        let resend_ms = RESEND_DELAY_BOUNDS * self.protocol.delay_bound_ms;
+        last_end_ms.map_or(0, |end_ms| (end_ms + resend_ms) * MILLISECOND)
+    }
+}
+
+/// The time allowed for restarts and resends after the last fault, in units of Δ.
+const RESEND_DELAY_BOUNDS: u64 = 30;

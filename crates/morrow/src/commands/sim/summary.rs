@@ -1,0 +1,94 @@
+//! Results as text.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use morrow_sim::{Counters, Report};
+
+use crate::output::{print_json, print_line};
+
+/// Prints `report`, and fails if it has a violation.
+pub fn finish_run(report: &Report, is_json: bool) -> anyhow::Result<()> {
+    if is_json {
+        print_json(report)?;
+    } else {
+        print_report(report)?;
+    }
+    match report.violations.first() {
+        Some(violation) => anyhow::bail!("the run broke promise {}", violation.promise),
+        None => Ok(()),
+    }
+}
+
+fn print_report(report: &Report) -> anyhow::Result<()> {
+    let weakening = report
+        .weaken
+        .map(|weakening| format!(", weakened by {weakening}"));
+    print_line(format_args!(
+        "{}, seed {}: {} validators, {} cryptography{}",
+        report.scenario.escape_debug(),
+        report.seed,
+        report.validators,
+        report.crypto,
+        weakening.unwrap_or_default(),
+    ))?;
+    let (seconds, stable_seconds) = (report.duration_ms / 1e3, report.stabilization_ms / 1e3);
+    print_row("trace hash", &report.trace_hash)?;
+    print_row(
+        "virtual time",
+        format!("{seconds:.1} s, stable from {stable_seconds:.1} s"),
+    )?;
+    print_row("views", report.views)?;
+    print_row("finalized height", report.finalized_height)?;
+    print_row("byzantine", format_indexes(&report.byzantine))?;
+    print_row("attributed", format_indexes(&report.attributed))?;
+    print_row("latency ms", &report.latency_ms)?;
+    if let Some(bank) = &report.worst_bank {
+        print_row(
+            &format!("worst bank ({})", bank.validator),
+            &bank.latency_ms,
+        )?;
+    }
+    print_row("view ms", &report.view_ms)?;
+    print_row("max block gap ms", report.max_block_gap_ms)?;
+    print_row("max views to finalize", report.max_views_to_finalize)?;
+    print_counters(&report.counters)?;
+    print_row("violations", report.violations.len())?;
+    report
+        .violations
+        .iter()
+        .try_for_each(|violation| print_line(format_args!("  {violation}")))
+}
+
+pub fn print_counters(counters: &Counters) -> anyhow::Result<()> {
+    let messages = format!(
+        "{} delivered, {} lost, {} delayed, {} duplicated",
+        counters.delivered_messages,
+        counters.lost_messages,
+        counters.delayed_messages,
+        counters.duplicated_messages,
+    );
+    print_row("messages", messages)?;
+    print_row("outcomes", format_counts(&counters.answers))?;
+    print_row("faults", format_counts(&counters.faults))?;
+    print_row("offenses", format_counts(&counters.offenses))?;
+    print_row("guarded views", counters.guarded_views)
+}
+
+pub fn print_row(label: &str, value: impl Display) -> anyhow::Result<()> {
+    print_line(format_args!("{label:<22} {value}"))
+}
+
+pub fn format_counts<K: Display>(counts: &BTreeMap<K, u64>) -> String {
+    join_items(counts.iter().map(|(key, count)| format!("{key}: {count}")))
+}
+
+fn format_indexes(indexes: &[u16]) -> String {
+    join_items(indexes.iter().map(u16::to_string))
+}
+
+fn join_items(items: impl Iterator<Item = String>) -> String {
+    items
+        .reduce(|text, item| text + ", " + &item)
+        .unwrap_or_else(|| "none".to_owned())
+}
