@@ -1,0 +1,126 @@
+//! The gRPC API. It runs on its own runtime and reaches the machine through two queues.
+
+mod blocks;
+mod client;
+mod lookup;
+mod router;
+mod server;
+mod service;
+mod session;
+mod tls;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Sender};
+use morrow_api::Answer;
+use morrow_core::Ticket;
+use morrow_crypto::Digest;
+use morrow_types::{Height, Transfer, ValidatorIndex};
+use prometheus::IntCounter;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use self::blocks::BlockSource;
+use self::lookup::Lookups;
+use self::router::Router;
+pub use self::router::{Reply, ReplySender};
+pub use self::tls::Authenticator;
+use crate::Setup;
+use crate::metrics::Metrics;
+use crate::peer::Wakeup;
+use crate::snapshot::SnapshotCell;
+use crate::storage::Reader;
+use crate::threads::Supervisor;
+
+/// Requests that the consensus thread has not yet taken. The clients' quotas bound their bytes.
+const MAX_QUEUED_REQUESTS: usize = 16_384;
+
+/// The parts of the node that the API uses.
+pub struct ApiParts {
+    pub listener: TcpListener,
+    pub authenticator: Authenticator,
+    pub reader: Reader,
+    pub stored_height: watch::Receiver<Height>,
+    pub snapshot: SnapshotCell,
+    pub wakeup: Arc<Wakeup>,
+}
+
+/// The state that all requests share.
+struct Api {
+    network_id: Digest,
+    index: ValidatorIndex,
+    snapshot: SnapshotCell,
+    submissions: Sender<Vec<(Ticket, Transfer)>>,
+    wakeup: Arc<Wakeup>,
+    router: Arc<Router>,
+    lookups: Lookups,
+    blocks: BlockSource,
+    metrics: Arc<Metrics>,
+    results: ResultCounters,
+}
+
+/// The consensus thread's ends of the two queues.
+pub type ApiQueues = (Receiver<Vec<(Ticket, Transfer)>>, ReplySender);
+
+/// Starts serving on `runtime`.
+pub fn spawn_api(
+    supervisor: &Supervisor,
+    runtime: &Handle,
+    setup: &Setup,
+    parts: ApiParts,
+) -> Result<ApiQueues> {
+    let _runtime_guard = runtime.enter();
+    let (submissions, submission_receiver) = crossbeam_channel::bounded(MAX_QUEUED_REQUESTS);
+    let (router, replies) = Router::spawn();
+    let (client_count, reader) = (parts.authenticator.get_client_count(), parts.reader);
+    let metrics = reader.metrics.clone();
+    let api = Api {
+        network_id: setup.network.id,
+        index: setup.index,
+        lookups: Lookups::spawn(supervisor, client_count, &reader, &parts.snapshot)?,
+        blocks: BlockSource::new(reader, parts.stored_height, &setup.config.limits),
+        snapshot: parts.snapshot,
+        submissions,
+        wakeup: parts.wakeup,
+        router,
+        results: ResultCounters::new(&metrics),
+        metrics,
+    };
+    server::spawn_server(Arc::new(api), parts.listener, parts.authenticator)?;
+    Ok((submission_receiver, replies))
+}
+
+/// `morrow_results_total`, with every label present from the start.
+struct ResultCounters {
+    /// Receipts and conflicts: the sender and id are in the log.
+    ordered: IntCounter,
+    expired: IntCounter,
+    invalid: IntCounter,
+    busy: IntCounter,
+    unknown: IntCounter,
+}
+
+impl ResultCounters {
+    fn new(metrics: &Metrics) -> Self {
+        let create_counter = |result| metrics.results.with_label_values(&[result]);
+        Self {
+            ordered: create_counter("ordered"),
+            expired: create_counter("expired"),
+            invalid: create_counter("invalid"),
+            busy: create_counter("busy"),
+            unknown: create_counter("unknown"),
+        }
+    }
+
+    fn record(&self, answer: &Answer) {
+        match answer {
+            Answer::Receipt(_) | Answer::Conflict(_) => self.ordered.inc(),
+            Answer::Expired => self.expired.inc(),
+            Answer::Invalid(_) => self.invalid.inc(),
+            Answer::Busy(_) => self.busy.inc(),
+            Answer::Pruned | Answer::NotYetKnown => self.unknown.inc(),
+        }
+    }
+}

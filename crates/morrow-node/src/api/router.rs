@@ -1,0 +1,129 @@
+//! Passes the machine's replies to the sessions that own their tickets, off the consensus thread.
+//!
+//! The queues have no limit of their own: each entry answers a submission within a client's quota.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use morrow_api::{Answer, BusyReason};
+use morrow_core::{Refusal, Ticket};
+use morrow_types::{DurableBlock, TransferError};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// A ticket is a session id followed by the index of a slot in that session.
+const SLOT_BITS: u32 = 22;
+pub const MAX_SESSION_SLOTS: usize = 1 << SLOT_BITS;
+
+/// An output of the machine that concerns clients.
+pub enum Reply {
+    Block(Arc<DurableBlock>, Vec<(Ticket, u32)>),
+    Lookup(Ticket),
+    Refusal(Ticket, Refusal),
+}
+
+impl Reply {
+    pub fn is_block(&self) -> bool {
+        matches!(self, Self::Block(..))
+    }
+}
+
+pub struct ReplySender(UnboundedSender<Vec<Reply>>);
+
+impl ReplySender {
+    pub fn send(&self, mut replies: Vec<Reply>) {
+        replies.retain(|reply| !matches!(reply, Reply::Block(_, tickets) if tickets.is_empty()));
+        if !replies.is_empty() {
+            // The router ends only with the process.
+            let _ = self.0.send(replies);
+        }
+    }
+}
+
+/// News about the submissions in some slots of a session.
+pub enum SessionEvent {
+    /// Each slot with its position in the block.
+    Ordered(Arc<DurableBlock>, Vec<(usize, u32)>),
+    Answered(usize, Box<Answer>),
+    NeedsLookup(usize),
+}
+
+#[derive(Default)]
+pub struct Router {
+    sessions: Mutex<HashMap<u64, UnboundedSender<SessionEvent>>>,
+    next_session_id: AtomicU64,
+}
+
+pub fn create_ticket(session_id: u64, slot: usize) -> Ticket {
+    Ticket(session_id << SLOT_BITS | slot as u64)
+}
+
+fn split_ticket(ticket: Ticket) -> (u64, usize) {
+    (ticket.0 >> SLOT_BITS, ticket.0 as usize % MAX_SESSION_SLOTS)
+}
+
+impl Router {
+    pub fn spawn() -> (Arc<Self>, ReplySender) {
+        let (sender, receiver) = unbounded_channel();
+        let router = Arc::new(Self::default());
+        tokio::spawn(router.clone().route_replies(receiver));
+        (router, ReplySender(sender))
+    }
+
+    /// Returns an id that is never reused, so a late reply cannot reach another session.
+    pub fn add_session(&self, events: UnboundedSender<SessionEvent>) -> u64 {
+        let id = self.next_session_id.fetch_add(1, Ordering::Relaxed);
+        self.sessions.lock().insert(id, events);
+        id
+    }
+
+    pub fn remove_session(&self, id: u64) {
+        self.sessions.lock().remove(&id);
+    }
+
+    async fn route_replies(self: Arc<Self>, mut receiver: UnboundedReceiver<Vec<Reply>>) {
+        while let Some(replies) = receiver.recv().await {
+            replies.into_iter().for_each(|reply| self.route(reply));
+        }
+    }
+
+    fn route(&self, reply: Reply) {
+        match reply {
+            Reply::Block(block, receipts) => {
+                let mut groups: BTreeMap<u64, Vec<(usize, u32)>> = BTreeMap::new();
+                for (ticket, position) in receipts {
+                    let (id, slot) = split_ticket(ticket);
+                    groups.entry(id).or_default().push((slot, position));
+                }
+                for (id, positions) in groups {
+                    self.deliver(id, SessionEvent::Ordered(block.clone(), positions));
+                }
+            }
+            Reply::Lookup(ticket) => {
+                let (id, slot) = split_ticket(ticket);
+                self.deliver(id, SessionEvent::NeedsLookup(slot));
+            }
+            Reply::Refusal(ticket, refusal) => {
+                let (id, slot) = split_ticket(ticket);
+                self.deliver(id, SessionEvent::Answered(slot, to_answer(refusal).into()));
+            }
+        }
+    }
+
+    /// The event is dropped if the client has gone.
+    fn deliver(&self, session_id: u64, event: SessionEvent) {
+        if let Some(events) = self.sessions.lock().get(&session_id) {
+            let _ = events.send(event);
+        }
+    }
+}
+
+fn to_answer(refusal: Refusal) -> Answer {
+    match refusal {
+        Refusal::InvalidSignature => Answer::Invalid(TransferError::InvalidSignature.to_string()),
+        Refusal::Overloaded => Answer::Busy(BusyReason::Overloaded),
+        Refusal::Behind => Answer::Busy(BusyReason::Behind),
+        Refusal::TooEarly => Answer::Busy(BusyReason::TooEarly),
+    }
+}

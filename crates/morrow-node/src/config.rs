@@ -1,0 +1,237 @@
+//! `config.toml`: the settings of one validator. Protocol parameters are in genesis.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use morrow_types::read_text_file;
+use serde::{Deserialize, Serialize};
+
+const MAX_THREAD_COUNT: usize = 256;
+const MILLISECONDS_PER_HOUR: u64 = 3_600_000;
+
+/// The settings of one validator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// The validator's secret keys. Their position in genesis is the validator's index.
+    pub key_file: PathBuf,
+    /// The vote log and the blocks.
+    pub data_directory: PathBuf,
+    /// Blocks older than this are deleted. Without it, nothing is deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_hours: Option<NonZeroU32>,
+    /// The threads that verify transfers. The default is one per core, up to 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker_threads: Option<NonZeroUsize>,
+    /// The gRPC API for clients.
+    pub api: ApiConfig,
+    /// Health checks, metrics and the status page.
+    pub http: HttpConfig,
+    /// The connections between validators.
+    pub peer: PeerConfig,
+    /// Limits on clients, peers and the disk.
+    #[serde(default, skip_serializing_if = "Limits::is_default")]
+    pub limits: Limits,
+}
+
+/// The `[peer]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerConfig {
+    /// Where other validators connect.
+    pub listen: SocketAddr,
+    /// `HOST:PORT` of every validator, by index. The validator's own entry is not used.
+    pub addresses: Vec<String>,
+}
+
+/// The `[api]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// Required unless `listen` is a loopback address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<ApiTlsConfig>,
+}
+
+/// The `[api.tls]` table. All files are PEM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiTlsConfig {
+    /// The validator's certificate chain.
+    pub certificate: PathBuf,
+    /// The private key of `certificate`.
+    pub private_key: PathBuf,
+    /// The certificate of each admitted client.
+    pub clients: Vec<PathBuf>,
+}
+
+/// The `[http]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpConfig {
+    /// Where operators connect. There is no authentication.
+    pub listen: SocketAddr,
+}
+
+/// The `[limits]` table. Without TLS, all connections count as one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Open connections per client.
+    pub client_connections: NonZeroU32,
+    /// Open streams and unary submissions per client.
+    pub client_streams: NonZeroU32,
+    /// The memory of one client's submissions that await a result.
+    pub client_pending_mib: NonZeroU32,
+    /// Storage lookups per second and client.
+    pub client_lookups_per_second: NonZeroU32,
+    /// The rate at which blocks are read from disk for all clients.
+    pub client_block_mib_per_second: NonZeroU32,
+    /// The rate at which blocks are read from disk for all peers.
+    pub peer_block_mib_per_second: NonZeroU32,
+    /// The rate at which stored blocks are checked for damage. 0 turns the check off.
+    pub scrub_mib_per_second: u32,
+    /// The validator warns below this much free space. The default is 10% of the volume.
+    pub disk_warning_mib: Option<u32>,
+    /// The validator stops below this much free space. The default is at most 256 MiB.
+    pub disk_stop_mib: Option<u32>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let limit = |value| NonZeroU32::new(value).expect("every default is positive");
+        Self {
+            client_connections: limit(2_048),
+            client_streams: limit(16_384),
+            client_pending_mib: limit(128),
+            client_lookups_per_second: limit(20_000),
+            client_block_mib_per_second: limit(512),
+            peer_block_mib_per_second: limit(64),
+            scrub_mib_per_second: 8,
+            disk_warning_mib: None,
+            disk_stop_mib: None,
+        }
+    }
+}
+
+impl Limits {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Config {
+    /// Reads and validates the file at `path`. Relative paths in it start at its directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config = Self::parse(&read_text_file(path)?)
+            .with_context(|| format!("invalid configuration in {}", path.display()))?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    /// Returns the text of the file.
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string_pretty(self)?)
+    }
+
+    /// Returns the retention period in milliseconds.
+    pub fn get_retention_ms(&self) -> Option<u64> {
+        let hours = self.retention_hours?;
+        Some(u64::from(hours.get()) * MILLISECONDS_PER_HOUR)
+    }
+
+    /// Checks everything that does not depend on another file.
+    pub fn validate(&self) -> Result<()> {
+        ensure!(
+            self.api.tls.is_some() || self.api.listen.ip().is_loopback(),
+            "api.listen is {}, which is not a loopback address, so [api.tls] is required",
+            self.api.listen
+        );
+        if let Some(tls) = &self.api.tls {
+            ensure!(!tls.clients.is_empty(), "api.tls.clients is empty");
+        }
+        let thread_count = self.worker_threads.map_or(1, NonZeroUsize::get);
+        ensure!(
+            thread_count <= MAX_THREAD_COUNT,
+            "worker_threads is {thread_count}, above the limit of {MAX_THREAD_COUNT}"
+        );
+        for (index, address) in self.peer.addresses.iter().enumerate() {
+            let is_valid = address
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+            ensure!(
+                is_valid,
+                "peer.addresses[{index}] is {address:?}, expected HOST:PORT"
+            );
+        }
+        Ok(())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let mut paths = vec![
+            &mut self.genesis,
+            &mut self.key_file,
+            &mut self.data_directory,
+        ];
+        if let Some(tls) = &mut self.api.tls {
+            paths.extend([&mut tls.certificate, &mut tls.private_key]);
+            paths.extend(&mut tls.clients);
+        }
+        for path in paths {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEXT: &str = r#"
+genesis = "../genesis.json"
+key_file = "validator.key"
+data_directory = "/var/lib/morrow"
+[api]
+listen = "127.0.0.1:7001"
+[http]
+listen = "127.0.0.1:7002"
+[peer]
+listen = "0.0.0.0:7000"
+addresses = ["bank.example:7000", "[::1]:7003"]
+"#;
+
+    fn get_error(text: &str) -> String {
+        format!("{:#}", Config::parse(text).unwrap_err())
+    }
+
+    #[test]
+    fn load_resolves_relative_paths_and_accepts_windows_text() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("config.toml");
+        std::fs::write(&path, format!("\u{feff}{}", TEXT.replace('\n', "\r\n"))).unwrap();
+        let config = Config::load(&path).unwrap();
+        assert_eq!(config.key_file, directory.path().join("validator.key"));
+        assert_eq!(config.data_directory, Path::new("/var/lib/morrow"));
+        assert_eq!(Config::parse(&config.to_toml().unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn parse_names_the_invalid_setting() {
+        assert!(get_error(&format!("{TEXT}[limits]\nclient_stream = 1")).contains("client_stream"));
+        assert!(get_error(&format!("retention_hours = 0{TEXT}")).contains("retention_hours"));
+        assert!(get_error(&TEXT.replace("example:7000", "example")).contains("addresses[0]"));
+        assert!(get_error(&TEXT.replace("127.0.0.1:7001", "0.0.0.0:7001")).contains("[api.tls]"));
+    }
+}

@@ -1,0 +1,171 @@
+//! The consensus thread: it feeds the machine and carries out its outputs.
+//!
+//! A turn handles all ready input before it writes to any socket, so that the messages of one turn
+//! share a TLS record and a system call. Bulk data and submissions get a bounded share of a turn.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Sender};
+use morrow_api::MAX_MESSAGE_ENTRIES;
+use morrow_core::{Input, Machine, Now, Output, Ticket};
+use morrow_types::{Channel, DataRecord, LogRecord, Message, Transfer};
+use prometheus::Histogram;
+
+use crate::api::{Reply, ReplySender};
+use crate::observer::Observer;
+use crate::peer::{BulkReceiver, Destination, Mesh, MeshHandle, Wakeup};
+use crate::snapshot::SnapshotCell;
+use crate::storage::BlockServer;
+use crate::workers::Workers;
+
+const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_WAIT: Duration = Duration::from_millis(500);
+
+/// The origin of the machine's monotonic time.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn get_now(&self) -> Now {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now {
+            monotonic: self.0.elapsed(),
+            unix_ms: unix_time.as_millis() as u64,
+        }
+    }
+}
+
+/// Reports finished jobs, syncs and damage. The machine's own limits bound the queue.
+#[derive(Clone)]
+pub struct InputSender {
+    inputs: Sender<Input>,
+    wakeup: Arc<Wakeup>,
+}
+
+impl InputSender {
+    pub fn new(wakeup: Arc<Wakeup>) -> (Self, Receiver<Input>) {
+        let (inputs, receiver) = crossbeam_channel::unbounded();
+        (Self { inputs, wakeup }, receiver)
+    }
+
+    pub fn send(&self, input: Input) {
+        if self.inputs.send(input).is_ok() {
+            self.wakeup.notify_urgently();
+        }
+    }
+}
+
+pub struct Driver {
+    pub machine: Box<dyn Machine>,
+    pub clock: Clock,
+    pub is_stopping: Arc<AtomicBool>,
+    pub control: Mesh,
+    pub bulk: MeshHandle,
+    pub bulk_inputs: BulkReceiver,
+    pub local_inputs: Receiver<Input>,
+    pub submissions: Receiver<Vec<(Ticket, Transfer)>>,
+    pub replies: ReplySender,
+    pub workers: Workers,
+    pub vote_log: Sender<LogRecord>,
+    pub data_log: Sender<DataRecord>,
+    pub block_server: BlockServer,
+    pub observer: Observer,
+    pub snapshot: SnapshotCell,
+    pub turn_seconds: Histogram,
+}
+
+impl Driver {
+    /// Runs until `is_stopping` is set or the machine diverges.
+    pub fn run(mut self) -> Result<()> {
+        let mut next_snapshot_time = Duration::ZERO;
+        while !self.is_stopping.load(Ordering::Acquire) {
+            let now = self.clock.get_now();
+            self.handle_inputs(now);
+            let replies = self.perform_outputs(now)?;
+            self.bulk.flush();
+            self.control.flush();
+            // A client that holds a receipt must see its height in the status.
+            if now.monotonic >= next_snapshot_time || replies.iter().any(Reply::is_block) {
+                let status = self.machine.get_status(now);
+                self.observer.observe_status(&status);
+                self.snapshot.publish(status);
+                next_snapshot_time = now.monotonic + MIN_SNAPSHOT_INTERVAL;
+            }
+            self.replies.send(replies);
+            let end_time = self.clock.0.elapsed();
+            (self.turn_seconds).observe((end_time - now.monotonic).as_secs_f64());
+            self.control.wait(self.get_timeout(end_time))?;
+        }
+        Ok(())
+    }
+
+    fn get_timeout(&self, time: Duration) -> Duration {
+        if !self.bulk_inputs.is_empty() || !self.submissions.is_empty() {
+            return Duration::ZERO;
+        }
+        (self.machine.get_deadline().saturating_sub(time)).min(MAX_WAIT)
+    }
+
+    fn handle_inputs(&mut self, now: Now) {
+        let mut handle = |input| self.machine.handle(now, input);
+        self.local_inputs.try_iter().for_each(&mut handle);
+        self.control.receive(&mut handle);
+        let bulk_inputs = self.bulk_inputs.try_recv().unwrap_or_default();
+        bulk_inputs.into_iter().for_each(&mut handle);
+
+        let mut submissions = self.submissions.try_recv().unwrap_or_default();
+        while submissions.len() < MAX_MESSAGE_ENTRIES
+            && let Ok(more) = self.submissions.try_recv()
+        {
+            submissions.extend(more);
+        }
+        if !submissions.is_empty() {
+            handle(Input::Submit(submissions));
+        }
+        // Last, so that a timer does not fire for a message that has already arrived.
+        if self.machine.get_deadline() <= now.monotonic {
+            self.machine.handle(now, Input::Tick);
+        }
+    }
+
+    fn perform_outputs(&mut self, now: Now) -> Result<Vec<Reply>> {
+        let mut replies = Vec::new();
+        while let Some(output) = self.machine.poll_output() {
+            match output {
+                Output::Send { to, message } => self.send_message(Destination::Peer(to), message),
+                Output::Broadcast(message) => self.send_message(Destination::All, message),
+                // A closed log has already reported its failure.
+                Output::WriteLog(record) => drop(self.vote_log.send(record)),
+                Output::WriteData(record) => drop(self.data_log.send(record)),
+                Output::Job(job) => self.workers.submit(job),
+                Output::ServeBlock {
+                    to,
+                    height,
+                    position,
+                } => self.block_server.request_chunk(to, height, position),
+                Output::Durable { block, receipts } => {
+                    self.observer.observe_block(now, &block.certified.header);
+                    replies.push(Reply::Block(block, receipts));
+                }
+                Output::Lookup { ticket, .. } => replies.push(Reply::Lookup(ticket)),
+                Output::Refuse { ticket, refusal } => replies.push(Reply::Refusal(ticket, refusal)),
+                Output::Event(event) => self.observer.observe_event(now, event)?,
+            }
+        }
+        Ok(replies)
+    }
+
+    fn send_message(&mut self, destination: Destination, message: Message) {
+        match message.get_channel() {
+            Channel::Control => self.control.send(destination, &message),
+            Channel::Bulk => self.bulk.send(destination, message),
+        }
+    }
+}

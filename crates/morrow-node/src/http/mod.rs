@@ -1,0 +1,89 @@
+//! The operators' HTTP endpoints. They are read-only and have no authentication.
+
+mod report;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::{Html, IntoResponse};
+use axum::routing::get;
+use axum::{Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+
+pub use self::report::Reporter;
+use crate::listener::accept_connections;
+
+/// A connection serves one request, within this time.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REQUEST_BYTES: usize = 16 * 1024;
+const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:";
+
+pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
+    let metrics = reporter.metrics.get_listener_metrics("http");
+    let page = (
+        [(CONTENT_SECURITY_POLICY, PAGE_POLICY)],
+        Html(include_str!("status.html")),
+    );
+    let script = (
+        [(CONTENT_TYPE, "text/javascript")],
+        include_str!("status.js"),
+    );
+    let routes = Router::new()
+        .route("/", get(page))
+        .route("/status.js", get(script))
+        .route("/status.json", get(get_report))
+        .route("/healthz", get(get_health))
+        .route("/readyz", get(get_readiness))
+        .route("/metrics", get(get_metrics))
+        .with_state(Arc::new(reporter));
+    let serve = move |socket| {
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(
+                TokioIo::new(socket),
+                TowerToHyperService::new(routes.clone()),
+            );
+        async { Ok(connection.await?) }
+    };
+    tokio::spawn(accept_connections(
+        listener,
+        REQUEST_TIMEOUT,
+        metrics,
+        serve,
+    ));
+}
+
+async fn get_report(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
+    Json(reporter.create_report())
+}
+
+async fn get_health(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
+    match reporter.snapshot.get().is_healthy() {
+        true => (StatusCode::OK, "ok\n"),
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the consensus thread is unresponsive\n",
+        ),
+    }
+}
+
+async fn get_readiness(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
+    match reporter.snapshot.get().get_unready_reason() {
+        None => (StatusCode::OK, "ready\n".to_owned()),
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}
+
+async fn get_metrics(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
+    match reporter.encode_metrics() {
+        Ok(text) => Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)),
+        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+    }
+}

@@ -1,0 +1,163 @@
+"use strict";
+// All values are inserted as text, because validator names come from other members.
+
+const REFRESH_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+const SAMPLE_WINDOW_MS = 30000;
+
+// Recent reports with their arrival times, oldest first. Rates are differences between them.
+let samples = [];
+
+function createElement(tag, text, className = "") {
+  return Object.assign(document.createElement(tag), { textContent: text, className });
+}
+
+function setChildren(id, children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+function formatNumber(value) {
+  return Math.round(value).toLocaleString("en-US");
+}
+
+function formatDuration(milliseconds) {
+  if (milliseconds === null) return "never";
+  return milliseconds < 1000 ? `${milliseconds} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
+}
+
+function formatBytes(bytes) {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  const unit = ["B", "KiB", "MiB", "GiB", "TiB"][exponent];
+  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
+}
+
+// Returns the upper bound of the histogram bucket that holds the quantile.
+function formatLatency(first, last, quantile) {
+  const count = last.receipt_count - first.receipt_count;
+  if (count === 0) return "no receipts";
+  const bucket = last.receipt_buckets.find(
+    ([, total], index) => total - first.receipt_buckets[index][1] >= quantile * count);
+  if (!bucket) return `> ${last.receipt_buckets.at(-1)[0]} s`;
+  return `≤ ${bucket[0]} s`;
+}
+
+function findIndexes(items, predicate) {
+  return items.flatMap((item, index) => (predicate(item, index) ? [index] : []));
+}
+
+function describeVoting(voting) {
+  const answers = `${voting.answer_count} of ${voting.required_count} required peers have answered`;
+  return {
+    starting: `Not voting yet: checking that the vote log is current. ${answers}.`,
+    recovering: `Not voting: the vote log was lost. ${answers}.`,
+    abstaining: `Not voting until the network passes view ${voting.floor}.`,
+  }[voting.state];
+}
+
+function describeMissingVotes({ status, quorum }) {
+  const isStoring = status.finalized_height > status.durable_height;
+  const missing = findIndexes(status.peers, (peer) => !(isStoring ? peer.has_stored : peer.has_voted));
+  const round = isStoring ? `Block ${status.durable_height + 1}` : `View ${status.view}`;
+  const votes = `${status.peers.length - missing.length} of ${quorum} required ${isStoring ? "stored " : ""}votes`;
+  return `${round} has ${votes}. Missing: ${missing.join(", ") || "none"}.`;
+}
+
+function getNotices(report) {
+  const { status } = report;
+  const twins = findIndexes(report.members, (member) => member.has_twin);
+  return [
+    report.unready_reason ? [`Not ready: ${report.unready_reason}.`, "bad"] : ["Ready.", "good"],
+    [report.unready_reason && status.network_height <= status.finalized_height && describeMissingVotes(report), "bad"],
+    [status.has_twin && "Another process votes with this validator's key. Stop one of them.", "bad"],
+    [describeVoting(status.voting), "warning"],
+    [status.network_height > status.durable_height + 1 && `The network is at height ${formatNumber(status.network_height)}.`, "warning"],
+    [status.missing_block_count && `Older blocks to fetch or repair: ${formatNumber(status.missing_block_count)}.`, "warning"],
+    [twins.length && `Validators whose key two processes use: ${twins.join(", ")}.`, "warning"],
+    [status.offenders.length && `Offenders: ${status.offenders.join(", ")}.`, "warning"],
+  ].filter(([text]) => text);
+}
+
+function getFigures(report) {
+  const { status } = report;
+  const [first, last] = [samples[0], samples.at(-1)];
+  const seconds = (last.time - first.time) / 1000;
+  const rate = seconds ? formatNumber((report.transfer_count - first.report.transfer_count) / seconds) : "…";
+  const connectedCount = report.members.filter((member) => member.is_connected).length;
+  return [
+    ["Durable height", formatNumber(status.durable_height)],
+    ["Finalized height", formatNumber(status.finalized_height)],
+    ["Latest block age", formatDuration(report.block_age_ms)],
+    [status.is_guarded ? "View (guarded)" : "View", formatNumber(status.view)],
+    ["Leader", status.leader],
+    ["Connected peers", `${connectedCount} of ${report.members.length - 1}`],
+    ["Transfers per second", rate],
+    ["Receipt latency p50", formatLatency(first.report, report, 0.5)],
+    ["Receipt latency p99", formatLatency(first.report, report, 0.99)],
+    ["Pending submissions", formatNumber(status.pending_transfer_count)],
+    ["Offenders", status.offenders.length],
+    ["Free disk space", formatBytes(report.disk_free_bytes)],
+  ];
+}
+
+function createValidatorRow({ status, members, unready_reason }, index) {
+  const [peer, member] = [status.peers[index], members[index]];
+  const isSelf = index === status.index;
+  const isStoring = status.finalized_height > status.durable_height;
+  const formatVote = (hasVote) => (hasVote ? ["yes", "good"] : unready_reason ? ["missing", "bad"] : ["–", "muted"]);
+  const cells = [
+    [index],
+    [member.name + (index === status.leader ? " (leader)" : "")],
+    isSelf ? ["this validator", "muted"] : member.is_connected ? ["connected", "good"] : ["disconnected", "bad"],
+    isSelf ? ["–", "muted"] : [formatDuration(peer.silent_ms)],
+    formatVote(peer.has_voted),
+    isStoring ? formatVote(peer.has_stored) : ["–", "muted"],
+    [formatNumber(peer.lane_ordered_index)],
+    [formatBytes(peer.lane_pending_bytes)],
+    [peer.offenses.join(", "), "bad"],
+  ];
+  const row = document.createElement("tr");
+  row.append(...cells.map(([text, className]) => createElement("td", text, className)));
+  return row;
+}
+
+function renderReport(report) {
+  const { status, members } = report;
+  const keys = report.key_origin === "dealer" ? " · development keys" : "";
+  document.title = `${members[status.index].name} · Morrow`;
+  setChildren("title", [document.title]);
+  setChildren("identity", [
+    `Validator ${status.index} of ${members.length} · quorum ${report.quorum} · version ${report.version}${keys} · network ${report.network_id}`,
+  ]);
+  setChildren("notices", getNotices(report).map(([text, className]) => createElement("p", text, className)));
+  setChildren("figures", getFigures(report).map(([label, value]) => {
+    const figure = document.createElement("div");
+    figure.append(createElement("dt", label), createElement("dd", value));
+    return figure;
+  }));
+  const hasProblem = (member, index) =>
+    (!member.is_connected && index !== status.index) || status.peers[index].offenses.length > 0;
+  const problems = findIndexes(members, hasProblem);
+  setChildren("order", [problems.length ? "(disconnected and offending ones first)" : ""]);
+  const indexes = new Set([...problems, ...members.keys()]);
+  setChildren("validators", [...indexes].map((index) => createValidatorRow(report, index)));
+}
+
+async function refreshPage() {
+  try {
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const sample = { report: await response.json(), time: performance.now() };
+    // Counters start again when the validator restarts.
+    const isUsable = ({ report, time }) =>
+      sample.time - time <= SAMPLE_WINDOW_MS && report.transfer_count <= sample.report.transfer_count;
+    samples = [...samples.filter(isUsable), sample];
+    renderReport(sample.report);
+    document.body.className = "";
+  } catch (error) {
+    samples = [];
+    document.body.className = "stale";
+    setChildren("notices", [createElement("p", `The validator does not answer: ${error.message}`, "bad")]);
+  }
+  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+refreshPage();

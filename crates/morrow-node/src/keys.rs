@@ -1,0 +1,126 @@
+//! The file that holds one validator's secret keys.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use morrow_crypto::{SecretShare, SigningKey};
+use morrow_types::{Genesis, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use crate::files::{create_secret_file, read_secret_file};
+
+const KEY_FORMAT_VERSION: u32 = 1;
+const SECRET_BYTES: usize = 32;
+
+/// One validator's secrets.
+#[derive(Clone)]
+pub struct ValidatorKeys {
+    /// Authenticates connections and votes.
+    pub identity: SigningKey,
+    /// The share of the threshold key.
+    pub share: SecretShare,
+}
+
+#[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    format_version: u32,
+    identity_seed: String,
+    threshold_share: String,
+}
+
+impl ValidatorKeys {
+    /// Creates the key file with mode 0600. Fails if `path` exists.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let file = KeyFile {
+            format_version: KEY_FORMAT_VERSION,
+            identity_seed: hex::encode(&Zeroizing::new(self.identity.to_seed())[..]),
+            threshold_share: hex::encode(&Zeroizing::new(self.share.to_bytes())[..]),
+        };
+        // The capacity prevents a reallocation, which would leave a copy of the secrets.
+        let mut text = Zeroizing::new(Vec::with_capacity(512));
+        serde_json::to_writer_pretty(&mut *text, &file)?;
+        text.push(b'\n');
+        create_secret_file(path, &text)
+    }
+
+    /// Reads the key file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::parse(&read_secret_file(path)?)
+            .with_context(|| format!("invalid key file {}", path.display()))
+    }
+
+    /// Returns the index of this identity in `genesis`.
+    pub fn find_index(&self, genesis: &Genesis) -> Result<ValidatorIndex> {
+        let identity = self.identity.public_key();
+        let mut members = genesis.validators.iter();
+        let index = members.position(|member| member.identity == identity);
+        let index = index.with_context(|| {
+            format!("identity {identity} is not in genesis: the key file is for another network")
+        })?;
+        Ok(ValidatorIndex(index as u16))
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Self> {
+        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+        // The parser's own message can quote a secret value.
+        let file: KeyFile = serde_json::from_slice(bytes).map_err(|error| {
+            anyhow!(
+                "expected JSON with format_version, identity_seed and threshold_share (line {})",
+                error.line()
+            )
+        })?;
+        ensure!(
+            file.format_version == KEY_FORMAT_VERSION,
+            "format_version is {}, expected {KEY_FORMAT_VERSION}",
+            file.format_version
+        );
+        let seed = decode_secret("identity_seed", &file.identity_seed)?;
+        let share = decode_secret("threshold_share", &file.threshold_share)?;
+        Ok(Self {
+            identity: SigningKey::from_seed(*seed),
+            share: SecretShare::from_bytes(*share),
+        })
+    }
+}
+
+fn decode_secret(name: &str, text: &str) -> Result<Zeroizing<[u8; SECRET_BYTES]>> {
+    let mut secret = Zeroizing::new([0; SECRET_BYTES]);
+    hex::decode_to_slice(text, &mut *secret)
+        .map_err(|_| anyhow!("{name} is not {} hexadecimal digits", 2 * SECRET_BYTES))?;
+    Ok(secret)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn key_file_is_private_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("validator.key");
+        let keys = ValidatorKeys {
+            identity: SigningKey::from_seed([1; 32]),
+            share: SecretShare::from_bytes([2; 32]),
+        };
+        keys.save(&path).unwrap();
+        assert!(keys.save(&path).is_err());
+        let loaded = ValidatorKeys::load(&path).unwrap();
+        assert_eq!(loaded.identity.to_seed(), [1; 32]);
+        assert_eq!(loaded.share.to_bytes(), [2; 32]);
+
+        fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        let error = ValidatorKeys::load(&path).err().unwrap();
+        assert!(error.to_string().contains("chmod 600"));
+    }
+
+    #[test]
+    fn parse_error_does_not_quote_the_file() {
+        let error = ValidatorKeys::parse(br#"{"format_version": "c0ffee"}"#);
+        assert!(!format!("{:#}", error.err().unwrap()).contains("c0ffee"));
+    }
+}

@@ -1,0 +1,43 @@
+//! Runs a [`Machine`](morrow_core::Machine) as a real process: sockets, disks, threads and clocks.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | `consensus` | The machine and the control connections. It never blocks on another thread. |
+//! | `bulk` | The bulk connections. |
+//! | `vote-log`, `data-log` | Appends and syncs, with group commit. |
+//! | `consensus-job`, `block-job`, `bulk-job` | The machine's jobs, one pool per priority. |
+//! | `api` | gRPC, receipts and block streams. |
+//! | `lookup`, `block-server`, `scrub` | Rate-limited reads of stored blocks. |
+//! | main | Peer handshakes, HTTP, signals and the disk check. |
+
+mod api;
+mod config;
+mod driver;
+mod fair_queue;
+mod files;
+mod http;
+mod keys;
+mod layout;
+mod listener;
+mod metrics;
+mod node;
+mod observer;
+mod peer;
+mod rate;
+mod setup;
+mod snapshot;
+mod storage;
+mod threads;
+mod workers;
+
+pub use config::{ApiConfig, ApiTlsConfig, Config, HttpConfig, Limits, PeerConfig};
+pub use files::{create_public_file, create_secret_file, read_secret_file};
+pub use keys::ValidatorKeys;
+pub use layout::{
+    CONFIG_FILE_NAME, GENESIS_FILE_NAME, Host, NetworkLayout, get_validator_directory,
+    read_hosts_file, write_validator_directory,
+};
+pub use node::run_node;
+pub use setup::Setup;
+
+const MIB: usize = 1024 * 1024;

@@ -1,0 +1,278 @@
+//! Starts the threads of a validator, connects them, and stops them.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use morrow_core::{Machine, Now};
+use morrow_storage::Opened;
+use morrow_types::{Channel, KeyOrigin, Restored};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::watch;
+
+use crate::api::{ApiParts, Authenticator, spawn_api};
+use crate::driver::{Clock, Driver, InputSender};
+use crate::http::{Reporter, spawn_http};
+use crate::listener::bind;
+use crate::metrics::Metrics;
+use crate::observer::Observer;
+use crate::peer::{Connector, Handshaker, Mesh, MeshHandle, Registry, Wakeup, spawn_bulk_thread};
+use crate::snapshot::SnapshotCell;
+use crate::storage::{self, BlockServer, Reader, spawn_data_log, spawn_vote_log};
+use crate::threads::{Supervisor, ThreadClass};
+use crate::workers::Workers;
+use crate::{Config, Setup};
+
+const MAX_DEFAULT_WORKER_THREADS: usize = 8;
+const MAX_API_THREADS: usize = 2;
+const MAX_DESCRIPTORS: u64 = 1 << 20;
+
+/// Runs the machine that `create_machine` returns until `stop_signal` completes or a failure
+/// occurs. Call it inside a current-thread runtime, and exit the process when it returns: only the
+/// threads that write to disk are joined.
+pub async fn run_node(
+    setup: &Setup,
+    create_machine: impl FnOnce(Restored, Now) -> Result<Box<dyn Machine>>,
+    stop_signal: impl Future<Output = ()>,
+) -> Result<()> {
+    raise_descriptor_limit()?;
+    let authenticator = Authenticator::new(&setup.config)?;
+    // The lock is taken first, so that a second start of one validator names the directory.
+    let disk = morrow_storage::FileDisk::open(&setup.config.data_directory)?;
+    let listeners = Listeners::bind(&setup.config)?;
+    let opened = storage::open(disk, setup)?;
+    log_start(setup, &opened);
+
+    let (supervisor, mut failures) = Supervisor::new();
+    let api_runtime = Box::leak(Box::new(create_api_runtime()?)).handle();
+    let starter = Starter {
+        setup,
+        supervisor,
+        metrics: Arc::new(Metrics::new()?),
+    };
+    let node = starter.start(
+        api_runtime,
+        listeners,
+        authenticator,
+        opened,
+        create_machine,
+    )?;
+    let result = tokio::select! {
+        Some(error) = failures.recv() => return Err(error),
+        result = node.reader.monitor_space() => result,
+        () = stop_signal => Ok(()),
+    };
+    node.stop();
+    failures.try_recv().map_or(result, Err)?;
+    tracing::info!("validator stopped");
+    Ok(())
+}
+
+struct Listeners {
+    peer: TcpListener,
+    api: TcpListener,
+    http: TcpListener,
+}
+
+impl Listeners {
+    fn bind(config: &Config) -> Result<Self> {
+        Ok(Self {
+            peer: bind("peer.listen", config.peer.listen)?,
+            api: bind("api.listen", config.api.listen)?,
+            http: bind("http.listen", config.http.listen)?,
+        })
+    }
+}
+
+struct RunningNode {
+    reader: Reader,
+    is_stopping: Arc<AtomicBool>,
+    wakeup: Arc<Wakeup>,
+    log_threads: [JoinHandle<()>; 2],
+}
+
+impl RunningNode {
+    /// The consensus thread drops the queues of the logs, which then sync what remains and end.
+    fn stop(self) {
+        self.is_stopping.store(true, Ordering::Release);
+        self.wakeup.notify_urgently();
+        for thread in self.log_threads {
+            thread.join().expect("the supervisor catches panics");
+        }
+    }
+}
+
+struct Starter<'a> {
+    setup: &'a Setup,
+    supervisor: Supervisor,
+    metrics: Arc<Metrics>,
+}
+
+impl Starter<'_> {
+    fn start(
+        &self,
+        api_runtime: &Handle,
+        listeners: Listeners,
+        authenticator: Authenticator,
+        opened: Opened,
+        create_machine: impl FnOnce(Restored, Now) -> Result<Box<dyn Machine>>,
+    ) -> Result<RunningNode> {
+        let (setup, supervisor, metrics) = (self.setup, &self.supervisor, &self.metrics);
+        let clock = Clock::start();
+        let machine = create_machine(opened.restored, clock.get_now())?;
+        let status = machine.get_status(clock.get_now());
+        let snapshot = SnapshotCell::new(status, &setup.network.parameters);
+
+        let (control, control_handle) = self.create_mesh(Channel::Control)?;
+        let (bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
+        let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
+        let registry = self.spawn_connector(listeners.peer, meshes.clone())?;
+        self.spawn_http(listeners.http, snapshot.clone(), registry);
+
+        let (inputs, local_inputs) = InputSender::new(wakeup.clone());
+        let reader = Reader {
+            blocks: opened.reader,
+            inputs: inputs.clone(),
+            metrics: metrics.clone(),
+        };
+        let (height_sender, stored_height) = watch::channel(reader.blocks.get_height());
+        let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
+        let (data_log, data_thread) =
+            spawn_data_log(supervisor, opened.data_log, reader.clone(), height_sender)?;
+        self.spawn_scrub(reader.clone())?;
+
+        let api_parts = ApiParts {
+            listener: listeners.api,
+            authenticator,
+            reader: reader.clone(),
+            stored_height,
+            snapshot: snapshot.clone(),
+            wakeup: wakeup.clone(),
+        };
+        let (submissions, replies) = spawn_api(supervisor, api_runtime, setup, api_parts)?;
+        let driver = Driver {
+            machine,
+            clock,
+            is_stopping: Arc::default(),
+            control,
+            bulk: bulk_handle,
+            bulk_inputs: spawn_bulk_thread(supervisor, bulk, wakeup.clone())?,
+            local_inputs,
+            submissions,
+            replies,
+            workers: self.spawn_workers(&inputs)?,
+            vote_log,
+            data_log,
+            block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
+            observer: Observer::new(metrics.clone()),
+            snapshot,
+            turn_seconds: metrics.turn_seconds.clone(),
+        };
+        let node = RunningNode {
+            reader,
+            is_stopping: driver.is_stopping.clone(),
+            wakeup,
+            log_threads: [vote_thread, data_thread],
+        };
+        supervisor.spawn("consensus", ThreadClass::Consensus, || driver.run())?;
+        Ok(node)
+    }
+
+    fn create_mesh(&self, channel: Channel) -> Result<(Mesh, MeshHandle)> {
+        let metrics = self.metrics.get_traffic_metrics(channel);
+        Ok(Mesh::new(
+            channel,
+            self.setup.network.validator_count,
+            metrics,
+        )?)
+    }
+
+    fn spawn_connector(
+        &self,
+        listener: TcpListener,
+        meshes: [MeshHandle; 2],
+    ) -> Result<Arc<Registry>> {
+        let Setup { network, .. } = self.setup;
+        let registry = Arc::new(Registry::new(network.validator_count));
+        let (genesis, identity) = (&self.setup.genesis, &self.setup.keys.identity);
+        let connector = Connector {
+            handshaker: Handshaker::new(genesis, self.setup.index, identity)?,
+            registry: registry.clone(),
+            meshes,
+            delay_bound: Duration::from_millis(network.parameters.delay_bound_ms),
+        };
+        let metrics = self.metrics.get_listener_metrics("peer");
+        connector.spawn(listener, &self.setup.config.peer.addresses, metrics);
+        Ok(registry)
+    }
+
+    fn spawn_http(&self, listener: TcpListener, snapshot: SnapshotCell, registry: Arc<Registry>) {
+        let reporter = Reporter {
+            genesis: self.setup.genesis.clone(),
+            network: self.setup.network,
+            snapshot,
+            registry,
+            metrics: self.metrics.clone(),
+        };
+        spawn_http(listener, reporter);
+    }
+
+    fn spawn_scrub(&self, reader: Reader) -> Result<()> {
+        let mib_per_second = self.setup.config.limits.scrub_mib_per_second;
+        if mib_per_second > 0 {
+            let scrub = move || reader.scrub_blocks(mib_per_second);
+            (self.supervisor).spawn("scrub", ThreadClass::Background, scrub)?;
+        }
+        Ok(())
+    }
+
+    fn spawn_workers(&self, inputs: &InputSender) -> Result<Workers> {
+        let default_count = get_core_count().min(MAX_DEFAULT_WORKER_THREADS);
+        let count = (self.setup.config.worker_threads).map_or(default_count, NonZeroUsize::get);
+        let verifier = self.setup.verifier.clone();
+        Workers::spawn(&self.supervisor, count, verifier, inputs, &self.metrics)
+    }
+}
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn create_api_runtime() -> Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(get_core_count().min(MAX_API_THREADS))
+        .thread_name("api")
+        .on_thread_start(|| ThreadClass::Data.apply())
+        .enable_all()
+        .build()
+        .context("cannot start the API threads")
+}
+
+/// The usual soft limit of 1,024 is below the connections of a large network and its clients.
+fn raise_descriptor_limit() -> Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum.or(Some(MAX_DESCRIPTORS));
+    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")
+}
+
+fn log_start(setup: &Setup, opened: &Opened) {
+    let config = &setup.config;
+    tracing::info!(
+        index = setup.index.0,
+        validator_count = setup.network.validator_count,
+        network_id = %setup.network.id,
+        height = opened.reader.get_height().0,
+        peer = %config.peer.listen,
+        api = %config.api.listen,
+        http = %config.http.listen,
+        "validator started"
+    );
+    if setup.genesis.key_origin == KeyOrigin::Dealer {
+        tracing::warn!("a dealer made this network's keys, so use it only for development");
+    }
+}

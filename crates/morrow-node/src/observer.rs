@@ -1,0 +1,132 @@
+//! Turns the machine's events into logs and metrics.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use morrow_core::{Event, Now, Status};
+use morrow_types::{LogHeader, Subject, View};
+
+use crate::metrics::Metrics;
+
+/// Views that never reach a durable block are dropped once this many are newer.
+const MAX_TRACKED_VIEWS: usize = 64;
+
+/// The steps of a block, in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Enter,
+    Notarize,
+    Finalize,
+    Sequence,
+    Store,
+}
+
+impl Stage {
+    fn get_name(self) -> &'static str {
+        ["enter", "notarize", "finalize", "sequence", "store"][self as usize]
+    }
+}
+
+pub struct Observer {
+    metrics: Arc<Metrics>,
+    /// The latest stage of each view, and when it ended.
+    stages: BTreeMap<View, (Stage, Duration)>,
+    is_caught_up: bool,
+}
+
+impl Observer {
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self {
+            metrics,
+            stages: BTreeMap::new(),
+            is_caught_up: false,
+        }
+    }
+
+    /// Fails if the event requires the process to stop.
+    pub fn observe_event(&mut self, now: Now, event: Event) -> Result<()> {
+        match event {
+            Event::EnteredView {
+                view,
+                leader,
+                is_guarded,
+            } => {
+                tracing::debug!(view = view.0, leader = leader.0, is_guarded, "entered view");
+                self.metrics.guarded_views.inc_by(u64::from(is_guarded));
+                self.record_stage(now, view, Stage::Enter);
+            }
+            Event::Certified(certificate) => self.observe_certificate(now, certificate.subject),
+            Event::Sequenced { header, .. } => self.record_stage(now, header.view, Stage::Sequence),
+            Event::Offense { validator, offense } => {
+                let offense = offense.get_name();
+                tracing::warn!(validator = validator.0, offense, "validator misbehaved");
+                self.metrics.offenses.with_label_values(&[offense]).inc();
+            }
+            Event::StateLost => tracing::warn!(
+                "the vote log is missing, damaged or outdated; no vote is cast until a quorum of peers has answered"
+            ),
+            Event::VotingResumed { floor } => {
+                tracing::info!(floor = floor.0, "voting in views above the floor");
+            }
+            Event::TwinDetected { view } => {
+                tracing::error!(
+                    view = view.0,
+                    "another process votes with this validator's key"
+                );
+            }
+            Event::Diverged { height } => bail!(
+                "a quorum certified another block at height {height} than this validator \
+                 sequenced; keep the data directory for analysis"
+            ),
+        }
+        Ok(())
+    }
+
+    pub fn observe_block(&mut self, now: Now, header: &LogHeader) {
+        let (height, transfer_count) = (header.height.0, header.transfer_count);
+        tracing::debug!(
+            height,
+            view = header.view.0,
+            transfer_count,
+            "block is durable"
+        );
+        self.metrics.transfers.inc_by(u64::from(transfer_count));
+        self.record_stage(now, header.view, Stage::Store);
+    }
+
+    pub fn observe_status(&mut self, status: &Status) {
+        let (height, network_height) = (status.durable_height.0, status.network_height.0);
+        match (self.is_caught_up, status.is_caught_up) {
+            (false, true) => tracing::info!(height, "caught up"),
+            (true, false) => tracing::warn!(height, network_height, "catching up"),
+            _ => {}
+        }
+        self.is_caught_up = status.is_caught_up;
+    }
+
+    fn observe_certificate(&mut self, now: Now, subject: Subject) {
+        let kind = subject.get_kind_name();
+        tracing::trace!(?subject, "certified");
+        self.metrics.certificates.with_label_values(&[kind]).inc();
+        match subject {
+            Subject::Notarize { view, .. } => self.record_stage(now, view, Stage::Notarize),
+            Subject::Finalize { view, .. } => self.record_stage(now, view, Stage::Finalize),
+            _ => {}
+        }
+    }
+
+    /// Records the time since the view's previous stage, unless a stage was skipped.
+    fn record_stage(&mut self, now: Now, view: View, stage: Stage) {
+        let entry = self.stages.entry(view).or_insert((stage, now.monotonic));
+        if entry.0 as usize + 1 == stage as usize {
+            let histogram = (self.metrics.stage_seconds).with_label_values(&[stage.get_name()]);
+            histogram.observe((now.monotonic - entry.1).as_secs_f64());
+        }
+        *entry = (stage, now.monotonic).max(*entry);
+        if self.stages.len() > MAX_TRACKED_VIEWS {
+            self.stages.pop_first();
+        }
+    }
+}

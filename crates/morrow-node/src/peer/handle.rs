@@ -1,0 +1,48 @@
+//! Passes links and messages to a mesh from other threads.
+
+use std::sync::Arc;
+
+use crossbeam_channel::Sender;
+use morrow_types::{Message, ValidatorIndex};
+use prometheus::IntCounter;
+
+use super::Wakeup;
+use super::link::Link;
+
+/// Who receives a message.
+#[derive(Clone, Copy, Debug)]
+pub enum Destination {
+    Peer(ValidatorIndex),
+    All,
+}
+
+#[derive(Clone)]
+pub struct MeshHandle {
+    pub(super) links: Sender<(ValidatorIndex, Link)>,
+    pub(super) messages: Sender<(Destination, Message)>,
+    pub(super) wakeup: Arc<Wakeup>,
+    pub(super) dropped_messages: IntCounter,
+}
+
+impl MeshHandle {
+    /// Queues `message`, or drops it if the queue is full.
+    pub fn send(&self, destination: Destination, message: Message) {
+        if self.messages.try_send((destination, message)).is_err() {
+            self.dropped_messages.inc();
+        }
+    }
+
+    /// Wakes the mesh's thread if a message is queued.
+    pub fn flush(&self) {
+        if !self.messages.is_empty() {
+            self.wakeup.notify();
+        }
+    }
+
+    pub(super) fn attach(&self, peer: ValidatorIndex, link: Link) {
+        // A link that does not fit is closed, and the connector dials again.
+        if self.links.try_send((peer, link)).is_ok() {
+            self.wakeup.notify();
+        }
+    }
+}

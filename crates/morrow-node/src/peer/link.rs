@@ -1,0 +1,157 @@
+//! One authenticated non-blocking connection, with its send queue.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+
+use bytes::{Buf, Bytes};
+use morrow_types::Channel;
+use tokio_rustls::TlsStream;
+
+use super::frame::{FrameDecoder, FrameTooLong};
+use super::registry::Registration;
+
+/// The limit on ciphertext that awaits the socket, and therefore on one write.
+const TLS_BUFFER_BYTES: usize = 128 * 1024;
+/// The limit on frames that are encrypted together.
+const MAX_COALESCED_FRAMES: usize = 64;
+
+/// A reason to close a link.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameTooLong),
+    #[error("the peer closed the connection")]
+    Closed,
+}
+
+pub struct Link {
+    pub socket: mio::net::TcpStream,
+    /// Whether the poll reported the end of the stream, which a short read does not reveal.
+    pub is_read_closed: bool,
+    /// Whether the last write would have blocked, and the poll has not reported space since.
+    pub is_write_blocked: bool,
+    tls: rustls::Connection,
+    decoder: FrameDecoder,
+    queue: VecDeque<Bytes>,
+    queued_bytes: usize,
+    _registration: Registration,
+}
+
+impl Link {
+    pub fn new(
+        stream: TlsStream<tokio::net::TcpStream>,
+        channel: Channel,
+        registration: Registration,
+    ) -> io::Result<Self> {
+        let (socket, mut tls): (_, rustls::Connection) = match stream {
+            TlsStream::Client(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into())
+            }
+            TlsStream::Server(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into())
+            }
+        };
+        tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+        Ok(Self {
+            socket: mio::net::TcpStream::from_std(socket.into_std()?),
+            is_read_closed: false,
+            is_write_blocked: false,
+            tls,
+            decoder: FrameDecoder::new(channel.get_max_message_bytes()),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            _registration: registration,
+        })
+    }
+
+    /// Queues `frame` unless the queue would exceed `limit` bytes.
+    pub fn try_enqueue(&mut self, frame: &Bytes, limit: usize) -> bool {
+        let has_space = self.queued_bytes + frame.len() <= limit;
+        if has_space {
+            self.queued_bytes += frame.len();
+            self.queue.push_back(frame.clone());
+        }
+        has_space
+    }
+
+    /// Reads the socket once into `buffer` and delivers each complete frame. Returns the number
+    /// of bytes read. Fewer than `buffer.len()` means that the socket is drained (epoll(7)).
+    pub fn read_frames(
+        &mut self,
+        buffer: &mut [u8],
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> Result<usize, LinkError> {
+        // The handshake can leave plaintext behind.
+        self.decode_plaintext(deliver)?;
+        let byte_count = match self.socket.read(buffer) {
+            Ok(0) => return Err(LinkError::Closed),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        // rustls takes 4 KiB per call, so letting it read the socket would multiply system calls.
+        let mut ciphertext = &buffer[..byte_count];
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(LinkError::Closed);
+            }
+            self.tls.process_new_packets()?;
+            self.decode_plaintext(deliver)?;
+        }
+        Ok(byte_count)
+    }
+
+    /// Encrypts queued frames and writes the socket once. Returns whether more can be written.
+    pub fn write_frames(&mut self) -> Result<bool, LinkError> {
+        if self.is_write_blocked {
+            return Ok(false);
+        }
+        if !self.tls.wants_write() {
+            self.encrypt_queued_frames()?;
+        }
+        match self.tls.write_tls(&mut self.socket) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.is_write_blocked = true;
+                return Ok(false);
+            }
+            result => result?,
+        };
+        Ok(self.tls.wants_write() || !self.queue.is_empty())
+    }
+
+    fn decode_plaintext(&mut self, deliver: &mut impl FnMut(&[u8])) -> Result<(), LinkError> {
+        let mut reader = self.tls.reader();
+        loop {
+            let plaintext = match reader.fill_buf() {
+                Ok([]) => return Err(LinkError::Closed),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                result => result?,
+            };
+            let byte_count = plaintext.len();
+            self.decoder.decode(plaintext, deliver)?;
+            reader.consume(byte_count);
+        }
+    }
+
+    /// One vectored write puts many small frames into one TLS record.
+    fn encrypt_queued_frames(&mut self) -> io::Result<()> {
+        let frames = self.queue.iter().take(MAX_COALESCED_FRAMES);
+        let slices: Vec<IoSlice<'_>> = frames.map(|frame| IoSlice::new(frame)).collect();
+        let mut byte_count = self.tls.writer().write_vectored(&slices)?;
+        self.queued_bytes -= byte_count;
+        while let Some(frame) = self.queue.front_mut() {
+            if frame.len() > byte_count {
+                frame.advance(byte_count);
+                break;
+            }
+            byte_count -= frame.len();
+            self.queue.pop_front();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,338 @@
+//! All links of one channel, polled by one thread.
+//!
+//! Each turn gives every ready peer one bounded read and one bounded write, so no peer can delay
+//! another by more than that. Measurements are in `journal/peer-transport.md`.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use mio::{Events, Interest, Poll, Token};
+use morrow_core::Input;
+use morrow_types::{Channel, Message, ValidatorIndex, ValidatorSet};
+
+use super::frame::{HEADER_BYTES, encode_frame};
+use super::handle::{Destination, MeshHandle};
+use super::link::{Link, LinkError};
+use super::wakeup::Wakeup;
+use crate::MIB;
+use crate::metrics::TrafficMetrics;
+use crate::rate::RateLimiter;
+
+const WAKEUP_TOKEN: Token = Token(usize::MAX);
+
+/// A turn stops reading once it has read this much from all peers.
+const MAX_TURN_BYTES: usize = MIB;
+/// Messages from other threads that are not yet encoded. Every turn empties this queue.
+const MAX_HANDLE_MESSAGES: usize = 4096;
+/// The cost of handling one message, in bytes of the rate limit.
+const MESSAGE_COST: usize = 256;
+/// After input, the thread pauses this long per validator before it polls again. A vote round
+/// then costs a few wake-ups instead of one per vote.
+const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(10);
+/// A shorter pause costs a wake-up and saves none.
+const MIN_PAUSE: Duration = Duration::from_micros(200);
+
+/// The limits of one peer on one channel.
+struct PeerLimits {
+    read_bytes: usize,
+    queue_bytes: usize,
+    cost_per_second: usize,
+}
+
+impl PeerLimits {
+    fn new(channel: Channel, validator_count: usize) -> Self {
+        match channel {
+            Channel::Control => Self {
+                read_bytes: 8 * 1024,
+                queue_bytes: MIB,
+                cost_per_second: (128 * MIB / validator_count).min(8 * MIB),
+            },
+            Channel::Bulk => Self {
+                read_bytes: 128 * 1024,
+                queue_bytes: (256 * MIB / validator_count).clamp(4 * MIB, 32 * MIB),
+                cost_per_second: (4096 * MIB / validator_count).max(128 * MIB),
+            },
+        }
+    }
+}
+
+/// Peer indexes in first-in first-out order, each at most once.
+struct PeerQueue {
+    order: VecDeque<usize>,
+    is_queued: Vec<bool>,
+}
+
+impl PeerQueue {
+    fn new(validator_count: usize) -> Self {
+        Self {
+            order: VecDeque::new(),
+            is_queued: vec![false; validator_count],
+        }
+    }
+
+    fn push(&mut self, peer: usize) {
+        if !std::mem::replace(&mut self.is_queued[peer], true) {
+            self.order.push_back(peer);
+        }
+    }
+
+    fn pop(&mut self) -> Option<usize> {
+        let peer = self.order.pop_front()?;
+        self.is_queued[peer] = false;
+        Some(peer)
+    }
+}
+
+pub struct Mesh {
+    channel: Channel,
+    limits: PeerLimits,
+    poll: Poll,
+    events: Events,
+    wakeup: Arc<Wakeup>,
+    new_links: Receiver<(ValidatorIndex, Link)>,
+    new_messages: Receiver<(Destination, Message)>,
+    links: Vec<Option<Link>>,
+    /// Kept across reconnects, so that a peer cannot reset its limit.
+    limiters: Vec<RateLimiter>,
+    readable: PeerQueue,
+    writable: PeerQueue,
+    /// Peers whose first malformed message was logged.
+    logged_peers: ValidatorSet,
+    read_buffer: Vec<u8>,
+    pause: Duration,
+    pause_deadline: Option<Instant>,
+    metrics: TrafficMetrics,
+}
+
+impl Mesh {
+    pub fn new(
+        channel: Channel,
+        validator_count: usize,
+        metrics: TrafficMetrics,
+    ) -> io::Result<(Self, MeshHandle)> {
+        let poll = Poll::new()?;
+        let wakeup = Arc::new(Wakeup::new(poll.registry(), WAKEUP_TOKEN)?);
+        let (links, new_links) = crossbeam_channel::bounded(2 * validator_count);
+        let (messages, new_messages) = crossbeam_channel::bounded(MAX_HANDLE_MESSAGES);
+        let handle = MeshHandle {
+            links,
+            messages,
+            wakeup: wakeup.clone(),
+            dropped_messages: metrics.dropped_messages.clone(),
+        };
+        let limits = PeerLimits::new(channel, validator_count);
+        let mesh = Self {
+            channel,
+            poll,
+            events: Events::with_capacity(validator_count + 1),
+            wakeup,
+            new_links,
+            new_messages,
+            links: (0..validator_count).map(|_| None).collect(),
+            limiters: vec![RateLimiter::new(limits.cost_per_second); validator_count],
+            readable: PeerQueue::new(validator_count),
+            writable: PeerQueue::new(validator_count),
+            logged_peers: ValidatorSet::default(),
+            read_buffer: vec![0; limits.read_bytes],
+            pause: PAUSE_PER_VALIDATOR * validator_count as u32,
+            pause_deadline: None,
+            limits,
+            metrics,
+        };
+        Ok((mesh, handle))
+    }
+
+    pub fn get_wakeup(&self) -> Arc<Wakeup> {
+        self.wakeup.clone()
+    }
+
+    /// Blocks until a peer is ready, the [`Wakeup`] is notified or `timeout` has passed.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        let now = Instant::now();
+        let deadline = now + self.limit_timeout(now, timeout);
+        let pause_deadline = self.pause_deadline.take().map(|end| end.min(deadline));
+        if let Some(end) = pause_deadline.filter(|end| *end > now) {
+            self.wakeup.pause_until(end);
+        }
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => result?,
+        }
+        self.wakeup.reset();
+        self.record_events();
+        while let Ok((peer, link)) = self.new_links.try_recv() {
+            self.attach(peer.as_usize(), link);
+        }
+        Ok(())
+    }
+
+    /// Reads once from each readable peer that is within its rate limit.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Input)) {
+        let now = Instant::now();
+        let mut turn_bytes = 0;
+        for _ in 0..self.readable.order.len() {
+            let Some(peer) = self.readable.pop() else {
+                break;
+            };
+            if self.limiters[peer].get_delay(now).is_zero() {
+                turn_bytes += self.receive_from(peer, now, &mut deliver);
+            } else {
+                self.readable.push(peer);
+            }
+            if turn_bytes >= MAX_TURN_BYTES {
+                break;
+            }
+        }
+        if turn_bytes > 0 && self.pause >= MIN_PAUSE {
+            self.pause_deadline = Some(now + self.pause);
+        }
+    }
+
+    /// Encodes `message` once and queues it. A peer that is disconnected or slow misses it.
+    pub fn send(&mut self, destination: Destination, message: &Message) {
+        let frame = encode_frame(message);
+        let (peers, destination_count) = match destination {
+            Destination::Peer(peer) => (peer.as_usize()..peer.as_usize() + 1, 1),
+            Destination::All => (0..self.links.len(), self.links.len() - 1),
+        };
+        let mut queued_count = 0;
+        for peer in peers {
+            if let Some(Some(link)) = self.links.get_mut(peer)
+                && link.try_enqueue(&frame, self.limits.queue_bytes)
+            {
+                self.writable.push(peer);
+                queued_count += 1;
+            }
+        }
+        let dropped_count = destination_count.saturating_sub(queued_count);
+        self.metrics.dropped_messages.inc_by(dropped_count as u64);
+        self.metrics.sent.record(message, frame.len(), queued_count);
+    }
+
+    /// Queues the messages from handles, then writes once to each peer that has queued frames.
+    pub fn flush(&mut self) {
+        for _ in 0..self.new_messages.len() {
+            if let Ok((destination, message)) = self.new_messages.try_recv() {
+                self.send(destination, &message);
+            }
+        }
+        for _ in 0..self.writable.order.len() {
+            let Some(peer) = self.writable.pop() else {
+                break;
+            };
+            let Some(link) = &mut self.links[peer] else {
+                continue;
+            };
+            self.metrics.writes.inc();
+            match link.write_frames() {
+                Ok(true) => self.writable.push(peer),
+                Ok(false) => {}
+                Err(error) => self.close(peer, &error),
+            }
+        }
+    }
+
+    /// Shortens `timeout` to the time at which unfinished reads and writes can continue.
+    fn limit_timeout(&self, now: Instant, timeout: Duration) -> Duration {
+        if !self.writable.order.is_empty() {
+            return Duration::ZERO;
+        }
+        let peers = self.readable.order.iter();
+        let delays = peers.map(|peer| self.limiters[*peer].get_delay(now));
+        delays.fold(timeout, Duration::min)
+    }
+
+    fn record_events(&mut self) {
+        self.metrics.polls.inc();
+        for event in &self.events {
+            let peer = event.token().0;
+            let Some(Some(link)) = self.links.get_mut(peer) else {
+                continue;
+            };
+            link.is_read_closed |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || link.is_read_closed {
+                self.readable.push(peer);
+            }
+            if event.is_writable() && std::mem::take(&mut link.is_write_blocked) {
+                self.writable.push(peer);
+            }
+        }
+    }
+
+    fn attach(&mut self, peer: usize, mut link: Link) {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let registry = self.poll.registry();
+        match registry.register(&mut link.socket, Token(peer), interest) {
+            Ok(()) => {
+                tracing::debug!(peer, channel = ?self.channel, "peer connected");
+                self.links[peer] = Some(link);
+                self.readable.push(peer);
+            }
+            Err(error) => self.close(peer, &error.into()),
+        }
+    }
+
+    /// Returns the number of bytes read.
+    fn receive_from(
+        &mut self,
+        peer: usize,
+        now: Instant,
+        deliver: &mut impl FnMut(Input),
+    ) -> usize {
+        let Some(link) = &mut self.links[peer] else {
+            return 0;
+        };
+        let from = ValidatorIndex(peer as u16);
+        let (mut message_count, mut malformed_cause) = (0, None);
+        let result = link.read_frames(&mut self.read_buffer, &mut |payload| {
+            message_count += 1;
+            match decode_message(self.channel, payload) {
+                Ok(message) => {
+                    let frame_bytes = HEADER_BYTES + payload.len();
+                    self.metrics.received.record(&message, frame_bytes, 1);
+                    deliver(Input::Message { from, message });
+                }
+                Err(error) => malformed_cause = Some(error.to_string()),
+            }
+        });
+        let byte_count = *result.as_ref().unwrap_or(&self.limits.read_bytes);
+        self.limiters[peer].charge(now, byte_count + message_count * MESSAGE_COST);
+        match result {
+            Ok(_) if byte_count == self.limits.read_bytes => self.readable.push(peer),
+            Ok(1..) if link.is_read_closed => self.readable.push(peer),
+            Ok(_) => {}
+            Err(error) => {
+                if let LinkError::Frame(cause) = &error {
+                    malformed_cause = Some(cause.to_string());
+                }
+                self.close(peer, &error);
+            }
+        }
+        if let Some(cause) = malformed_cause {
+            if self.logged_peers.insert(from) {
+                tracing::warn!(peer, cause, "peer sent a malformed message");
+            }
+            deliver(Input::Malformed { from });
+        }
+        byte_count
+    }
+
+    fn close(&mut self, peer: usize, error: &LinkError) {
+        tracing::debug!(peer, channel = ?self.channel, %error, "peer disconnected");
+        self.metrics.disconnects.inc();
+        self.links[peer] = None;
+    }
+}
+
+fn decode_message(channel: Channel, payload: &[u8]) -> io::Result<Message> {
+    let message: Message = borsh::from_slice(payload)?;
+    if message.get_channel() != channel {
+        let kind = message.get_kind_name();
+        return Err(io::Error::other(format!("{kind} on channel {channel:?}")));
+    }
+    Ok(message)
+}

@@ -1,0 +1,26 @@
+//! The connections between validators: one per pair and [`Channel`](morrow_types::Channel).
+//!
+//! The [`Connector`] dials, accepts and authenticates on the main thread. It passes each finished
+//! [`Link`](link::Link) to the [`Mesh`] of its channel, which one thread polls. A handshake therefore
+//! never delays a message.
+
+mod bulk;
+mod connector;
+mod frame;
+mod handle;
+mod handshake;
+mod link;
+mod mesh;
+mod registry;
+#[cfg(test)]
+mod tests;
+mod tls;
+mod wakeup;
+
+pub use bulk::{BulkReceiver, spawn_bulk_thread};
+pub use connector::Connector;
+pub use handle::{Destination, MeshHandle};
+pub use handshake::Handshaker;
+pub use mesh::Mesh;
+pub use registry::Registry;
+pub use wakeup::Wakeup;

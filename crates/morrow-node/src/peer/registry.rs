@@ -1,0 +1,178 @@
+//! Records which connections exist, and chooses between two for the same peer and channel.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use morrow_types::{Channel, ValidatorIndex};
+use tokio::sync::watch;
+
+/// Two connections that complete within this time are treated as a simultaneous dial. After it,
+/// a new connection means that the peer has lost the old one.
+const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+struct Entry {
+    id: u64,
+    created_at: Instant,
+    incarnation: u64,
+    is_preferred: bool,
+}
+
+#[derive(Default)]
+struct PeerState {
+    /// By channel.
+    entries: [Option<Entry>; 2],
+    incarnation: Option<u64>,
+    previous_incarnation: Option<u64>,
+    has_twin: bool,
+}
+
+pub struct Registry {
+    peers: Vec<Arc<watch::Sender<PeerState>>>,
+    next_id: AtomicU64,
+}
+
+/// Marks a connection as open until it is dropped.
+pub struct Registration {
+    peer: Arc<watch::Sender<PeerState>>,
+    channel: Channel,
+    id: u64,
+}
+
+impl Registry {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            peers: (0..validator_count).map(|_| Arc::default()).collect(),
+            next_id: AtomicU64::new(0),
+        }
+    }
+
+    /// Registers a connection in place of the existing one. After a simultaneous dial, both ends
+    /// keep the preferred connection, and the other one gets `None`.
+    pub fn register(
+        &self,
+        peer: ValidatorIndex,
+        channel: Channel,
+        incarnation: u64,
+        is_preferred: bool,
+    ) -> Option<Registration> {
+        let entry = Entry {
+            id: self.next_id.fetch_add(1, Ordering::Relaxed),
+            created_at: Instant::now(),
+            incarnation,
+            is_preferred,
+        };
+        let state = &self.peers[peer.as_usize()];
+        let is_accepted = state.send_if_modified(|state| {
+            if state.record_incarnation(incarnation) {
+                tracing::error!(%peer, "two processes use the key of this peer");
+            }
+            let slot = &mut state.entries[channel as usize];
+            let is_accepted = !slot.is_some_and(|existing| existing.outranks(&entry));
+            if is_accepted {
+                *slot = Some(entry);
+            }
+            is_accepted
+        });
+        is_accepted.then(|| Registration {
+            peer: state.clone(),
+            channel,
+            id: entry.id,
+        })
+    }
+
+    /// Returns whether both channels to `peer` are open.
+    pub fn is_connected(&self, peer: ValidatorIndex) -> bool {
+        let state = self.peers[peer.as_usize()].borrow();
+        state.find_closed_channel().is_none()
+    }
+
+    /// Returns whether two processes were seen with the key of `peer`.
+    pub fn has_twin(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer.as_usize()].borrow().has_twin
+    }
+
+    /// Waits until a channel to `peer` is closed, and returns it.
+    pub async fn wait_for_closed_channel(&self, peer: ValidatorIndex) -> Channel {
+        let mut receiver = self.peers[peer.as_usize()].subscribe();
+        loop {
+            if let Some(channel) = receiver.borrow_and_update().find_closed_channel() {
+                return channel;
+            }
+            let change = receiver.changed().await;
+            change.expect("the registry holds the sender");
+        }
+    }
+}
+
+impl Entry {
+    fn outranks(&self, newer: &Self) -> bool {
+        self.is_preferred
+            && !newer.is_preferred
+            && self.incarnation == newer.incarnation
+            && newer.created_at - self.created_at < SIMULTANEOUS_DIAL_WINDOW
+    }
+}
+
+impl PeerState {
+    fn find_closed_channel(&self) -> Option<Channel> {
+        let mut channels = [Channel::Control, Channel::Bulk].into_iter();
+        channels.find(|channel| self.entries[*channel as usize].is_none())
+    }
+
+    /// Returns true the first time that an incarnation returns, which no restart can cause.
+    fn record_incarnation(&mut self, incarnation: u64) -> bool {
+        if self.incarnation == Some(incarnation) {
+            return false;
+        }
+        let has_returned = self.previous_incarnation == Some(incarnation);
+        self.previous_incarnation = self.incarnation.replace(incarnation);
+        let is_first_detection = has_returned && !self.has_twin;
+        self.has_twin = has_returned;
+        is_first_detection
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.peer.send_if_modified(|state| {
+            let slot = &mut state.entries[self.channel as usize];
+            slot.take_if(|entry| entry.id == self.id).is_some()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: ValidatorIndex = ValidatorIndex(1);
+
+    #[test]
+    fn simultaneous_dial_keeps_the_preferred_connection_in_either_order() {
+        let registry = Registry::new(2);
+        let _bulk = registry.register(PEER, Channel::Bulk, 7, true);
+        let other = registry.register(PEER, Channel::Control, 7, false).unwrap();
+        let preferred = registry.register(PEER, Channel::Control, 7, true).unwrap();
+        drop(other);
+        assert!(registry.is_connected(PEER));
+        assert!(
+            registry
+                .register(PEER, Channel::Control, 7, false)
+                .is_none()
+        );
+        drop(preferred);
+        assert!(!registry.is_connected(PEER));
+    }
+
+    #[test]
+    fn restart_replaces_the_connection_and_only_a_return_is_a_twin() {
+        let registry = Registry::new(2);
+        let _first = registry.register(PEER, Channel::Control, 1, true).unwrap();
+        let _second = registry.register(PEER, Channel::Control, 2, false).unwrap();
+        assert!(!registry.has_twin(PEER));
+        let _third = registry.register(PEER, Channel::Control, 1, false).unwrap();
+        assert!(registry.has_twin(PEER));
+    }
+}

@@ -1,0 +1,282 @@
+//! The transport on real loopback sockets, without a machine.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use morrow_core::Input;
+use morrow_crypto::{Bls, Digest, SigningKey};
+use morrow_types::{
+    Batch, BatchId, Channel, Genesis, Message, Parameters, TransferFields, TransferId,
+    TransferList, ValidatorIndex, View, encode,
+};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+
+use super::handshake::Connection;
+use super::*;
+use crate::metrics::Metrics;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const VALIDATOR_COUNT: usize = 4;
+
+struct TestNetwork {
+    genesis: Genesis,
+    identities: Vec<SigningKey>,
+}
+
+/// The mesh of one channel of validator 0.
+struct Endpoint {
+    address: String,
+    mesh: Mesh,
+    _other_mesh: Mesh,
+}
+
+impl TestNetwork {
+    fn new(seed: u8) -> Self {
+        let (genesis, keys) =
+            Genesis::deal::<Bls>(VALIDATOR_COUNT, 3, Parameters::default(), [seed; 32]);
+        let identities = keys.identities;
+        Self {
+            genesis,
+            identities,
+        }
+    }
+
+    fn create_handshaker(&self, index: u16) -> Handshaker {
+        let identity = &self.identities[usize::from(index)];
+        Handshaker::new(&self.genesis, ValidatorIndex(index), identity).unwrap()
+    }
+
+    /// Starts validator `index`, which dials the validators in `addresses`.
+    async fn start_endpoint(&self, index: u16, channel: Channel, addresses: &[String]) -> Endpoint {
+        let metrics = Metrics::new().unwrap();
+        let [(control, control_handle), (bulk, bulk_handle)] = [Channel::Control, Channel::Bulk]
+            .map(|c| Mesh::new(c, VALIDATOR_COUNT, metrics.get_traffic_metrics(c)).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let connector = Connector {
+            handshaker: self.create_handshaker(index),
+            registry: Arc::new(Registry::new(VALIDATOR_COUNT)),
+            meshes: [control_handle, bulk_handle],
+            delay_bound: TIMEOUT / 8,
+        };
+        connector.spawn(listener, addresses, metrics.get_listener_metrics("peer"));
+        let (mesh, _other_mesh) = match channel {
+            Channel::Control => (control, bulk),
+            Channel::Bulk => (bulk, control),
+        };
+        Endpoint {
+            address,
+            mesh,
+            _other_mesh,
+        }
+    }
+
+    /// Returns a batch whose encoded message has exactly `message_bytes`.
+    fn create_batch(&self, message_bytes: usize) -> Message {
+        let create_message = |transfers| {
+            let id = BatchId {
+                lane: ValidatorIndex(1),
+                index: 1,
+                digest: Digest::ZERO,
+            };
+            Message::Batch(Arc::new(Batch {
+                id,
+                parent: Digest::ZERO,
+                transfers,
+            }))
+        };
+        let key = &self.identities[0];
+        let create_transfer = |memo_bytes| {
+            let fields = TransferFields {
+                id: TransferId::new(1, &[0; 10]),
+                sender: key.public_key(),
+                receiver: key.public_key(),
+                amount: 1,
+                currency: "EUR".parse().unwrap(),
+                memo: vec![0; memo_bytes],
+            };
+            fields.sign(&self.genesis.to_network(), key).unwrap()
+        };
+        let list_bytes = message_bytes - encode(&create_message(TransferList::default())).len();
+        let unit = create_transfer(2000);
+        let unit_bytes = unit.to_bytes().len();
+        let last = create_transfer(2000 + list_bytes % unit_bytes);
+        let units = std::iter::repeat_n(unit.to_ref(), list_bytes / unit_bytes - 1);
+        create_message(units.chain([last.to_ref()]).collect())
+    }
+}
+
+impl Endpoint {
+    async fn connect(
+        &self,
+        handshaker: &Handshaker,
+        channel: Channel,
+    ) -> anyhow::Result<Connection> {
+        let socket = TcpStream::connect(&self.address).await?;
+        handshaker.connect(socket, ValidatorIndex(0), channel).await
+    }
+
+    /// Runs one turn. A malformed message is `None`.
+    fn run_turn(&mut self) -> Vec<(u16, Option<Message>)> {
+        let mut inputs = Vec::new();
+        self.mesh.wait(Duration::from_millis(5)).unwrap();
+        self.mesh.receive(|input| match input {
+            Input::Message { from, message } => inputs.push((from.0, Some(message))),
+            Input::Malformed { from } => inputs.push((from.0, None)),
+            _ => unreachable!(),
+        });
+        self.mesh.flush();
+        inputs
+    }
+
+    fn receive_inputs(&mut self, count: usize) -> Vec<(u16, Option<Message>)> {
+        let (mut inputs, deadline) = (Vec::new(), Instant::now() + TIMEOUT);
+        while inputs.len() < count {
+            assert!(
+                Instant::now() < deadline,
+                "received {} inputs",
+                inputs.len()
+            );
+            inputs.extend(self.run_turn());
+        }
+        inputs
+    }
+}
+
+fn spawn_writer(mut connection: Connection, bytes: Vec<u8>) {
+    tokio::spawn(async move {
+        // The other end closes the connection in the tests of oversized frames.
+        let _ = connection.stream.write_all(&bytes).await;
+        let _ = connection.stream.flush().await;
+        std::future::pending::<()>().await;
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn handshake_names_each_mismatch() {
+    let network = TestNetwork::new(1);
+    let endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
+    let expect_error = async |handshaker: Handshaker, expected: &str| {
+        let error = endpoint
+            .connect(&handshaker, Channel::Control)
+            .await
+            .err()
+            .unwrap();
+        assert!(format!("{error:#}").contains(expected), "{error:#}");
+    };
+    expect_error(TestNetwork::new(2).create_handshaker(1), "another network").await;
+
+    let mut outsider = TestNetwork::new(1);
+    outsider.identities[1] = SigningKey::from_seed([9; 32]);
+    expect_error(
+        outsider.create_handshaker(1),
+        "does not list this validator",
+    )
+    .await;
+
+    let mut other_genesis = TestNetwork::new(1);
+    other_genesis.genesis.parameters.block_interval_ms += 1;
+    expect_error(other_genesis.create_handshaker(1), "another genesis").await;
+
+    let mut other_version = network.create_handshaker(1);
+    other_version.wire_version += 1;
+    expect_error(other_version, "wire format version").await;
+
+    let socket = TcpStream::connect(&endpoint.address).await.unwrap();
+    let handshaker = network.create_handshaker(1);
+    let result = handshaker
+        .connect(socket, ValidatorIndex(2), Channel::Control)
+        .await;
+    assert!(
+        result
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("belongs to validator 0")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn largest_frame_passes_and_longer_ones_are_refused() {
+    let network = TestNetwork::new(1);
+    let mut endpoint = network.start_endpoint(0, Channel::Bulk, &[]).await;
+    let limit = Channel::Bulk.get_max_message_bytes();
+    let largest = network.create_batch(limit);
+    let cases = [
+        (frame::encode_frame(&largest).to_vec(), Some(largest)),
+        (
+            frame::encode_frame(&network.create_batch(limit + 1)).to_vec(),
+            None,
+        ),
+        (u32::MAX.to_le_bytes().to_vec(), None),
+        (vec![1, 0, 0, 0, 0xff], None),
+        (frame::encode_frame(&Message::Ready(View(1))).to_vec(), None),
+    ];
+    for (bytes, expected) in cases {
+        let connection = endpoint
+            .connect(&network.create_handshaker(1), Channel::Bulk)
+            .await;
+        spawn_writer(connection.unwrap(), bytes);
+        assert!(endpoint.receive_inputs(1) == [(1, expected)]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flooding_peer_gets_one_bounded_read_per_turn() {
+    let network = TestNetwork::new(1);
+    let mut endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
+    let frame = frame::encode_frame(&Message::Ready(View(1)));
+    let flooder = endpoint
+        .connect(&network.create_handshaker(1), Channel::Control)
+        .await;
+    spawn_writer(flooder.unwrap(), frame.repeat(10_000_000));
+    endpoint.receive_inputs(10_000);
+
+    let honest = endpoint
+        .connect(&network.create_handshaker(2), Channel::Control)
+        .await;
+    spawn_writer(honest.unwrap(), frame.to_vec());
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let inputs = endpoint.run_turn();
+        // One read of 8 KiB can complete a TLS record of 16 KiB.
+        assert!(inputs.len() * frame.len() <= 24 * 1024);
+        assert!(Instant::now() < deadline);
+        if inputs.iter().any(|(from, _)| *from == 2) {
+            break;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_peer_misses_messages_but_gets_the_others_whole_and_in_order() {
+    let network = TestNetwork::new(1);
+    let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;
+    let addresses = [receiver.address.clone()];
+    let mut sender = network
+        .start_endpoint(1, Channel::Control, &addresses)
+        .await;
+    let deadline = Instant::now() + TIMEOUT;
+    while receiver.run_turn().is_empty() {
+        assert!(Instant::now() < deadline);
+        sender.mesh.send(Destination::All, &Message::Ready(View(0)));
+        sender.run_turn();
+    }
+
+    let messages = (1..=200_000).map(|view| Message::Ready(View(view)));
+    messages.for_each(|message| sender.mesh.send(Destination::All, &message));
+    let queued_count = crate::MIB / frame::encode_frame(&Message::Ready(View(0))).len();
+    let mut received = Vec::new();
+    while received.len() < queued_count {
+        assert!(Instant::now() < deadline);
+        sender.run_turn();
+        let messages = receiver
+            .run_turn()
+            .into_iter()
+            .map(|(_, message)| message.unwrap());
+        received.extend(messages.filter(|message| *message != Message::Ready(View(0))));
+    }
+    let expected = (1..=queued_count as u64).map(|view| Message::Ready(View(view)));
+    assert!(received.into_iter().eq(expected));
+}

@@ -1,0 +1,164 @@
+//! Mutual TLS 1.3 with raw public keys (RFC 7250), pinned to the identities in genesis.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use morrow_crypto::{PublicKey, SigningKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, SignatureScheme,
+};
+use zeroize::Zeroizing;
+
+/// The DER of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410, section 4).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// The DER of an Ed25519 PKCS #8 key up to the seed (RFC 8410, section 7).
+const PRIVATE_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Returns the configurations with which `identity` dials and accepts any of `members`.
+pub fn create_configs(
+    identity: &SigningKey,
+    members: &[PublicKey],
+) -> Result<(ClientConfig, ServerConfig)> {
+    let provider = Arc::new(create_provider());
+    let key = Arc::new(create_certified_key(identity)?);
+    let verifier = Arc::new(MemberVerifier {
+        members: members.to_vec(),
+        provider: provider.clone(),
+    });
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+            key.clone(),
+        )));
+    client.resumption = Resumption::disabled();
+    client.enable_sni = false;
+
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
+
+/// Returns the identity in a raw public key.
+pub fn decode_identity(key: &CertificateDer<'_>) -> Option<PublicKey> {
+    Some(PublicKey(
+        key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?,
+    ))
+}
+
+fn create_provider() -> CryptoProvider {
+    CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+        ..aws_lc_rs::default_provider()
+    }
+}
+
+fn create_certified_key(identity: &SigningKey) -> Result<CertifiedKey> {
+    let seed = Zeroizing::new(identity.to_seed());
+    let private_key = Zeroizing::new([PRIVATE_KEY_PREFIX, &*seed].concat());
+    let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&private_key[..]))?;
+    let public_key = [PUBLIC_KEY_PREFIX, &identity.public_key().0].concat();
+    Ok(CertifiedKey::new(vec![public_key.into()], signer))
+}
+
+#[derive(Debug)]
+struct MemberVerifier {
+    members: Vec<PublicKey>,
+    provider: Arc<CryptoProvider>,
+}
+
+impl MemberVerifier {
+    fn check_member(&self, key: &CertificateDer<'_>) -> Result<(), Error> {
+        match decode_identity(key) {
+            Some(identity) if self.members.contains(&identity) => Ok(()),
+            _ => Err(CertificateError::UnknownIssuer.into()),
+        }
+    }
+}
+
+/// Defines the methods that the two verifier traits have in common.
+macro_rules! define_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &self.provider.signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(
+                message,
+                &key.as_ref().into(),
+                signature,
+                algorithms,
+            )
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for MemberVerifier {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check_member(key)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}
+
+impl ClientCertVerifier for MemberVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check_member(key)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}

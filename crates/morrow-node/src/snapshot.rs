@@ -1,0 +1,71 @@
+//! The machine's latest status. Readers never wake the consensus thread.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use morrow_core::Status;
+use morrow_types::Parameters;
+use parking_lot::Mutex;
+
+/// The consensus thread publishes several times a second, so an older snapshot means that it hangs.
+const MAX_HEALTHY_AGE: Duration = Duration::from_secs(10);
+
+pub struct Snapshot {
+    pub status: Status,
+    created_at: Instant,
+    max_block_age: Duration,
+}
+
+impl Snapshot {
+    /// Returns the time since a block became durable, or `None` if none did in this run.
+    pub fn get_block_age(&self) -> Option<Duration> {
+        let age = Duration::from_millis(self.status.durable_age_ms?);
+        Some(age + self.created_at.elapsed())
+    }
+
+    /// Returns why the validator should not receive client traffic, or `None` if it is ready.
+    pub fn get_unready_reason(&self) -> Option<&'static str> {
+        match self.get_block_age() {
+            None => Some("no block has become durable since the start"),
+            Some(age) if age > self.max_block_age => Some("the latest durable block is not recent"),
+            _ if !self.status.is_caught_up => Some("the validator is catching up"),
+            _ => None,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.get_unready_reason().is_none()
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.created_at.elapsed() <= MAX_HEALTHY_AGE
+    }
+}
+
+#[derive(Clone)]
+pub struct SnapshotCell(Arc<Mutex<Arc<Snapshot>>>);
+
+impl SnapshotCell {
+    pub fn new(status: Status, parameters: &Parameters) -> Self {
+        // Longer than three failed views and a guarded one with an honest leader.
+        let max_block_age_ms = 2 * parameters.block_interval_ms + 30 * parameters.delay_bound_ms;
+        Self(Arc::new(Mutex::new(Arc::new(Snapshot {
+            status,
+            created_at: Instant::now(),
+            max_block_age: Duration::from_millis(max_block_age_ms.max(2_000)),
+        }))))
+    }
+
+    pub fn get(&self) -> Arc<Snapshot> {
+        self.0.lock().clone()
+    }
+
+    pub fn publish(&self, status: Status) {
+        let mut snapshot = self.0.lock();
+        *snapshot = Arc::new(Snapshot {
+            status,
+            created_at: Instant::now(),
+            max_block_age: snapshot.max_block_age,
+        });
+    }
+}

@@ -1,0 +1,62 @@
+//! Serves stored blocks to peers that are catching up, fairly and at a limited rate.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use morrow_types::{Height, Message, ValidatorIndex};
+
+use super::Reader;
+use crate::fair_queue::FairQueue;
+use crate::peer::{Destination, MeshHandle};
+use crate::rate::RateLimiter;
+use crate::threads::{Supervisor, ThreadClass};
+use crate::{MIB, Setup};
+
+const MAX_REQUESTS_PER_PEER: usize = 256;
+/// The cost of reading a block's head, in bytes of the rate limit.
+const REQUEST_COST: usize = 8 * 1024;
+
+pub struct BlockServer {
+    requests: Arc<FairQueue<(Height, u32)>>,
+}
+
+impl BlockServer {
+    pub fn spawn(
+        supervisor: &Supervisor,
+        setup: &Setup,
+        reader: Reader,
+        [control, bulk]: [MeshHandle; 2],
+    ) -> Result<Self> {
+        let requests = FairQueue::new(setup.network.validator_count, MAX_REQUESTS_PER_PEER);
+        let requests = Arc::new(requests);
+        let server = Self {
+            requests: requests.clone(),
+        };
+        let mib_per_second = setup.config.limits.peer_block_mib_per_second.get() as usize;
+        let mut limiter = RateLimiter::new(mib_per_second * MIB);
+        let read_bytes = reader.metrics.block_read_bytes.with_label_values(&["peer"]);
+        supervisor.spawn("block-server", ThreadClass::Background, move || {
+            loop {
+                let (peer, (height, position)) = requests.pop();
+                let chunk = (reader.read(|blocks| blocks.read_chunk(height, position))).flatten();
+                let byte_count = chunk.as_ref().map_or(0, |c| c.transfers.as_bytes().len());
+                let (sender, message) = match chunk {
+                    Some(chunk) => (&bulk, Message::BlockChunk(Arc::new(chunk))),
+                    None => (&control, Message::BlockUnavailable(height)),
+                };
+                sender.send(Destination::Peer(ValidatorIndex(peer as u16)), message);
+                sender.flush();
+                read_bytes.inc_by(byte_count as u64);
+                limiter.charge(Instant::now(), REQUEST_COST + byte_count);
+                std::thread::sleep(limiter.get_delay(Instant::now()));
+            }
+        })?;
+        Ok(server)
+    }
+
+    /// Queues the request, or drops it if `peer` has too many queued.
+    pub fn request_chunk(&self, peer: ValidatorIndex, height: Height, position: u32) {
+        self.requests.try_push(peer.as_usize(), (height, position));
+    }
+}

@@ -1,0 +1,35 @@
+//! The threads around `morrow-storage`.
+
+mod block_server;
+mod logs;
+mod reader;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use morrow_storage::{FileDisk, Opened, Options};
+use morrow_types::{Network, ValidatorIndex};
+
+pub use self::block_server::BlockServer;
+pub use self::logs::{spawn_data_log, spawn_vote_log};
+pub use self::reader::Reader;
+use crate::{MIB, Setup};
+
+pub fn initialize(directory: &Path, network: &Network, index: ValidatorIndex) -> Result<()> {
+    morrow_storage::initialize(FileDisk::open(directory)?, network, index)
+        .with_context(|| format!("cannot initialize {}", directory.display()))
+}
+
+/// Opens the data directory, which `disk` has locked.
+pub fn open(disk: FileDisk, setup: &Setup) -> Result<Opened> {
+    let (directory, limits) = (&setup.config.data_directory, &setup.config.limits);
+    let to_bytes = |mib: u32| u64::from(mib) * MIB as u64;
+    let options = Options {
+        retention_ms: setup.config.get_retention_ms(),
+        warn_free_bytes: limits.disk_warning_mib.map(to_bytes),
+        stop_free_bytes: limits.disk_stop_mib.map(to_bytes),
+        ..Options::default()
+    };
+    morrow_storage::open(disk, &setup.network, setup.index, options)
+        .with_context(|| format!("cannot open data directory {}", directory.display()))
+}

@@ -1,0 +1,85 @@
+//! Reads of stored blocks that report damage to the machine, and the periodic checks of the disk.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use morrow_core::Input;
+use morrow_storage::{BlockReader, ScrubCursor, SpaceLevel, StorageError};
+
+use crate::MIB;
+use crate::driver::InputSender;
+use crate::metrics::Metrics;
+
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(600);
+const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Without this pause, a short history would be scrubbed continuously.
+const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(3_600);
+
+#[derive(Clone)]
+pub struct Reader {
+    pub blocks: BlockReader,
+    pub inputs: InputSender,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Reader {
+    /// Runs `operation`. Returns `None` if it fails, and then has any damaged block repaired.
+    pub fn read<T>(
+        &self,
+        operation: impl FnOnce(&BlockReader) -> Result<T, StorageError>,
+    ) -> Option<T> {
+        match operation(&self.blocks) {
+            Ok(value) => return Some(value),
+            Err(StorageError::Damaged(height)) => {
+                tracing::warn!(
+                    height = height.0,
+                    "stored block is damaged; fetching it again"
+                );
+                self.metrics.damaged_reads.inc();
+                self.inputs.send(Input::BlockDamaged(height));
+            }
+            Err(error) => tracing::error!(%error, "cannot read stored blocks"),
+        }
+        None
+    }
+
+    /// Verifies all stored blocks from the newest to the oldest, repeatedly.
+    pub fn scrub_blocks(&self, mib_per_second: u32) -> ! {
+        let mut cursor = ScrubCursor::default();
+        loop {
+            let pass_count = cursor.get_pass_count();
+            self.read(|blocks| blocks.scrub(&mut cursor, mib_per_second as usize * MIB));
+            std::thread::sleep(match cursor.get_pass_count() > pass_count {
+                true => SCRUB_PASS_INTERVAL,
+                false => SCRUB_STEP_INTERVAL,
+            });
+        }
+    }
+
+    /// Warns while space is low, and fails once it is exhausted.
+    pub async fn monitor_space(&self) -> Result<()> {
+        let mut warned_at: Option<Instant> = None;
+        loop {
+            let (level, space) = self.blocks.check_space()?;
+            self.metrics.disk_free_bytes.set(space.free_bytes as i64);
+            self.metrics.disk_total_bytes.set(space.total_bytes as i64);
+            let free_mib = space.free_bytes / MIB as u64;
+            match level {
+                SpaceLevel::Sufficient => {}
+                SpaceLevel::Low => {
+                    if warned_at.is_none_or(|time| time.elapsed() >= SPACE_WARNING_INTERVAL) {
+                        tracing::warn!(free_mib, "the data directory's disk is filling up");
+                        warned_at = Some(Instant::now());
+                    }
+                }
+                SpaceLevel::Exhausted => bail!(
+                    "the data directory's disk has {free_mib} MiB free, below \
+                     limits.disk_stop_mib; add space or set retention_hours, then restart"
+                ),
+            }
+            tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! `morrow devnet`.
+
+use anyhow::{Result, bail};
+use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
+use morrow_types::Genesis;
+
+use crate::network::NetworkArguments;
+use crate::network::cluster::Cluster;
+use crate::network::process::{listen_for_stop_signal, run_on_main_thread};
+use crate::output::{UsageError, print_line};
+
+/// Run every validator of a development network as its own process, until interrupted
+///
+/// It writes the network as `init` does, or reuses DIR if that holds one. Each validator's
+/// directory gets validator.log and validator.pid. The others continue if one is killed.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let network = &arguments.network;
+    let validator_count = prepare_network(network)?;
+    let honest_count = validator_count;
+    let commands = vec![vec!["validator".to_owned()]; honest_count];
+    run_on_main_thread(async {
+        let stop_signal = listen_for_stop_signal()?;
+        let mut cluster = Cluster::start(&network.directory, &commands)?;
+        let result = tokio::select! {
+            biased;
+            () = stop_signal => Ok(()),
+            result = supervise_cluster(&mut cluster, network, honest_count) => result,
+        };
+        cluster.stop().await;
+        result
+    })
+}
+
+/// Writes the network, or checks that the existing one agrees with the flags. Returns its size.
+fn prepare_network(arguments: &NetworkArguments) -> Result<usize> {
+    let genesis_path = arguments.directory.join(GENESIS_FILE_NAME);
+    if !genesis_path.exists() {
+        return Ok(arguments.write_development_network()?.validators.len());
+    }
+    let (genesis, _) = Genesis::load(&genesis_path)?;
+    let (count, parameters) = (genesis.validators.len(), genesis.parameters);
+    let base_port = load_config(arguments, 0)?.peer.listen.port();
+    if arguments.validators.is_some_and(|flag| usize::from(flag) != count)
+        || arguments.base_port.is_some_and(|flag| flag != base_port)
+        || arguments.override_parameters(parameters) != parameters
+    {
+        bail!(UsageError(format!(
+            "{} already holds a network with --validators {count} --base-port {base_port} \
+             --block-interval-ms {} --delay-bound-ms {} --transfer-lifetime-ms {}; \
+             omit the flags that differ, or choose another directory",
+            arguments.directory.display(),
+            parameters.block_interval_ms,
+            parameters.delay_bound_ms,
+            parameters.transfer_lifetime_ms,
+        )));
+    }
+    Ok(count)
+}
+
+fn load_config(arguments: &NetworkArguments, index: usize) -> Result<Config> {
+    Config::load(&get_validator_directory(&arguments.directory, index).join(CONFIG_FILE_NAME))
+}
+
+/// Returns only on a failure.
+async fn supervise_cluster(
+    cluster: &mut Cluster,
+    arguments: &NetworkArguments,
+    honest_count: usize,
+) -> Result<()> {
+    cluster.write_pid_files()?;
+    for (index, process_id) in cluster.process_ids.iter().enumerate() {
+        let Config { api, http, .. } = load_config(arguments, index)?;
+        let scheme = if api.tls.is_some() { "https" } else { "http" };
+        let role = if index < honest_count { "" } else { "  hostile" };
+        print_line(format_args!(
+            "validator {index}  pid {process_id}  gRPC {scheme}://{}  status http://{}{role}",
+            api.listen, http.listen
+        ))?;
+    }
+    cluster.wait_until_ready(honest_count).await?;
+    print_line("The network is ready. Press Ctrl-C to stop it.")?;
+    loop {
+        let (index, status) = cluster.wait_for_exit().await?;
+        let log = cluster.get_log_path(index);
+        tracing::warn!(index, %status, log = %log.display(), "validator exited");
+    }
+}

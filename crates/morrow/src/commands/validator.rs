@@ -1,0 +1,26 @@
+//! `morrow validator`.
+
+use morrow_core::Validator;
+
+use crate::network::process::NodeArguments;
+
+/// Run one validator in the foreground
+///
+/// It serves gRPC for clients, and /healthz, /readyz, /metrics and a status page over HTTP.
+/// SIGTERM or SIGINT stops it cleanly.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Distrust the vote log, as is required after the data directory was restored from a backup
+    #[arg(long)]
+    recover: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.node.run_machine(|setup, restored, now| {
+        let config = setup.create_core_config(arguments.recover);
+        let validator = Validator::new(config, setup.signer.clone(), restored, now);
+        Ok(Box::new(validator))
+    })
+}

@@ -1,0 +1,85 @@
+//! What the commands that create or run validators share.
+
+pub mod cluster;
+pub mod process;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::value_parser;
+use morrow_crypto::Bls;
+use morrow_node::{NetworkLayout, ValidatorKeys, read_hosts_file};
+use morrow_types::{Genesis, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, get_quorum};
+
+use crate::output::UsageError;
+
+const DEFAULT_BASE_PORT: u16 = 7000;
+
+/// The flags that describe a new network.
+#[derive(Default, clap::Args)]
+pub struct NetworkArguments {
+    /// The number of validators, from 4 to 300 [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(MIN_VALIDATORS as i64..=MAX_VALIDATORS as i64))]
+    pub validators: Option<u16>,
+    /// The network directory
+    #[arg(long, value_name = "DIR")]
+    pub directory: PathBuf,
+    /// Validator I uses port P+3I for peers, P+3I+1 for gRPC and P+3I+2 for HTTP [default: 7000]
+    #[arg(long, value_name = "P")]
+    pub base_port: Option<u16>,
+    /// One host name or IP address per line and validator. The API then uses mutual TLS
+    #[arg(long, value_name = "FILE")]
+    pub hosts: Option<PathBuf>,
+    /// The time between blocks [default: 1000]
+    #[arg(long, value_name = "MS")]
+    pub block_interval_ms: Option<u64>,
+    /// The bound on one message delay, including signature checks and a disk sync [default: 100]
+    #[arg(long, value_name = "MS")]
+    pub delay_bound_ms: Option<u64>,
+    /// How long after its creation a transfer can be ordered [default: 300000]
+    #[arg(long, value_name = "MS")]
+    pub transfer_lifetime_ms: Option<u64>,
+}
+
+impl NetworkArguments {
+    pub fn get_validator_count(&self) -> usize {
+        self.validators.map_or(MIN_VALIDATORS, usize::from)
+    }
+
+    /// Returns the validated protocol parameters.
+    pub fn get_parameters(&self) -> Result<Parameters> {
+        let parameters = self.override_parameters(Parameters::default());
+        (parameters.validate()).map_err(|error| UsageError(error.to_string()))?;
+        Ok(parameters)
+    }
+
+    /// Returns `base` with the values of the flags that were given.
+    pub fn override_parameters(&self, base: Parameters) -> Parameters {
+        Parameters {
+            block_interval_ms: self.block_interval_ms.unwrap_or(base.block_interval_ms),
+            delay_bound_ms: self.delay_bound_ms.unwrap_or(base.delay_bound_ms),
+            transfer_lifetime_ms: (self.transfer_lifetime_ms).unwrap_or(base.transfer_lifetime_ms),
+            ..base
+        }
+    }
+
+    /// Reads the hosts file, if any, and returns the addresses of the network.
+    pub fn create_layout(&self) -> Result<NetworkLayout> {
+        let hosts = self.hosts.as_deref().map(read_hosts_file).transpose()?;
+        let base_port = self.base_port.unwrap_or(DEFAULT_BASE_PORT);
+        NetworkLayout::new(self.get_validator_count(), base_port, hosts)
+            .map_err(|error| UsageError(error.to_string()).into())
+    }
+
+    /// Deals keys and writes the network directory.
+    pub fn write_development_network(&self) -> Result<Genesis> {
+        let (parameters, layout) = (self.get_parameters()?, self.create_layout()?);
+        let count = self.get_validator_count();
+        let (genesis, keys) =
+            Genesis::deal::<Bls>(count, get_quorum(count), parameters, rand::random());
+        let keys = keys.identities.into_iter().zip(keys.shares);
+        let keys = keys.map(|(identity, share)| ValidatorKeys { identity, share });
+        layout.write_network(&self.directory, &genesis, keys)?;
+        Ok(genesis)
+    }
+}
