@@ -6,6 +6,7 @@
 mod client;
 mod commands;
 mod logging;
+mod network;
 mod output;
 
 use std::process::ExitCode;
@@ -35,6 +36,11 @@ macro_rules! define_commands {
 }
 
 define_commands! {
+    Demo => demo,
+    Init => init,
+    Validator => validator,
+    Devnet => devnet,
+    Evidence => evidence,
     Bench => bench,
     Receipt => receipt,
     Verify => verify,

@@ -45,7 +45,9 @@ pub fn run(Arguments { validators }: Arguments) -> Result<()> {
             ..NetworkArguments::default()
         };
         let quorum = network.write_development_network()?.to_network().quorum;
-        print_line(format_args!("Starting {validators} validator processes (quorum {quorum})"))?;
+        print_line(format_args!(
+            "Starting {validators} validator processes (quorum {quorum})"
+        ))?;
         let commands = vec![vec!["validator".to_owned()]; validators.into()];
         let mut cluster = Cluster::start(directory.path(), &commands)?;
         let result = tokio::select! {
@@ -77,7 +79,14 @@ async fn run_steps(cluster: &mut Cluster, directory: &Path) -> Result<()> {
     print_line(format_args!(
         "\nSending {LOAD_RATE} transfers a second for {LOAD_SECONDS} s, and verifying every receipt"
     ))?;
-    let flags = ["load", "--rate", LOAD_RATE, "--duration", LOAD_SECONDS, "--directory"];
+    let flags = [
+        "load",
+        "--rate",
+        LOAD_RATE,
+        "--duration",
+        LOAD_SECONDS,
+        "--directory",
+    ];
     let flags = flags.iter().map(Path::new).chain([directory]);
     let arguments = load::Arguments::try_parse_from(flags)?;
     let report = tokio::task::spawn_blocking(move || load::measure(&arguments)).await??;

@@ -46,7 +46,9 @@ fn prepare_network(arguments: &NetworkArguments) -> Result<usize> {
     let (genesis, _) = Genesis::load(&genesis_path)?;
     let (count, parameters) = (genesis.validators.len(), genesis.parameters);
     let base_port = load_config(arguments, 0)?.peer.listen.port();
-    if arguments.validators.is_some_and(|flag| usize::from(flag) != count)
+    if arguments
+        .validators
+        .is_some_and(|flag| usize::from(flag) != count)
         || arguments.base_port.is_some_and(|flag| flag != base_port)
         || arguments.override_parameters(parameters) != parameters
     {
@@ -77,7 +79,11 @@ async fn supervise_cluster(
     for (index, process_id) in cluster.process_ids.iter().enumerate() {
         let Config { api, http, .. } = load_config(arguments, index)?;
         let scheme = if api.tls.is_some() { "https" } else { "http" };
-        let role = if index < honest_count { "" } else { "  hostile" };
+        let role = if index < honest_count {
+            ""
+        } else {
+            "  hostile"
+        };
         print_line(format_args!(
             "validator {index}  pid {process_id}  gRPC {scheme}://{}  status http://{}{role}",
             api.listen, http.listen

@@ -68,7 +68,11 @@ impl Record {
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.step {
         Step::Export { config } => export_evidence(&config),
-        Step::Verify { genesis, file, json } => verify_file(&genesis, &file, json),
+        Step::Verify {
+            genesis,
+            file,
+            json,
+        } => verify_file(&genesis, &file, json),
     }
 }
 
@@ -86,15 +90,25 @@ fn verify_file(genesis_path: &Path, path: &Path, is_json: bool) -> Result<()> {
     let keys = KeySet::<Bls>::new(&genesis.threshold, &genesis.get_identities())?;
     let text = read_text_file(path)?;
     ensure!(!text.trim().is_empty(), "{} holds no proof", path.display());
-    for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
-        let Record { validator, offense, .. } = verify_record(line, &network, &keys)
+    for (number, line) in (1..)
+        .zip(text.lines())
+        .filter(|(_, line)| !line.trim().is_empty())
+    {
+        let Record {
+            validator, offense, ..
+        } = verify_record(line, &network, &keys)
             .with_context(|| format!("line {number} of {} proves nothing", path.display()))?;
         let member = &genesis.validators[validator.as_usize()];
         if is_json {
             let identity = member.identity;
-            print_json(&serde_json::json!({"validator": validator, "identity": identity, "offense": offense}))?;
+            print_json(
+                &serde_json::json!({"validator": validator, "identity": identity, "offense": offense}),
+            )?;
         } else {
-            print_line(format_args!("validator {validator} ({:?}): {offense} is proven", member.name))?;
+            print_line(format_args!(
+                "validator {validator} ({:?}): {offense} is proven",
+                member.name
+            ))?;
         }
     }
     Ok(())

@@ -2,9 +2,14 @@
 
 pub mod bench;
 pub mod completions;
+pub mod demo;
+pub mod devnet;
+pub mod evidence;
 pub mod follow;
+pub mod init;
 pub mod receipt;
 pub mod status;
+pub mod validator;
 pub mod verify;
 #[cfg(feature = "simulation")]
 pub mod sim;
