@@ -1,0 +1,88 @@
+groups:
+  - name: morrow
+    rules:
+      - alert: MorrowDown
+        expr: up{job="morrow"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The validator does not answer. Its last log line names the cause.
+      - alert: MorrowNotReady
+        expr: morrow_ready == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The validator has no recent block or is catching up. Its status page lists the missing votes.
+      - alert: MorrowNotVoting
+        expr: morrow_voting == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The validator casts no votes. Its status page says what it is waiting for.
+      - alert: MorrowTwin
+        expr: morrow_twin == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Another process votes with this validator's key. Stop one of them.
+      - alert: MorrowPeerTwin
+        expr: morrow_peer_twins > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Two processes use the key of a peer. The status page names it.
+      - alert: MorrowQuorumAtRisk
+        expr: morrow_connected_peers + 1 - morrow_quorum < (morrow_validators - morrow_quorum) / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over half of the tolerated number of validators is disconnected.
+      - alert: MorrowOffender
+        expr: morrow_offenders > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A validator misbehaved. Export the evidence.
+      - alert: MorrowSlowReceipts
+        expr: histogram_quantile(0.99, rate(morrow_receipt_seconds_bucket[5m])) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of receipts take more than 2 s.
+      - alert: MorrowClientsRefused
+        expr: sum without (result) (rate(morrow_results_total{result="busy"}[5m])) > 0.05 * sum without (result) (rate(morrow_results_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of requests are answered with busy.
+      - alert: MorrowGuardedViews
+        expr: increase(morrow_guarded_views_total[10m]) > 0.1 * delta(morrow_view[10m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of views follow three failed ones. Leaders are hostile, or delays exceed delay_bound_ms.
+      - alert: MorrowSlowVoteLog
+        expr: histogram_quantile(0.99, rate(morrow_sync_seconds_bucket{log="vote"}[5m])) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of vote log syncs take more than 25 ms, which delays votes.
+      - alert: MorrowDiskFilling
+        expr: predict_linear(morrow_disk_free_bytes[1h], 3 * 86400) < 0 or morrow_disk_free_bytes < 0.1 * morrow_disk_total_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk is over 90% full, or will be full within three days. Add space or set retention_hours.
+      - alert: MorrowDiskNearlyFull
+        expr: morrow_disk_free_bytes < 0.02 * morrow_disk_total_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: The disk is over 98% full. The validator stops before it is full.
+      - alert: MorrowDamagedBlocks
+        expr: increase(morrow_damaged_reads_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Stored blocks were damaged and are fetched again. Check the disk.
+      - alert: MorrowHistoryIncomplete
+        expr: morrow_missing_blocks > 0 and delta(morrow_missing_blocks[15m]) >= 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Blocks are missing and no peer provides them.
