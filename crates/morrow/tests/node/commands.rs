@@ -1,0 +1,80 @@
+//! `demo`, `devnet`, `attack`, `evidence` and `completions`.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+/// Kills the devnet if a test fails.
+struct Devnet(Child);
+
+impl Devnet {
+    fn start(network: &TestNetwork, flags: &[&str]) -> Self {
+        let mut command = network.create_network_command("devnet");
+        let mut child = command.args(flags).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("is ready")));
+        Self(child)
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn demo_verifies_receipts_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = create_command(&["demo"])
+        .env("TMPDIR", directory.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("verifies offline"));
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn devnet_survives_a_killed_child_and_leaves_no_process() {
+    let network = TestNetwork::reserve();
+    let is_stopped = |index| network.get_http(index, "/healthz").is_none();
+    let devnet = Devnet::start(&network, &[]);
+    let process_id = fs::read_to_string(network.get_path(1, "validator.pid")).unwrap();
+    send_signal(process_id.trim().parse().unwrap(), Signal::KILL);
+    wait_until("validator 1 has exited", || is_stopped(1));
+    let height = get_max_height(&network.submit_transfers(10, 0).await);
+    let blocks = network.read_blocks(0, height);
+    drop(devnet);
+    wait_until("SIGKILL has stopped every child", || {
+        (0..VALIDATOR_COUNT).all(is_stopped)
+    });
+
+    let mut other_size = network.create_network_command("devnet");
+    let output = other_size.args(["--validators", "5"]).output().unwrap();
+    assert_failure(&output, 2, "already holds a network with --validators 4");
+    let mut devnet = Devnet::start(&network, &[]);
+    assert_eq!(network.read_blocks(2, height), blocks);
+    send_signal(devnet.0.id(), Signal::TERM);
+    assert!(devnet.0.wait().unwrap().success());
+    assert!((0..VALIDATOR_COUNT).all(is_stopped));
+}
+
+#[test]
+fn devnet_reports_why_a_validator_did_not_start() {
+    let network = TestNetwork::reserve();
+    let _listener = std::net::TcpListener::bind(network.get_address(2, 1)).unwrap();
+    let output = network.create_network_command("devnet").output().unwrap();
+    assert_failure(&output, 1, "validator 2 did not start: cannot listen on");
+}
+
+#[test]
+fn completions_name_the_subcommands() {
+    let output = create_command(&["completions", "bash"]).output().unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().contains("devnet"));
+}
