@@ -88,13 +88,15 @@ impl<C> Submitter<C> {
         self.known_height = self.known_height.max(height);
         let attempt = self.end_attempt(tag);
         let link = &mut self.links[from.as_usize()];
-        link.widen_window();
+        link.widen_window(now, 2 * self.config.attempt_timeout);
         if let Some(attempt) =
             attempt.filter(|attempt| attempt.validator == from && height > attempt.known_height)
         {
             let is_on_time = now <= attempt.sent_at + self.config.attempt_timeout;
             link.record_delivery(now, attempt.sent_at, is_on_time);
-            self.frontier.record_delivery(now, attempt.sent_at);
+            if is_on_time {
+                self.frontier.record_delivery(now, attempt.sent_at);
+            }
         }
         let to_outcome = if has_same_contents {
             Outcome::Acknowledged

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 /// The fewest transfers that may be in flight to a validator that said `busy`.
 const MIN_WINDOW: usize = 64;
-/// Each receipt widens the window by this much, so it quadruples with every block.
-const WINDOW_GROWTH: usize = 3;
+/// Soon after a refusal, each receipt widens the window by this much, to keep refusals rare.
+const SLOW_WINDOW_GROWTH: f64 = 0.125;
+/// Later, each receipt widens it by this much, so it quadruples with every block.
+const FAST_WINDOW_GROWTH: f64 = 3.0;
 /// A suspension doubles with each repetition, up to 2 to this power.
 const MAX_SUSPENSION_EXPONENT: u32 = 8;
 /// A pause doubles with each refusal that no receipt follows, up to 2 to this power.
@@ -44,10 +46,14 @@ pub struct Link {
     /// The number of attempts that are not obsolete.
     pub in_flight_count: usize,
     /// The time of the latest receipt for a newly ordered transfer.
-    pub delivered_at: Option<Duration>,
+    delivered_at: Option<Duration>,
     /// The latest send time among those transfers.
-    pub delivered_sent_at: Duration,
-    window: usize,
+    delivered_sent_at: Duration,
+    /// The latest send time among those that it delivered on time.
+    pub on_time_sent_at: Duration,
+    /// When one transfer of its backlog was last resent, to compare it with another validator.
+    compared_at: Duration,
+    window: f64,
     paused_until: Duration,
     pause_count: u32,
     suspension: Option<Suspension>,
@@ -65,7 +71,9 @@ impl Link {
             in_flight_count: 0,
             delivered_at: None,
             delivered_sent_at: Duration::ZERO,
-            window: usize::MAX,
+            on_time_sent_at: Duration::ZERO,
+            compared_at: Duration::ZERO,
+            window: f64::INFINITY,
             paused_until: Duration::ZERO,
             pause_count: 0,
             suspension: None,
@@ -97,12 +105,28 @@ impl Link {
     }
 
     pub fn has_capacity(&self, now: Duration) -> bool {
-        self.in_flight_count < self.window && now >= self.paused_until
+        (self.in_flight_count as f64) < self.window && now >= self.paused_until
     }
 
     pub fn has_delivered_within(&self, now: Duration, period: Duration) -> bool {
         self.delivered_at
             .is_some_and(|delivered_at| now.saturating_sub(delivered_at) <= period)
+    }
+
+    /// A lane is first in, first out, so steady receipts for transfers no newer than `sent_at`
+    /// mean a backlog rather than censorship.
+    pub fn has_backlog(&self, now: Duration, sent_at: Duration, period: Duration) -> bool {
+        self.has_delivered_within(now, period) && self.delivered_sent_at <= sent_at
+    }
+
+    /// Returns true once a `period`. A client that uses one validator learns only by resending a
+    /// transfer of its backlog whether another would be faster.
+    pub fn start_comparison(&mut self, now: Duration, period: Duration) -> bool {
+        let is_due = now >= self.compared_at + period;
+        if is_due {
+            self.compared_at = now;
+        }
+        is_due
     }
 
     /// Suspends it for a failure on the attempt sent at `sent_at`, and returns whether that is a
@@ -135,16 +159,21 @@ impl Link {
 
     /// Limits the transfers in flight to those that it has admitted, and pauses new ones.
     pub fn record_refusal(&mut self, now: Duration, base: Duration) {
-        self.window = self.in_flight_count.max(MIN_WINDOW);
+        self.window = self.in_flight_count.max(MIN_WINDOW) as f64;
         if now >= self.paused_until {
             self.paused_until = now + base * (1 << self.pause_count.min(MAX_PAUSE_EXPONENT));
             self.pause_count = self.pause_count.saturating_add(1);
         }
     }
 
-    /// Records any receipt.
-    pub fn widen_window(&mut self) {
-        self.window = self.window.saturating_add(WINDOW_GROWTH);
+    /// Records any receipt. Growth is slow for `slow_period` after a pause.
+    pub fn widen_window(&mut self, now: Duration, slow_period: Duration) {
+        let is_slow = now < self.paused_until + slow_period;
+        self.window += if is_slow {
+            SLOW_WINDOW_GROWTH
+        } else {
+            FAST_WINDOW_GROWTH
+        };
         self.pause_count = 0;
     }
 
@@ -152,11 +181,14 @@ impl Link {
     pub fn record_delivery(&mut self, now: Duration, sent_at: Duration, is_on_time: bool) {
         self.delivered_at = Some(now);
         self.delivered_sent_at = self.delivered_sent_at.max(sent_at);
-        if is_on_time
-            && self
-                .suspension
-                .take_if(|suspension| sent_at > suspension.since)
-                .is_some()
+        if !is_on_time {
+            return;
+        }
+        self.on_time_sent_at = self.on_time_sent_at.max(sent_at);
+        if self
+            .suspension
+            .take_if(|suspension| sent_at > suspension.since)
+            .is_some()
         {
             self.restored_at = now;
         }

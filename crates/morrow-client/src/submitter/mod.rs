@@ -113,8 +113,8 @@ pub struct Submitter<C> {
     /// By tag. Tags ascend, so the first entry is the next to time out.
     pending: BTreeMap<u64, Pending<C>>,
     next_tag: u64,
-    /// Tags to send as soon as a validator can take them.
-    waiting: VecDeque<u64>,
+    /// Tags to send as soon as a validator can take them, oldest first.
+    waiting: BTreeSet<u64>,
     /// Tags to move to `waiting`, by time.
     delayed: BTreeSet<(Duration, u64)>,
     outputs: VecDeque<Output<C>>,
@@ -123,6 +123,8 @@ pub struct Submitter<C> {
     known_height: Height,
     frontier: Frontier,
     budget: RetryBudget,
+    /// Transfers recently had to wait because every healthy validator was full.
+    overloaded_until: Duration,
     ticked_at: Duration,
     statistics: Statistics,
 }
@@ -151,13 +153,14 @@ impl<C> Submitter<C> {
             links: links.collect(),
             pending: BTreeMap::new(),
             next_tag: 0,
-            waiting: VecDeque::new(),
+            waiting: BTreeSet::new(),
             delayed: BTreeSet::new(),
             outputs: VecDeque::new(),
             cursor: 0,
             known_height: Height(0),
             frontier: Frontier::default(),
             budget: RetryBudget::new(),
+            overloaded_until: now,
             ticked_at: now,
             statistics: Statistics::default(),
         }
@@ -192,7 +195,7 @@ impl<C> Submitter<C> {
             cause: UnknownCause::Unreachable,
         };
         self.pending.insert(self.next_tag, pending);
-        self.waiting.push_back(self.next_tag);
+        self.waiting.insert(self.next_tag);
         self.next_tag += 1;
         self.budget.add_submission();
     }
@@ -262,6 +265,7 @@ impl<C> Submitter<C> {
 
     fn finish(&mut self, tag: u64, outcome: Outcome) {
         self.end_attempt(tag);
+        self.waiting.remove(&tag);
         if let Some(Pending { context, .. }) = self.pending.remove(&tag) {
             self.outputs.push_back(Output::Done { context, outcome });
         }

@@ -32,13 +32,10 @@ impl<C> Submitter<C> {
 
     /// Sends the first waiting transfer that a validator can take.
     pub(super) fn send_next_waiting(&mut self, now: Duration) {
-        while let Some(&tag) = self.waiting.front() {
-            let Some(pending) = self.pending.get(&tag) else {
-                self.waiting.pop_front();
-                continue;
-            };
+        while let Some(&tag) = self.waiting.first() {
+            let pending = &self.pending[&tag];
             if let Some(validator) = self.choose_validator(now, pending) {
-                self.waiting.pop_front();
+                self.waiting.pop_first();
                 return self.send(now, tag, validator);
             }
             if self
@@ -48,7 +45,7 @@ impl<C> Submitter<C> {
                 return;
             }
             // Only this transfer is blocked: every available validator has said that it expired.
-            self.waiting.pop_front();
+            self.waiting.pop_first();
             self.delayed
                 .insert((now + self.config.attempt_timeout, tag));
         }
@@ -195,7 +192,9 @@ impl<C> Submitter<C> {
             .attempt_count
             .saturating_sub(pending.expired_by.len() as u32);
         match failure_count.checked_sub(IMMEDIATE_ATTEMPT_COUNT) {
-            None => self.waiting.push_front(tag),
+            None => {
+                self.waiting.insert(tag);
+            }
             Some(exponent) => {
                 let delay = delay_bound * (1 << exponent.min(MAX_BACKOFF_EXPONENT));
                 self.delayed.insert((now + delay, tag));
@@ -211,8 +210,7 @@ impl<C> Submitter<C> {
         } else {
             UnknownCause::Unreachable
         };
-        // Retries go to the front of the queue, so the oldest is added last.
-        for attempt in std::mem::take(&mut link.attempts).into_iter().rev() {
+        for attempt in std::mem::take(&mut link.attempts) {
             if self.is_awaited(&attempt) {
                 self.retry(now, attempt.tag, cause);
             }

@@ -2,7 +2,7 @@
 //!
 //! A stalled or overloaded network delays every validator alike, and resending then only adds
 //! load. So a validator is blamed, and its transfers are resent freely, only once it is overtaken:
-//! a transfer that was sent later has its receipt. Other resends draw on a small budget.
+//! a transfer that was sent later has its receipt on time. Other resends draw on a small budget.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,14 +11,23 @@ use morrow_api::HEARTBEAT_INTERVAL;
 use morrow_types::ValidatorIndex;
 
 use super::Submitter;
+use super::link::Link;
 use crate::{Outcome, UnknownCause};
 
-/// A validator that still delivers older transfers keeps one for this many attempt timeouts.
+/// An overtaken validator that still delivers older transfers keeps one for this many attempt
+/// timeouts.
 const BACKLOG_TIMEOUT_FACTOR: u32 = 4;
 /// Honest validators deliver the receipts of one block within this many Δ of each other.
 const RECEIPT_SPREAD: u32 = 3;
 
-/// Tracks the latest send time among the transfers that have a receipt.
+/// What to do with the attempts at one validator.
+enum Verdict {
+    Wait,
+    ResendOne,
+    ResendAll,
+}
+
+/// Tracks the latest send time among the transfers whose receipt came on time.
 #[derive(Debug, Default)]
 pub struct Frontier {
     /// `(received_at, sent_at)` of recent advances, ascending in both.
@@ -102,9 +111,20 @@ impl<C> Submitter<C> {
         self.frontier
             .settle(now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound()));
         self.finish_timed_out(now);
+        let is_waiting = |tag| now > self.pending[tag].submitted_at + self.get_tick_interval();
+        if self.waiting.first().is_some_and(is_waiting)
+            && self
+                .links
+                .iter()
+                .any(|link| !link.has_capacity(now) && self.is_healthy(now, link))
+        {
+            self.overloaded_until = now + 2 * self.config.attempt_timeout;
+        }
         while let Some(&(_, tag)) = self.delayed.first().filter(|(due_at, _)| *due_at <= now) {
             self.delayed.pop_first();
-            self.waiting.push_back(tag);
+            if self.pending.contains_key(&tag) {
+                self.waiting.insert(tag);
+            }
         }
         let has_healthy = self.count_healthy_validators(now) > 0;
         // The start rotates, so that no validator's transfers always get the last of the budget.
@@ -127,39 +147,51 @@ impl<C> Submitter<C> {
     }
 
     fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex) {
-        let timeout = self.config.attempt_timeout;
         while let Some(&attempt) = self.links[validator.as_usize()].attempts.front() {
             if self.is_awaited(&attempt) {
-                let age = now.saturating_sub(attempt.sent_at);
-                if age < timeout {
-                    return;
+                match self.judge_attempt(now, validator, attempt.sent_at) {
+                    Verdict::Wait => return,
+                    Verdict::ResendOne => self.retry(now, attempt.tag, UnknownCause::NoAnswer),
+                    Verdict::ResendAll => return self.retry_all(now, validator),
                 }
-                let is_overtaken =
-                    self.frontier.settled_sent_at > attempt.sent_at + self.get_delay_bound();
-                if is_overtaken {
-                    self.suspend(now, validator, attempt.sent_at, false);
-                }
-                // A lane is first in, first out, so steady receipts for older transfers mean a backlog.
-                let link = &self.links[validator.as_usize()];
-                let is_backlog = link.has_delivered_within(now, timeout)
-                    && link.delivered_sent_at <= attempt.sent_at
-                    && age < timeout * BACKLOG_TIMEOUT_FACTOR;
-                if is_backlog
-                    || !(is_overtaken && self.has_faster_validator(now, attempt.sent_at)
-                        || self.budget.take_token())
-                {
-                    return;
-                }
-                self.retry(now, attempt.tag, UnknownCause::NoAnswer);
             }
             self.links[validator.as_usize()].attempts.pop_front();
         }
     }
 
-    /// Returns whether a healthy validator has delivered a transfer sent after `sent_at`.
-    fn has_faster_validator(&self, now: Duration, sent_at: Duration) -> bool {
-        self.links
-            .iter()
-            .any(|link| link.delivered_sent_at > sent_at && self.is_healthy(now, link))
+    /// Judges the oldest attempt at `validator`. It may suspend the validator or charge the budget.
+    fn judge_attempt(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        sent_at: Duration,
+    ) -> Verdict {
+        let timeout = self.config.attempt_timeout;
+        let is_backlog = self.links[validator.as_usize()].has_backlog(now, sent_at, timeout);
+        if now < sent_at + timeout || (is_backlog && now < self.overloaded_until) {
+            return Verdict::Wait;
+        }
+        if self.frontier.settled_sent_at > sent_at + self.get_delay_bound() {
+            self.suspend(now, validator, sent_at, false);
+            let is_faster =
+                |link: &Link| link.on_time_sent_at > sent_at && self.is_healthy(now, link);
+            if self.links.iter().any(is_faster) {
+                return match is_backlog {
+                    // Its newer transfers would miss one more block while each became overdue.
+                    false => Verdict::ResendAll,
+                    true if now >= sent_at + timeout * BACKLOG_TIMEOUT_FACTOR => Verdict::ResendOne,
+                    true => Verdict::Wait,
+                };
+            }
+        }
+        let is_allowed = match is_backlog {
+            true => self.links[validator.as_usize()].start_comparison(now, timeout),
+            false => self.budget.take_token(),
+        };
+        if is_allowed {
+            Verdict::ResendOne
+        } else {
+            Verdict::Wait
+        }
     }
 }

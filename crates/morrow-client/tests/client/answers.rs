@@ -1,0 +1,280 @@
+//! What the submitter believes, one answer at a time. With 7 validators, f + 1 is 3.
+
+use std::time::Duration;
+
+use morrow_client::{
+    Answer, BusyReason, Input, Outcome, Output, Submitter, SubmitterConfig, UnknownCause,
+};
+use morrow_crypto::Signature;
+use morrow_types::{Parameters, Receipt, Transfer, ValidatorIndex};
+
+use crate::support::{
+    START_UNIX_MS, TestLog, create_fields, get_key, sign_transfer, sign_transfers,
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+struct Script {
+    log: TestLog,
+    submitter: Submitter<()>,
+    now: Duration,
+    recipients: Vec<u16>,
+    outcome: Option<Outcome>,
+}
+
+impl Script {
+    fn new(configure: impl FnOnce(&mut SubmitterConfig)) -> Self {
+        let log = TestLog::new(7, Parameters::default());
+        let mut config = SubmitterConfig::new(&log.network);
+        config.silence_timeout = Duration::MAX;
+        configure(&mut config);
+        let submitter = Submitter::new(log.network, log.verifier.clone(), config, Duration::ZERO);
+        Self {
+            log,
+            submitter,
+            now: Duration::ZERO,
+            recipients: Vec::new(),
+            outcome: None,
+        }
+    }
+
+    fn submit(&mut self, transfer: Transfer) {
+        self.submitter
+            .submit(self.now, START_UNIX_MS, transfer, ValidatorIndex(0), ());
+        self.handle(Input::Tick);
+    }
+
+    fn submit_signed(&mut self, created_ms: u64) -> Transfer {
+        let transfer = sign_transfer(&self.log.network, created_ms, 0);
+        self.submit(transfer.clone());
+        transfer
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.submitter.handle(self.now, input);
+        while let Some(output) = self.submitter.poll_output(self.now) {
+            match output {
+                Output::Send { to, .. } => self.recipients.push(to.0),
+                Output::Done { outcome, .. } => assert_eq!(self.outcome.replace(outcome), None),
+            }
+        }
+    }
+
+    fn answer(&mut self, from: u16, answer: Answer) {
+        self.handle(Input::Answer {
+            from: ValidatorIndex(from),
+            tag: 0,
+            answer,
+        });
+    }
+
+    fn run_until_done(&mut self) {
+        while let Some(deadline) = self.submitter.get_deadline() {
+            self.now = deadline;
+            self.handle(Input::Tick);
+        }
+    }
+
+    /// Orders `transfer` first in a block of five.
+    fn order(&mut self, transfer: Transfer) -> Receipt {
+        let transfers = [vec![transfer], sign_transfers(&self.log.network, 1..5)].concat();
+        self.log
+            .append_block(START_UNIX_MS, &transfers)
+            .get_receipt(0)
+            .unwrap()
+    }
+}
+
+#[test]
+fn altered_receipt_is_refused_and_causes_failover() {
+    let alterations: [fn(&mut Receipt, &TestLog); 7] = [
+        |receipt, _| receipt.position += 1,
+        |receipt, _| receipt.path[0].0[0] ^= 1,
+        |receipt, _| receipt.path.truncate(1),
+        |receipt, _| receipt.certified.header.first_sequence += 1,
+        |receipt, _| receipt.certified.header.height.0 += 1,
+        |receipt, log| receipt.certified.certificate = log.network.initial_seed,
+        |receipt, log| *receipt = log.blocks[0].get_receipt(1).unwrap(),
+    ];
+    for alter in alterations {
+        let mut script = Script::new(|_| {});
+        let transfer = script.submit_signed(START_UNIX_MS);
+        let receipt = script.order(transfer);
+        let mut altered = receipt.clone();
+        alter(&mut altered, &script.log);
+        script.answer(0, Answer::Conflict(altered));
+        assert_eq!(
+            (&script.outcome, &script.recipients[..]),
+            (&None, &[0, 1][..])
+        );
+        script.answer(1, Answer::Receipt(receipt.clone()));
+        assert_eq!(script.outcome, Some(Outcome::Acknowledged(receipt)));
+    }
+}
+
+#[test]
+fn cached_certificate_does_not_cover_another_header_of_its_height() {
+    let mut script = Script::new(|_| {});
+    let mut receipt = script.order(sign_transfer(&script.log.network, START_UNIX_MS, 0));
+    let mut verifier =
+        morrow_client::ReceiptVerifier::new(script.log.network, script.log.verifier.clone());
+    assert!(verifier.verify(&receipt).is_ok());
+    receipt.certified.header.first_sequence += 1;
+    assert!(verifier.verify(&receipt).is_err());
+}
+
+#[test]
+fn contents_decide_between_receipt_and_conflict() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS);
+    let mut fields = create_fields(START_UNIX_MS, 0);
+    fields.amount += 1;
+    let receipt = script.order(fields.sign(&script.log.network, get_key()).unwrap());
+    script.answer(0, Answer::Receipt(receipt.clone()));
+    assert_eq!(script.outcome, Some(Outcome::Conflict(receipt)));
+
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS);
+    let resigned =
+        create_fields(START_UNIX_MS, 0).sign_with(&script.log.network, |_| Signature([9; 64]));
+    let receipt = script.order(resigned.unwrap());
+    script.answer(0, Answer::Conflict(receipt.clone()));
+    assert_eq!(script.outcome, Some(Outcome::Acknowledged(receipt)));
+}
+
+#[test]
+fn expired_needs_three_distinct_validators() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS - HOUR_MS);
+    for from in [0, 0, 1, 1, 0] {
+        script.answer(from, Answer::Expired);
+    }
+    assert_eq!(script.outcome, None);
+    assert_eq!(
+        script.recipients,
+        [0, 1, 2],
+        "the confirmations are requested at once"
+    );
+    script.answer(2, Answer::Expired);
+    assert_eq!(script.outcome, Some(Outcome::Expired));
+}
+
+#[test]
+fn receipt_overrides_false_expired_from_f_validators() {
+    let mut script = Script::new(|_| {});
+    let transfer = script.submit_signed(START_UNIX_MS - HOUR_MS);
+    let receipt = script.order(transfer);
+    script.answer(0, Answer::Expired);
+    script.answer(1, Answer::Expired);
+    script.answer(2, Answer::Receipt(receipt.clone()));
+    assert_eq!(script.outcome, Some(Outcome::Acknowledged(receipt)));
+}
+
+#[test]
+fn premature_expired_does_not_multiply_traffic() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS);
+    script.answer(0, Answer::Expired);
+    assert_eq!(script.recipients, [0, 1]);
+}
+
+#[test]
+fn only_the_trusted_validator_is_believed_alone() {
+    let mut script = Script::new(|config| config.trusted = Some(ValidatorIndex(1)));
+    script.submit_signed(START_UNIX_MS - HOUR_MS);
+    script.answer(0, Answer::Expired);
+    assert_eq!(script.outcome, None);
+    script.answer(1, Answer::Expired);
+    assert_eq!(script.outcome, Some(Outcome::Expired));
+}
+
+#[test]
+fn expired_from_a_short_node_list_is_unknown() {
+    let mut script = Script::new(|config| config.validators.truncate(2));
+    script.submit_signed(START_UNIX_MS - HOUR_MS);
+    script.answer(0, Answer::Expired);
+    script.answer(1, Answer::Expired);
+    assert_eq!(
+        script.outcome,
+        Some(Outcome::Unknown(UnknownCause::UnconfirmedExpiry))
+    );
+}
+
+#[test]
+fn invalid_is_checked_locally() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS);
+    script.answer(0, Answer::Invalid(String::new()));
+    assert_eq!(
+        (&script.outcome, &script.recipients[..]),
+        (&None, &[0, 1][..])
+    );
+
+    let mut script = Script::new(|_| {});
+    let unsigned =
+        create_fields(START_UNIX_MS, 0).sign_with(&script.log.network, |_| Signature([0; 64]));
+    script.submit(unsigned.unwrap());
+    script.answer(0, Answer::Invalid(String::new()));
+    assert_eq!(script.outcome, Some(Outcome::Invalid));
+}
+
+#[test]
+fn timeout_is_unknown_and_names_the_last_obstacle() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS);
+    script.run_until_done();
+    assert_eq!(
+        script.outcome,
+        Some(Outcome::Unknown(UnknownCause::NoAnswer))
+    );
+    assert_eq!(script.now, Duration::from_secs(60));
+    assert_eq!(script.recipients[..7], [0, 1, 2, 3, 4, 5, 6]);
+
+    let mut script = Script::new(|config| config.timeout = Duration::from_secs(1));
+    script.submit_signed(START_UNIX_MS + HOUR_MS);
+    script.answer(0, Answer::Busy(BusyReason::TooEarly));
+    script.run_until_done();
+    assert_eq!(
+        script.outcome,
+        Some(Outcome::Unknown(UnknownCause::Busy(BusyReason::TooEarly)))
+    );
+}
+
+#[test]
+fn transfer_waits_for_a_reconnection() {
+    let mut script = Script::new(|_| {});
+    for validator in script.log.network.iter_validators() {
+        script.handle(Input::Disconnected(validator));
+    }
+    script.submit_signed(START_UNIX_MS);
+    assert!(script.recipients.is_empty());
+    script.handle(Input::Heartbeat {
+        from: ValidatorIndex(5),
+        is_ready: true,
+    });
+    assert_eq!(script.recipients, [5]);
+}
+
+#[test]
+fn unready_validator_is_avoided() {
+    let mut script = Script::new(|_| {});
+    script.handle(Input::Heartbeat {
+        from: ValidatorIndex(0),
+        is_ready: false,
+    });
+    script.submit_signed(START_UNIX_MS);
+    assert_eq!(script.recipients, [1]);
+}
+
+#[test]
+fn stall_of_the_client_is_not_silence_of_a_validator() {
+    let mut script = Script::new(|config| config.silence_timeout = Duration::from_millis(800));
+    script.submit_signed(START_UNIX_MS);
+    script.now = Duration::from_millis(1500);
+    script.handle(Input::Heartbeat {
+        from: ValidatorIndex(3),
+        is_ready: true,
+    });
+    script.handle(Input::Tick);
+    assert_eq!(script.recipients, [0]);
+}

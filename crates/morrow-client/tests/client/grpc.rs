@@ -1,0 +1,258 @@
+//! The asynchronous client against mock servers.
+
+use std::time::Duration;
+
+use morrow_client::{
+    ClientConfig, ClientError, Connector, FollowConfig, Lookup, Outcome, UnknownCause, get_unix_ms,
+};
+use morrow_types::{Height, MAX_MEMO_BYTES};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::support::mock::Behavior::{self, *};
+use crate::support::mock::MockNetwork;
+use crate::support::{create_fields, get_key, sign_transfer, sign_transfers};
+
+const HOUR_MS: u64 = 3_600_000;
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+async fn start_with_first(behavior: Behavior) -> MockNetwork {
+    MockNetwork::start(&[behavior, Honest, Honest, Honest]).await
+}
+
+#[tokio::test]
+async fn submit_and_lookup_survive_each_faulty_validator() {
+    for behavior in [
+        Honest,
+        Unavailable,
+        Frozen,
+        Stalling,
+        FalseExpired,
+        Forging,
+        Pruned,
+    ] {
+        let mock = start_with_first(behavior).await;
+        let client = mock.create_client(ClientConfig::default());
+        let transfer = sign_transfer(&mock.network, get_unix_ms(), 1);
+        let outcome = client.submit(transfer.clone()).await;
+        let transfer = transfer.to_ref();
+        let receipt = mock
+            .log
+            .lock()
+            .unwrap()
+            .find_receipt(transfer.compute_key())
+            .unwrap();
+        assert_eq!(
+            outcome,
+            Outcome::Acknowledged(receipt.clone()),
+            "{behavior:?}"
+        );
+        let lookup = client
+            .get_receipt(transfer.get_sender(), transfer.get_id())
+            .await;
+        assert_eq!(lookup.unwrap(), Lookup::Found(receipt), "{behavior:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn largest_transfers_are_split_into_legal_requests() {
+    let mock = start_with_first(Honest).await;
+    let client = mock.create_client(ClientConfig {
+        max_pending_count: 600,
+        ..ClientConfig::default()
+    });
+    let mut submissions = JoinSet::new();
+    for number in 0..1000 {
+        let mut fields = create_fields(get_unix_ms(), number);
+        fields.memo = vec![0; MAX_MEMO_BYTES];
+        let (client, transfer) = (
+            client.clone(),
+            fields.sign(&mock.network, get_key()).unwrap(),
+        );
+        submissions.spawn(async move { client.submit(transfer).await });
+    }
+    assert!(
+        submissions
+            .join_all()
+            .await
+            .iter()
+            .all(|outcome| matches!(outcome, Outcome::Acknowledged(_)))
+    );
+    assert_eq!(mock.log.lock().unwrap().count_transfers(), 1000);
+}
+
+#[tokio::test]
+async fn absent_transfer_is_expired_only_after_its_lifetime() {
+    let mock = start_with_first(FalseExpired).await;
+    let client = mock.create_client(ClientConfig::default());
+    let current = create_fields(get_unix_ms(), 1);
+    assert_eq!(
+        client
+            .get_receipt(current.sender, current.id)
+            .await
+            .unwrap(),
+        Lookup::NotYetKnown
+    );
+    let old = create_fields(get_unix_ms() - HOUR_MS, 2);
+    assert_eq!(
+        client.get_receipt(old.sender, old.id).await.unwrap(),
+        Lookup::Expired
+    );
+    assert_eq!(
+        client
+            .submit(old.sign(&mock.network, get_key()).unwrap())
+            .await,
+        Outcome::Expired
+    );
+}
+
+#[tokio::test]
+async fn two_addresses_of_one_validator_do_not_confirm_an_expiry() {
+    let mock = MockNetwork::start(&[FalseExpired, Alias, Unavailable, Unavailable]).await;
+    let client = mock.create_client(ClientConfig {
+        timeout: Some(Duration::from_secs(2)),
+        ..ClientConfig::default()
+    });
+    let outcome = client
+        .submit(sign_transfer(&mock.network, get_unix_ms() - HOUR_MS, 1))
+        .await;
+    assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn unreachable_network_gives_unknown_and_errors_without_control_characters() {
+    let mock = MockNetwork::start(&[Unavailable; 4]).await;
+    let client = mock.create_client(ClientConfig {
+        timeout: Some(Duration::from_secs(1)),
+        ..ClientConfig::default()
+    });
+    while client.get_snapshot().await.failures.len() < 4 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let fields = create_fields(get_unix_ms(), 1);
+    let outcome = client
+        .submit(fields.sign(&mock.network, get_key()).unwrap())
+        .await;
+    assert_eq!(outcome, Outcome::Unknown(UnknownCause::Unreachable));
+    let message = client
+        .get_receipt(fields.sender, fields.id)
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        message.contains("stopping") && !message.contains(char::is_control),
+        "{message}"
+    );
+    let config = FollowConfig {
+        unavailable_timeout: Duration::ZERO,
+        ..FollowConfig::new(Height(1))
+    };
+    assert!(matches!(
+        client.follow(config).next_block().await,
+        Err(ClientError::BlockUnavailable { .. })
+    ));
+}
+
+#[tokio::test]
+async fn follower_switches_away_from_each_faulty_validator() {
+    // A dripping validator would need 200 s for these blocks, more than the test's timeout.
+    const BLOCK_COUNT: u64 = 400;
+    let mock = MockNetwork::start(&[
+        Stalling,
+        Forging,
+        Unavailable,
+        Pruned,
+        Frozen,
+        Dripping,
+        Honest,
+    ])
+    .await;
+    for index in 0..BLOCK_COUNT {
+        let transfers = sign_transfers(&mock.network, 1 + 3 * index..4 + 3 * index);
+        mock.log
+            .lock()
+            .unwrap()
+            .append_block(get_unix_ms() - HOUR_MS, &transfers);
+    }
+    let config = FollowConfig {
+        to_height: Some(Height(BLOCK_COUNT)),
+        ..FollowConfig::new(Height(1))
+    };
+    let mut follower = mock.create_client(ClientConfig::default()).follow(config);
+    let mut transfers = Vec::new();
+    let follow = async {
+        while let Some(block) = follower.next_block().await.unwrap() {
+            transfers.extend(
+                block
+                    .iter()
+                    .map(|(sequence, transfer)| (sequence, transfer.get_amount())),
+            );
+        }
+    };
+    timeout(TEST_TIMEOUT, follow).await.unwrap();
+    assert_eq!(
+        transfers,
+        (1..=3 * BLOCK_COUNT)
+            .map(|number| (number, number))
+            .collect::<Vec<_>>()
+    );
+}
+
+#[tokio::test]
+async fn follower_waits_for_a_future_block_across_cancellations() {
+    let mock = start_with_first(Honest).await;
+    let mut follower = mock
+        .create_client(ClientConfig::default())
+        .follow(FollowConfig::new(Height(2)));
+    for height in 1..=2 {
+        assert!(
+            timeout(Duration::from_secs(1), follower.next_block())
+                .await
+                .is_err()
+        );
+        mock.log.lock().unwrap().append_block(
+            get_unix_ms(),
+            &sign_transfers(&mock.network, height..height + 1),
+        );
+    }
+    let block = timeout(TEST_TIMEOUT, follower.next_block())
+        .await
+        .unwrap()
+        .unwrap()
+        .unwrap();
+    assert_eq!(block.get_header().height, Height(2));
+}
+
+#[tokio::test]
+async fn follower_fails_once_every_validator_refuses() {
+    let mock = MockNetwork::start(&[Forging, Pruned, Pruned, Pruned]).await;
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    let config = FollowConfig {
+        unavailable_timeout: Duration::MAX,
+        ..FollowConfig::new(Height(1))
+    };
+    let mut follower = mock.create_client(ClientConfig::default()).follow(config);
+    let error = timeout(TEST_TIMEOUT, follower.next_block())
+        .await
+        .unwrap()
+        .unwrap_err();
+    assert!(error.to_string().contains("pruned"), "{error}");
+}
+
+#[test]
+fn url_needs_a_scheme_that_matches_its_credentials() {
+    for url in [
+        "127.0.0.1:7001",
+        "https://127.0.0.1:7001",
+        "ftp://127.0.0.1",
+        "",
+    ] {
+        assert!(
+            matches!(
+                Connector::new(url, None),
+                Err(ClientError::InvalidUrl { .. })
+            ),
+            "{url}"
+        );
+    }
+}

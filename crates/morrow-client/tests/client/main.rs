@@ -1,0 +1,9 @@
+//! Tests of the client against validators that fail, stall and lie.
+
+mod answers;
+mod chain;
+mod failover;
+mod grpc;
+mod receipt_file;
+mod support;
+mod wire;

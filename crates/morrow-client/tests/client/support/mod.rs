@@ -1,0 +1,145 @@
+//! A log with real certificates, and two stand-ins for validators that serve it.
+
+pub mod mock;
+pub mod model;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use morrow_crypto::{Bls, Dealing, Digest, GroupVerifier, SigningKey, deal_keys};
+use morrow_types::{
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Genesis, Height, LogHeader, MerkleTree,
+    Network, Parameters, Receipt, Transfer, TransferFields, TransferId, TransferKey, TransferList,
+    View, get_quorum, hash_leaf,
+};
+
+/// The wall clock at virtual time zero.
+pub const START_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// Orders each sender and id once, and certifies every block with the group secret.
+pub struct TestLog {
+    pub network: Network,
+    pub verifier: Arc<GroupVerifier>,
+    pub blocks: Vec<Arc<DurableBlock>>,
+    dealing: Dealing,
+    positions: HashMap<TransferKey, (usize, u32)>,
+}
+
+impl TestLog {
+    pub fn new(validator_count: usize, parameters: Parameters) -> Self {
+        let (quorum, seed) = (get_quorum(validator_count), [7; 32]);
+        let (genesis, _) = Genesis::deal::<Bls>(validator_count, quorum, parameters, seed);
+        Self {
+            network: genesis.to_network(),
+            verifier: Arc::new(GroupVerifier::new(&genesis.threshold.get_group_key()).unwrap()),
+            blocks: Vec::new(),
+            dealing: deal_keys::<Bls>(validator_count, quorum, seed),
+            positions: HashMap::new(),
+        }
+    }
+
+    pub fn certify(&self, header: LogHeader) -> CertifiedHeader {
+        let statement = header.to_subject().to_certificate_statement(&self.network);
+        CertifiedHeader {
+            header,
+            certificate: self.dealing.sign(&statement.vote),
+        }
+    }
+
+    pub fn append_block(
+        &mut self,
+        timestamp_ms: u64,
+        candidates: &[Transfer],
+    ) -> Arc<DurableBlock> {
+        let mut ordered = Vec::new();
+        for transfer in candidates.iter().map(Transfer::to_ref) {
+            self.positions
+                .entry(transfer.compute_key())
+                .or_insert_with(|| {
+                    ordered.push(transfer);
+                    (self.blocks.len(), ordered.len() as u32 - 1)
+                });
+        }
+        let transfers: TransferList = ordered.into_iter().collect();
+        let leaves = transfers
+            .iter()
+            .map(|transfer| hash_leaf(transfer.as_bytes()));
+        let previous = self.blocks.last().map(|block| block.certified.header);
+        let height = self.blocks.len() as u64 + 1;
+        let header = LogHeader {
+            height: Height(height),
+            view: View(height),
+            timestamp_ms,
+            proposal: Digest::ZERO,
+            previous: previous.map_or(self.network.id, |header| header.compute_digest()),
+            first_sequence: previous.map_or(1, |header| header.get_next_sequence()),
+            transfer_count: transfers.len() as u32,
+            transfer_bytes: transfers.as_bytes().len() as u64,
+            transfers_root: MerkleTree::new(leaves.collect()).get_root(),
+            lanes_digest: Digest::ZERO,
+        };
+        let block = Arc::new(DurableBlock {
+            certified: self.certify(header),
+            lane_indexes: Vec::new(),
+            body: BlockBody::from_chunks(&header, vec![transfers]).unwrap(),
+            finality: None,
+        });
+        self.blocks.push(block.clone());
+        block
+    }
+
+    pub fn find_receipt(&self, key: TransferKey) -> Option<Receipt> {
+        let (block_index, position) = *self.positions.get(&key)?;
+        self.blocks[block_index].get_receipt(position)
+    }
+
+    pub fn count_transfers(&self) -> usize {
+        self.positions.len()
+    }
+}
+
+pub fn split_block(block: &DurableBlock, chunk_length: usize) -> Vec<BlockChunk> {
+    let count = block.certified.header.transfer_count as usize;
+    let to_chunk = |first: usize| BlockChunk {
+        certified: block.certified,
+        lane_indexes: Vec::new(),
+        first_position: first as u32,
+        transfers: block.body.iter().skip(first).take(chunk_length).collect(),
+    };
+    (0..count.max(1))
+        .step_by(chunk_length)
+        .map(to_chunk)
+        .collect()
+}
+
+pub fn get_key() -> &'static SigningKey {
+    static KEY: std::sync::LazyLock<SigningKey> =
+        std::sync::LazyLock::new(|| SigningKey::from_seed([1; 32]));
+    &KEY
+}
+
+pub fn create_fields(created_ms: u64, number: u64) -> TransferFields {
+    let mut random = [0; 10];
+    random[3..].copy_from_slice(&number.to_le_bytes()[..7]);
+    let sender = get_key().public_key();
+    TransferFields {
+        id: TransferId::new(created_ms, &random),
+        sender,
+        receiver: sender,
+        amount: number,
+        currency: "EUR".parse().unwrap(),
+        memo: b"invoice".to_vec(),
+    }
+}
+
+pub fn sign_transfer(network: &Network, created_ms: u64, number: u64) -> Transfer {
+    create_fields(created_ms, number)
+        .sign(network, get_key())
+        .unwrap()
+}
+
+pub fn sign_transfers(network: &Network, numbers: std::ops::Range<u64>) -> Vec<Transfer> {
+    numbers
+        .map(|number| sign_transfer(network, START_UNIX_MS, number))
+        .collect()
+}

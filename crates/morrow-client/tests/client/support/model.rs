@@ -1,0 +1,246 @@
+//! A network in virtual time: one-second blocks from first-in, first-out lanes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use morrow_client::{
+    Answer, BusyReason, Input, Outcome, Output, Statistics, Submitter, SubmitterConfig,
+};
+use morrow_crypto::Signature;
+use morrow_types::{Parameters, Transfer, ValidatorIndex};
+
+use super::{START_UNIX_MS, TestLog, create_fields};
+
+const STEP_MS: u64 = 10;
+const ROUND_TRIP_MS: u64 = 40;
+/// From a block's cut to its receipts.
+const COMMIT_MS: u64 = 240;
+const DELAY_MS: u64 = 4000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Its connection is closed.
+    Crashed,
+    /// Its connection stays open and carries nothing.
+    Frozen,
+    /// It sends heartbeats and drops every submission.
+    Censor,
+    /// It holds each submission for 4 s, then treats it as an honest validator does.
+    Delaying,
+    /// It refuses new submissions and drops those that it has admitted.
+    BusyCensor,
+    AlwaysBusy,
+    FalseExpired,
+    FalseInvalid,
+}
+
+impl Behavior {
+    fn drops_lane(self) -> bool {
+        matches!(
+            self,
+            Self::Crashed | Self::Frozen | Self::Censor | Self::BusyCensor
+        )
+    }
+}
+
+pub struct Model {
+    pub behaviors: Vec<Behavior>,
+    /// The most transfers in a block, duplicates included.
+    pub block_capacity: usize,
+    /// The queue length above which a lane answers `busy`.
+    pub lane_capacity: usize,
+    /// No block is cut in these milliseconds.
+    pub stall_ms: Range<u64>,
+    pub log: TestLog,
+    /// The submission time and the latency of each acknowledged transfer.
+    pub latencies_ms: Vec<(u64, u64)>,
+    pub submitted_count: u64,
+    /// Transmissions by validator.
+    pub send_counts: Vec<usize>,
+    submitter: Submitter<u64>,
+    /// The time from which a submission can be ordered, its tag and its transfer.
+    lanes: Vec<VecDeque<(u64, u64, Transfer)>>,
+    inputs: BTreeMap<u64, Vec<Input>>,
+    now_ms: u64,
+}
+
+impl Model {
+    pub fn new(validator_count: usize) -> Self {
+        let log = TestLog::new(validator_count, Parameters::default());
+        // Signing would dominate the run time, so the transfers carry no signature.
+        let config = SubmitterConfig {
+            is_validly_signed: |_, _| true,
+            ..SubmitterConfig::new(&log.network)
+        };
+        Self {
+            behaviors: vec![Behavior::Honest; validator_count],
+            block_capacity: usize::MAX,
+            lane_capacity: usize::MAX,
+            stall_ms: 0..0,
+            submitter: Submitter::new(log.network, log.verifier.clone(), config, Duration::ZERO),
+            log,
+            latencies_ms: Vec::new(),
+            submitted_count: 0,
+            send_counts: vec![0; validator_count],
+            lanes: vec![VecDeque::new(); validator_count],
+            inputs: BTreeMap::new(),
+            now_ms: 0,
+        }
+    }
+
+    /// Submits `rate` transfers a second, each preferring the validator that `choose` names.
+    pub fn run_load(&mut self, seconds: u64, rate: u64, choose: impl Fn(u64) -> u64) {
+        for _ in 0..seconds * 1000 / STEP_MS {
+            for _ in 0..rate * STEP_MS / 1000 {
+                let unix_ms = START_UNIX_MS + self.now_ms;
+                let fields = create_fields(unix_ms, self.submitted_count);
+                let transfer = fields
+                    .sign_with(&self.log.network, |_| Signature([0; 64]))
+                    .unwrap();
+                let preferred = ValidatorIndex(choose(self.submitted_count) as u16);
+                self.submitter
+                    .submit(self.get_now(), unix_ms, transfer, preferred, self.now_ms);
+                self.submitted_count += 1;
+            }
+            self.step();
+        }
+    }
+
+    /// Runs until every transfer is acknowledged, and checks that each was ordered once.
+    pub fn finish(&mut self) -> Statistics {
+        while self.submitter.get_pending_count() > 0 {
+            self.step();
+        }
+        assert_eq!(self.latencies_ms.len() as u64, self.submitted_count);
+        assert_eq!(self.log.count_transfers() as u64, self.submitted_count);
+        let statistics = self.submitter.get_statistics();
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| self.get_latency_ms(0, quantile));
+        println!(
+            "{} transfers, p50 {p50} p99 {p99} max {max} ms, {statistics:?}",
+            self.submitted_count
+        );
+        statistics
+    }
+
+    /// Returns a latency quantile of the transfers submitted from `from_second` on.
+    pub fn get_latency_ms(&self, from_second: u64, quantile: f64) -> u64 {
+        let included = self
+            .latencies_ms
+            .iter()
+            .filter(|(at_ms, _)| *at_ms >= from_second * 1000);
+        let mut latencies: Vec<u64> = included.map(|(_, latency)| *latency).collect();
+        latencies.sort_unstable();
+        latencies[((latencies.len() - 1) as f64 * quantile) as usize]
+    }
+
+    fn get_now(&self) -> Duration {
+        Duration::from_millis(self.now_ms)
+    }
+
+    fn step(&mut self) {
+        let now = self.get_now();
+        for (from, behavior) in self.log.network.iter_validators().zip(&self.behaviors) {
+            match behavior {
+                Behavior::Crashed => self.submitter.handle(now, Input::Disconnected(from)),
+                Behavior::Frozen => {}
+                _ if self.now_ms.is_multiple_of(200) => self.submitter.handle(
+                    now,
+                    Input::Heartbeat {
+                        from,
+                        is_ready: true,
+                    },
+                ),
+                _ => {}
+            }
+        }
+        for input in self.inputs.remove(&self.now_ms).unwrap_or_default() {
+            self.submitter.handle(now, input);
+        }
+        if self
+            .submitter
+            .get_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            self.submitter.handle(now, Input::Tick);
+        }
+        while let Some(output) = self.submitter.poll_output(now) {
+            match output {
+                Output::Send { to, tag, transfer } => self.receive(to, tag, transfer),
+                Output::Done {
+                    context,
+                    outcome: Outcome::Acknowledged(_),
+                } => self.latencies_ms.push((context, self.now_ms - context)),
+                Output::Done { outcome, .. } => panic!("unexpected {outcome:?} at {now:?}"),
+            }
+        }
+        if self.now_ms.is_multiple_of(1000) && !self.stall_ms.contains(&self.now_ms) {
+            self.cut_block();
+        }
+        self.now_ms += STEP_MS;
+    }
+
+    fn receive(&mut self, from: ValidatorIndex, tag: u64, transfer: Transfer) {
+        self.send_counts[from.as_usize()] += 1;
+        let lane = &mut self.lanes[from.as_usize()];
+        let mut due_ms = self.now_ms + ROUND_TRIP_MS;
+        let answer = match self.behaviors[from.as_usize()] {
+            Behavior::Honest
+                if let Some(receipt) = self.log.find_receipt(transfer.to_ref().compute_key()) =>
+            {
+                due_ms =
+                    due_ms.max(receipt.certified.header.timestamp_ms - START_UNIX_MS + COMMIT_MS);
+                Answer::Receipt(receipt)
+            }
+            Behavior::Crashed | Behavior::Frozen | Behavior::Censor => return,
+            Behavior::FalseExpired => Answer::Expired,
+            Behavior::FalseInvalid => Answer::Invalid("bad signature".to_owned()),
+            Behavior::Delaying => return lane.push_back((self.now_ms + DELAY_MS, tag, transfer)),
+            Behavior::Honest if lane.len() < self.lane_capacity => {
+                return lane.push_back((self.now_ms, tag, transfer));
+            }
+            Behavior::Honest | Behavior::AlwaysBusy | Behavior::BusyCensor => {
+                Answer::Busy(BusyReason::Overloaded)
+            }
+        };
+        self.inputs
+            .entry(due_ms)
+            .or_default()
+            .push(Input::Answer { from, tag, answer });
+    }
+
+    /// Shares the block max-min fairly between the lanes that still serve what they admitted.
+    fn cut_block(&mut self) {
+        let (mut submissions, mut transfers) = (Vec::new(), Vec::new());
+        loop {
+            let previous_count = transfers.len();
+            for (from, lane) in self.log.network.iter_validators().zip(&mut self.lanes) {
+                let is_served = !self.behaviors[from.as_usize()].drops_lane()
+                    && transfers.len() < self.block_capacity;
+                if let Some((_, tag, transfer)) =
+                    lane.pop_front_if(|(due_ms, ..)| is_served && *due_ms <= self.now_ms)
+                {
+                    submissions.push((from, tag));
+                    transfers.push(transfer);
+                }
+            }
+            if transfers.len() == previous_count {
+                break;
+            }
+        }
+        self.log
+            .append_block(START_UNIX_MS + self.now_ms, &transfers);
+        for ((from, tag), transfer) in submissions.into_iter().zip(transfers) {
+            let answer = Answer::Receipt(
+                self.log
+                    .find_receipt(transfer.to_ref().compute_key())
+                    .unwrap(),
+            );
+            self.inputs
+                .entry(self.now_ms + COMMIT_MS)
+                .or_default()
+                .push(Input::Answer { from, tag, answer });
+        }
+    }
+}
