@@ -1,0 +1,129 @@
+use std::sync::Arc;
+
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_index};
+
+/// Orders one transfer per block at validator 1.
+fn order_transfers(cluster: &mut Cluster, count: usize) -> Vec<Transfer> {
+    let order = |_| {
+        let transfer = cluster.create_transfer();
+        let ticket = cluster.submit(1, &transfer);
+        cluster.wait_for_receipt(ticket).transfer
+    };
+    (0..count).map(order).collect()
+}
+
+fn is_complete(cluster: &Cluster, index: usize) -> bool {
+    let status = cluster.get_status(index);
+    status.is_caught_up
+        && status.missing_block_count == 0
+        && status.durable_height >= cluster.get_status(1).durable_height
+}
+
+#[test]
+fn long_absence_fetches_the_window_before_the_history() {
+    let mut cluster = Cluster::new(
+        4,
+        Parameters {
+            transfer_lifetime_ms: 20_000,
+            ..Parameters::default()
+        },
+    );
+    (1..4).for_each(|index| cluster.start(index));
+    let mut expected = order_transfers(&mut cluster, 150);
+    cluster.start(0);
+    cluster.run_until(|cluster| {
+        cluster.get_status(0).durable_height > Height(100) && cluster.get_status(0).is_caught_up
+    });
+    assert!(cluster.get_status(0).missing_block_count > 0);
+    let ticket = cluster.submit(0, &expected[145]);
+    assert_eq!(cluster.wait_for_receipt(ticket).get_sequence(), 146);
+
+    // With validator 3 down, every block now needs the sequencer of validator 0.
+    cluster.cut_power(3);
+    expected.extend(order_transfers(&mut cluster, 3));
+    cluster.run_until(|cluster| is_complete(cluster, 0));
+    cluster.run_for(100);
+    assert_eq!(cluster.read_log(0), expected);
+}
+
+#[test]
+fn claimed_height_does_not_move_the_target() {
+    let mut cluster = Cluster::start_all(4);
+    order_transfers(&mut cluster, 2);
+    let progress = Progress {
+        view: View(u64::MAX),
+        finalized_view: View(u64::MAX),
+        durable_height: Height(u64::MAX),
+    };
+    cluster.inject(3, 0, Message::Heartbeat(progress));
+    let signature = cluster
+        .certify(Subject::Stored {
+            height: Height(1),
+            header: cluster.network.id,
+        })
+        .signature;
+    let subject = Subject::Stored {
+        height: Height(u64::MAX),
+        header: cluster.network.id,
+    };
+    cluster.inject(
+        3,
+        0,
+        Message::Certificate(Arc::new(Certificate { subject, signature })),
+    );
+    order_transfers(&mut cluster, 2);
+    let status = cluster.get_status(0);
+    assert!(status.is_caught_up && status.network_height < Height(10));
+}
+
+#[test]
+fn wrong_block_is_dropped_and_requested_elsewhere() {
+    let changes: [fn(&mut BlockChunk); 4] = [
+        |chunk| chunk.transfers = TransferList::default(),
+        |chunk| {
+            chunk.transfers = chunk
+                .transfers
+                .iter()
+                .chain(chunk.transfers.iter())
+                .collect()
+        },
+        |chunk| chunk.certified.header.timestamp_ms += 1,
+        |chunk| chunk.lane_indexes[2] += 1,
+    ];
+    for change in changes {
+        let mut cluster = Cluster::new(4, Parameters::default());
+        (1..4).for_each(|index| cluster.start(index));
+        let expected = order_transfers(&mut cluster, 8);
+        let reader = cluster.nodes[1]
+            .process
+            .as_ref()
+            .unwrap()
+            .storage
+            .reader
+            .clone();
+        let mut chunks = (1..9).filter_map(|height| reader.read_chunk(Height(height), 0).unwrap());
+        let mut chunk = chunks.find(|chunk| !chunk.transfers.is_empty()).unwrap();
+        let request = Message::GetBlock {
+            height: chunk.certified.header.height,
+            position: 0,
+        };
+        change(&mut chunk);
+        cluster.start(0);
+        let find_asked = |cluster: &Cluster| {
+            cluster
+                .sent
+                .iter()
+                .find(|entry| entry.2 == request)
+                .and_then(|entry| entry.1)
+        };
+        cluster.run_until(|cluster| find_asked(cluster).is_some());
+        let asked = find_asked(&cluster).unwrap();
+        cluster.inject(asked, 0, Message::BlockChunk(Arc::new(chunk)));
+        cluster.run_until(|cluster| is_complete(cluster, 0));
+        cluster.run_for(100);
+        assert_eq!(cluster.read_log(0), expected);
+        assert_eq!(cluster.get_status(0).offenders, [to_index(asked)]);
+    }
+}

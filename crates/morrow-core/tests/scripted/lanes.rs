@@ -1,0 +1,152 @@
+use std::sync::Arc;
+
+use morrow_core::{Input, Refusal, Ticket, encode_fragments};
+use morrow_crypto::{Digest, Signature};
+use morrow_types::*;
+
+use crate::cluster::{Answer, Cluster, to_index};
+
+fn create_large_transfer(cluster: &mut Cluster) -> Transfer {
+    let fields = TransferFields {
+        memo: vec![7; MAX_MEMO_BYTES],
+        ..cluster.create_fields()
+    };
+    cluster.sign_transfer(&fields)
+}
+
+fn create_batch(lane: usize, index: u64, parent: Digest, transfers: &[Transfer]) -> Arc<Batch> {
+    HashedBatch::new(
+        to_index(lane),
+        index,
+        parent,
+        transfers.iter().map(Transfer::to_ref).collect(),
+    )
+    .batch
+}
+
+#[test]
+fn busy_lane_is_erasure_coded_with_f_validators_down() {
+    let mut cluster = Cluster::new(16, Parameters::default());
+    (0..11).for_each(|index| cluster.start(index));
+    cluster.run_for(4000);
+    let transfers: Vec<Transfer> = (0..1500)
+        .map(|_| create_large_transfer(&mut cluster))
+        .collect();
+    cluster.handle(
+        0,
+        Input::Submit((0..).map(Ticket).zip(transfers.clone()).collect()),
+    );
+    cluster.wait_for_receipt(Ticket(1499));
+    cluster.run_for(100);
+    assert_eq!(cluster.read_log(10), transfers);
+    let from_owner = cluster.sent.iter().filter(|(from, ..)| *from == 0);
+    let uploaded: usize = from_owner
+        .map(|(_, to, message)| encode(message).len() * to.map_or(15, |_| 1))
+        .sum();
+    assert!(
+        uploaded < 4 * 1500 * MAX_TRANSFER_BYTES,
+        "direct broadcast uploads 15 copies, got {uploaded} bytes"
+    );
+}
+
+#[test]
+fn hostile_fragments_name_their_sender() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (0..5).for_each(|index| cluster.start(index));
+    let transfer = cluster.create_transfer();
+    let mut batch = Arc::unwrap_or_clone(create_batch(6, 1, Digest::ZERO, &[transfer]));
+    batch.id.digest = Digest::ZERO;
+    let fragments = encode_fragments(&cluster.network, &batch).unwrap();
+    let mut altered = fragments[5].clone();
+    altered.data[0] ^= 1;
+    for (to, fragment) in fragments.iter().enumerate().take(5) {
+        cluster.inject(5, to, Message::Fragment(Arc::new(altered.clone())));
+        cluster.inject(6, to, Message::Fragment(Arc::new(fragment.clone())));
+    }
+    cluster.run_for(50);
+    let offenses: Vec<_> = cluster
+        .get_status(0)
+        .peers
+        .into_iter()
+        .map(|peer| peer.offenses)
+        .collect();
+    assert_eq!(
+        offenses[4..],
+        [
+            vec![],
+            vec![Offense::InvalidFragment],
+            vec![Offense::InvalidBatch]
+        ]
+    );
+}
+
+#[test]
+fn batch_with_one_invalid_signature_is_refused_whole() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (0..3).for_each(|index| cluster.start(index));
+    let forged = cluster
+        .create_fields()
+        .sign_with(&cluster.network, |_| Signature([1; 64]))
+        .unwrap();
+    let batch = create_batch(3, 1, Digest::ZERO, &[cluster.create_transfer(), forged]);
+    for to in 0..3 {
+        cluster.inject(3, to, Message::Report([batch.id].into()));
+        cluster.inject(3, to, Message::Batch(Arc::clone(&batch)));
+    }
+    cluster.run_for(5000);
+    assert_eq!(
+        (cluster.read_log(0), cluster.get_status(0).offenders),
+        (vec![], vec![to_index(3)])
+    );
+}
+
+#[test]
+fn withheld_batch_is_fetched_from_those_who_report_it() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.set_filter(|from, to, message| {
+        from != 0 || to < 3 || message.get_channel() == Channel::Control
+    });
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
+    assert!(
+        !cluster
+            .sent
+            .iter()
+            .any(|(_, _, message)| matches!(message, Message::GetBlock { .. }))
+    );
+}
+
+#[test]
+fn owner_moves_its_lane_although_earlier_forks_fill_every_window() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (1..4).for_each(|index| cluster.start(index));
+    for to in 1..4 {
+        for _ in 0..100 {
+            let junk = create_batch(0, 1, Digest::ZERO, &[cluster.create_transfer()]);
+            cluster.inject(0, to, Message::Batch(junk));
+        }
+    }
+    assert_eq!(
+        cluster.get_status(1).peers[0].lane_pending_bytes,
+        64 * 157,
+        "the window bounds the junk"
+    );
+    cluster.start(0);
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    assert_eq!(cluster.wait_for_receipt(ticket).get_sequence(), 1);
+}
+
+#[test]
+fn full_queue_refuses_at_once() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    cluster.start(0);
+    let transfer = create_large_transfer(&mut cluster);
+    let tickets: Vec<Ticket> = (0..6000).map(|_| cluster.submit(0, &transfer)).collect();
+    assert_eq!(cluster.answers.get(&tickets[3000]), None);
+    assert_eq!(
+        cluster.answers[&tickets[5999]],
+        Answer::Refused(Refusal::Overloaded)
+    );
+}

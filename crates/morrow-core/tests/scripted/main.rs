@@ -1,0 +1,9 @@
+//! Scripted scenarios: each test controls single messages, syncs and restarts.
+//! The simulator covers the same code with random schedules.
+
+mod catch_up;
+mod cluster;
+mod consensus;
+mod lanes;
+mod restart;
+mod transfers;
