@@ -7,12 +7,8 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::ops::RangeInclusive;
 
 use borsh::BorshDeserialize;
-use morrow_crypto::{CertificateVerifier, Digest};
-use morrow_types::{
-    BlockChunk, Channel, Height, LogHeader, MerkleTree, Network, ProofError, encode,
-    hash_lane_indexes, hash_leaf,
-};
-use serde::Serialize;
+use morrow_crypto::Digest;
+use morrow_types::{BlockChunk, Channel, Height, Network, encode, hash_lane_indexes};
 
 use crate::{BlockReader, StorageError};
 
@@ -29,8 +25,6 @@ pub enum ArchiveError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error(transparent)]
-    Proof(#[from] ProofError),
     #[error("the range from height {first} to height {last} is empty or starts below 1")]
     InvalidRange { first: Height, last: Height },
     #[error("the block at height {0} is missing or pruned")]
@@ -45,25 +39,8 @@ pub enum ArchiveError {
     Truncated(Height),
     #[error("a chunk of the block at height {0} is malformed or out of order")]
     InvalidChunk(Height),
-    #[error("the block at height {0} does not name the previous block's digest")]
-    BrokenChain(Height),
     #[error("the archive has bytes after its last block, height {0}")]
     TrailingBytes(Height),
-}
-
-/// What a verified archive holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct ArchiveSummary {
-    /// The first block.
-    pub first_height: Height,
-    /// The last block.
-    pub last_height: Height,
-    /// The number of transfers.
-    pub transfer_count: u64,
-    /// The digest of the header before the first block, or the network id before height 1.
-    pub previous_digest: Digest,
-    /// The digest of the last header.
-    pub last_digest: Digest,
 }
 
 /// Writes the blocks at `heights` to `output`.
@@ -98,36 +75,65 @@ pub fn export_archive(
     Ok(output.flush()?)
 }
 
-/// Checks every certificate, Merkle root and link of an archive, one chunk at a time.
-///
-/// `visit` sees each chunk before its block is verified, so it may trust none until this succeeds.
-pub fn verify_archive(
-    mut input: impl Read,
-    network: &Network,
-    verifier: &dyn CertificateVerifier,
-    mut visit: impl FnMut(&BlockChunk),
-) -> Result<ArchiveSummary, ArchiveError> {
-    let (first_height, last_height) = read_preamble(&mut input, network)?;
-    let mut summary = ArchiveSummary {
-        first_height,
-        last_height,
-        transfer_count: 0,
-        previous_digest: network.id,
-        last_digest: network.id,
-    };
-    for height in (first_height.0..=last_height.0).map(Height) {
-        let header = verify_block(&mut input, height, network, verifier, &mut visit)?;
-        if height == first_height && height > Height(1) {
-            summary.previous_digest = header.previous;
-        } else if header.previous != summary.last_digest {
-            return Err(ArchiveError::BrokenChain(height));
+/// Decodes an archive into chunks, which the caller must verify as it would a peer's.
+pub struct ArchiveReader<R> {
+    input: R,
+    heights: RangeInclusive<Height>,
+    /// The height and position of the next chunk, or `None` after the last block.
+    next: Option<(Height, u32)>,
+}
+
+impl<R: Read> ArchiveReader<R> {
+    /// Reads the start of an archive of `network`.
+    pub fn new(mut input: R, network: &Network) -> Result<Self, ArchiveError> {
+        let bytes = read_bytes(&mut input, 60, ArchiveError::NotAnArchive)?;
+        let (magic, version, actual, first, last) =
+            <([u8; 8], u32, Digest, Height, Height)>::try_from_slice(&bytes)?;
+        if magic != MAGIC {
+            return Err(ArchiveError::NotAnArchive);
         }
-        summary.last_digest = header.compute_digest();
-        summary.transfer_count += u64::from(header.transfer_count);
+        if version != ARCHIVE_FORMAT_VERSION {
+            return Err(ArchiveError::UnsupportedVersion(version));
+        }
+        if actual != network.id {
+            let expected = network.id;
+            return Err(ArchiveError::WrongNetwork { actual, expected });
+        }
+        check_range(first, last)?;
+        Ok(Self {
+            input,
+            heights: first..=last,
+            next: Some((first, 0)),
+        })
     }
-    match io::copy(&mut input.take(1), &mut io::sink())? {
-        0 => Ok(summary),
-        _ => Err(ArchiveError::TrailingBytes(last_height)),
+
+    /// Returns the heights that the archive claims to hold.
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
+        self.heights.clone()
+    }
+
+    /// Returns the next chunk, or `None` once the last block is complete and the input has ended.
+    pub fn read_chunk(&mut self) -> Result<Option<BlockChunk>, ArchiveError> {
+        let last_height = *self.heights.end();
+        let Some((height, position)) = self.next else {
+            return match io::copy(&mut self.input.by_ref().take(1), &mut io::sink())? {
+                0 => Ok(None),
+                _ => Err(ArchiveError::TrailingBytes(last_height)),
+            };
+        };
+        let chunk = decode_chunk(&mut self.input, height)?;
+        let header = &chunk.certified.header;
+        if (header.height, chunk.first_position) != (height, position)
+            || hash_lane_indexes(&chunk.lane_indexes) != header.lanes_digest
+        {
+            return Err(ArchiveError::InvalidChunk(height));
+        }
+        let end = position.saturating_add(chunk.transfers.len() as u32);
+        self.next = match end < header.transfer_count {
+            true => Some((height, end)),
+            false => (height < last_height).then(|| (height.plus(1), 0)),
+        };
+        Ok(Some(chunk))
     }
 }
 
@@ -138,63 +144,7 @@ fn check_range(first: Height, last: Height) -> Result<(), ArchiveError> {
     Err(ArchiveError::InvalidRange { first, last })
 }
 
-fn read_preamble(
-    input: &mut impl Read,
-    network: &Network,
-) -> Result<(Height, Height), ArchiveError> {
-    let bytes = read_bytes(input, 60, ArchiveError::NotAnArchive)?;
-    let (magic, version, actual, first, last) =
-        <([u8; 8], u32, Digest, Height, Height)>::try_from_slice(&bytes)?;
-    if magic != MAGIC {
-        return Err(ArchiveError::NotAnArchive);
-    }
-    if version != ARCHIVE_FORMAT_VERSION {
-        return Err(ArchiveError::UnsupportedVersion(version));
-    }
-    if actual != network.id {
-        let expected = network.id;
-        return Err(ArchiveError::WrongNetwork { actual, expected });
-    }
-    check_range(first, last).map(|()| (first, last))
-}
-
-fn verify_block(
-    input: &mut impl Read,
-    height: Height,
-    network: &Network,
-    verifier: &dyn CertificateVerifier,
-    visit: &mut impl FnMut(&BlockChunk),
-) -> Result<LogHeader, ArchiveError> {
-    let mut chunk = read_chunk(input, height)?;
-    let certified = chunk.certified;
-    let header = certified.header;
-    // The certificate comes first, because its transfer count bounds `leaves`.
-    certified.verify(network, verifier)?;
-    let mut leaves = Vec::new();
-    loop {
-        if header.height != height
-            || chunk.certified != certified
-            || chunk.first_position as usize != leaves.len()
-            || hash_lane_indexes(&chunk.lane_indexes) != header.lanes_digest
-        {
-            return Err(ArchiveError::InvalidChunk(height));
-        }
-        visit(&chunk);
-        leaves.extend(chunk.transfers.iter().map(|t| hash_leaf(t.as_bytes())));
-        if chunk.transfers.is_empty() || leaves.len() >= header.transfer_count as usize {
-            break;
-        }
-        chunk = read_chunk(input, height)?;
-    }
-    if leaves.len() != header.transfer_count as usize
-        || MerkleTree::new(leaves).get_root() != header.transfers_root
-    {
-        return Err(ProofError::WrongTransfers(height).into());
-    }
-    Ok(header)
-}
-
-fn read_chunk(input: &mut impl Read, height: Height) -> Result<BlockChunk, ArchiveError> {
+fn decode_chunk(input: &mut impl Read, height: Height) -> Result<BlockChunk, ArchiveError> {
     let length = read_bytes(input, 4, ArchiveError::Truncated(height))?;
     let length = u32::try_from_slice(&length)? as usize;
     if length > Channel::Bulk.get_max_message_bytes() {

@@ -3,9 +3,10 @@
 //! Entries are written before each manifest. The newer ones are rebuilt from the segments.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_types::encode;
+use morrow_types::{TransferKey, encode};
 
 use crate::directory::{Directory, File};
 use crate::error::Result;
@@ -24,9 +25,9 @@ pub(crate) struct IndexEntry {
     pub head: Location,
     pub timestamp_ms: u64,
     /// The block holds no id created before this second.
-    pub first_second: u32,
+    first_second: u32,
     /// The block holds no id created after this second.
-    pub last_second: u32,
+    last_second: u32,
 }
 
 impl IndexEntry {
@@ -40,12 +41,26 @@ impl IndexEntry {
         }
     }
 
+    pub fn may_hold(&self, key: &TransferKey) -> bool {
+        (self.first_second..=self.last_second).contains(&key.second)
+    }
+
     pub fn read(file: &File, height: u64) -> Result<Self> {
-        let mut bytes = [0; ENTRY_BYTES];
-        file.read_at(get_entry_offset(height), &mut bytes)?;
-        strip_checksum(height, &bytes)
-            .and_then(|bytes| Self::try_from_slice(bytes).ok())
-            .ok_or_else(|| file.to_damage_error(get_entry_offset(height)))
+        let entry = Self::read_run(file, height..=height)?.pop().flatten();
+        entry.ok_or_else(|| file.to_damage_error(get_entry_offset(height)))
+    }
+
+    /// Reads the entries at `heights`, which are in one file. An invalid one is `None`.
+    pub fn read_run(file: &File, heights: RangeInclusive<u64>) -> Result<Vec<Option<Self>>> {
+        let mut entries = vec![[0; ENTRY_BYTES]; heights.clone().count()];
+        file.read_at(
+            get_entry_offset(*heights.start()),
+            entries.as_flattened_mut(),
+        )?;
+        let decode = |(height, bytes): (u64, &[u8; ENTRY_BYTES])| {
+            Self::try_from_slice(strip_checksum(height, bytes)?).ok()
+        };
+        Ok(heights.zip(&entries).map(decode).collect())
     }
 }
 

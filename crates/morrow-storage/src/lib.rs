@@ -6,6 +6,7 @@
 mod archive;
 mod block_writer;
 mod cache;
+mod catalog;
 mod data_log;
 mod directory;
 mod disk;
@@ -29,9 +30,7 @@ mod scrub;
 mod store;
 mod vote_log;
 
-pub use archive::{
-    ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveSummary, export_archive, verify_archive,
-};
+pub use archive::{ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveReader, export_archive};
 pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;
 pub use disk::{Disk, DiskFile, DiskSpace};

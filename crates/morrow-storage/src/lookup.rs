@@ -103,25 +103,24 @@ impl Search<'_> {
         let mut gap = None;
         loop {
             let catalog = self.store.get_catalog();
-            let next_height = catalog.find_next_held(expected_height);
+            let run = catalog.find_next_run(expected_height);
             if expected_height < catalog.first_height {
                 gap = Some(Lookup::Pruned);
-            } else if next_height.unwrap_or(catalog.height + 1) > expected_height {
+            } else if run.as_ref().map_or(catalog.height + 1, |run| *run.start()) > expected_height
+            {
                 gap.get_or_insert(Lookup::Incomplete);
             }
             drop(catalog);
-            let Some(height) = next_height else {
+            let Some(run) = run else {
                 return Ok(gap.unwrap_or(Lookup::Pending));
             };
-            match self.search_block(height)? {
-                Some((_, Some(receipt))) => return Ok(Lookup::Found(receipt)),
-                Some((timestamp_ms, None)) if timestamp_ms > *range.end() => {
-                    return Ok(gap.unwrap_or(Lookup::Expired));
-                }
-                Some(_) => {}
-                None => gap = Some(Lookup::Pruned),
+            expected_height = run.end() + 1;
+            let blocks = run.clone().zip(self.store.peek_entries(run)?);
+            match self.search_run(blocks, |timestamp_ms| timestamp_ms > *range.end())? {
+                Some(Lookup::Expired) => return Ok(gap.unwrap_or(Lookup::Expired)),
+                Some(lookup) => return Ok(lookup),
+                None => {}
             }
-            expected_height = height + 1;
         }
     }
 
@@ -132,37 +131,53 @@ impl Search<'_> {
         let mut result = Lookup::Expired;
         while expected_height > 0 {
             let catalog = self.store.get_catalog();
-            let Some(height) = catalog.find_previous_held(expected_height) else {
+            let Some(run) = catalog.find_previous_run(expected_height) else {
                 return Ok(match expected_height < catalog.first_height {
                     true => Lookup::Pruned,
                     false => Lookup::Incomplete,
                 });
             };
             drop(catalog);
-            if height != expected_height {
+            if *run.end() != expected_height {
                 result = Lookup::Incomplete;
             }
-            match self.search_block(height)? {
-                Some((_, Some(receipt))) => return Ok(Lookup::Found(receipt)),
-                Some((timestamp_ms, None)) if timestamp_ms <= *range.start() => break,
-                Some(_) => expected_height = height - 1,
-                None => return Ok(Lookup::Pruned),
+            expected_height = run.start() - 1;
+            let entries = self.store.peek_entries(run.clone())?;
+            let blocks = run.rev().zip(entries.into_iter().rev());
+            match self.search_run(blocks, |timestamp_ms| timestamp_ms <= *range.start())? {
+                Some(Lookup::Expired) => break,
+                Some(lookup) => return Ok(lookup),
+                None => {}
             }
         }
         Ok(result)
     }
 
-    /// Returns the block's timestamp and any receipt, or `None` if the block was just pruned.
-    fn search_block(&self, height: u64) -> Result<Option<(u64, Option<Receipt>)>> {
-        self.store.read_block(height, |entry| {
-            Ok((entry.timestamp_ms, self.find_receipt(height, entry)?))
-        })
+    /// Returns `Expired` after a block whose timestamp `is_last`, or `None` if `blocks` end first.
+    fn search_run(
+        &self,
+        blocks: impl Iterator<Item = (u64, Option<IndexEntry>)>,
+        is_last: impl Fn(u64) -> bool,
+    ) -> Result<Option<Lookup>> {
+        for (height, entry) in blocks {
+            let search =
+                |entry: IndexEntry| Ok((entry.timestamp_ms, self.find_receipt(height, entry)?));
+            let timestamp_ms = match entry {
+                Some(entry) if !entry.may_hold(&self.key) => entry.timestamp_ms,
+                _ => match self.store.read_block(height, search)? {
+                    Some((timestamp_ms, None)) => timestamp_ms,
+                    Some((_, Some(receipt))) => return Ok(Some(Lookup::Found(receipt))),
+                    None => return Ok(Some(Lookup::Pruned)),
+                },
+            };
+            if is_last(timestamp_ms) {
+                return Ok(Some(Lookup::Expired));
+            }
+        }
+        Ok(None)
     }
 
     fn find_receipt(&self, height: u64, entry: IndexEntry) -> Result<Option<Receipt>> {
-        if !(entry.first_second..=entry.last_second).contains(&self.key.second) {
-            return Ok(None);
-        }
         let loaded = self.store.load_head(height, entry)?;
         let Some(position) = find_position(self.store, &loaded.head, &self.key)? else {
             return Ok(None);

@@ -20,12 +20,16 @@ pub(crate) fn find_first_retained(store: &Store) -> Result<Option<u64>> {
     };
     let height = store.get_catalog().height;
     // Damage that retention finds would never reach the driver, so it is left to the next reader.
-    let Some(timestamp_ms) = store.peek_timestamp(height)? else {
+    let read_timestamp = |height| {
+        let entry = store.peek_entries(height..=height)?.pop().flatten();
+        Ok(entry.map(|entry| entry.timestamp_ms))
+    };
+    let Some(timestamp_ms) = read_timestamp(height)? else {
         return Ok(None);
     };
     let window_start_ms = store.network.get_window_start_ms(timestamp_ms);
     let cutoff_ms = window_start_ms.min(timestamp_ms.saturating_sub(retention_ms));
-    store.find_block_before(cutoff_ms, |height| store.peek_timestamp(height))
+    store.find_block_before(cutoff_ms, read_timestamp)
 }
 
 /// Deletes unneeded files. The first retained height must be in a durable manifest.

@@ -30,7 +30,8 @@ impl BlockReader {
         let mut remaining_bytes = max_bytes.max(1);
         while remaining_bytes > 0 {
             let (start_height, page_index) = cursor.next.unwrap_or((u64::MAX - 1, 0));
-            let Some(height) = self.store.get_catalog().find_previous_held(start_height) else {
+            let run = self.store.get_catalog().find_previous_run(start_height);
+            let Some(height) = run.map(|run| *run.end()) else {
                 cursor.next = None;
                 cursor.pass_count += 1;
                 return Ok(());

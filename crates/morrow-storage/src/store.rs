@@ -1,13 +1,13 @@
 //! The state that the data log shares with its readers, and verified reads of stored payloads.
 
-use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
 use morrow_types::{Height, MerkleTree, Network};
-use rangemap::RangeInclusiveSet;
 
 use crate::cache::Cache;
+use crate::catalog::Catalog;
 use crate::directory::{Directory, File};
 use crate::error::{Result, ignore_damage};
 use crate::frame::{FrameKind, Location, compute_checksum, read_frame};
@@ -18,64 +18,6 @@ use crate::{Options, StorageError};
 
 /// The limit on the file descriptors of readers.
 const MAX_OPEN_FILES: usize = 32;
-/// The index entries kept in memory: the default duplicate window at 5 blocks a second.
-const MAX_RECENT_ENTRIES: usize = 2048;
-
-/// Which blocks are readable. It changes only after a sync, and no I/O runs under its lock.
-pub(crate) struct Catalog {
-    /// The first retained height.
-    pub first_height: u64,
-    /// The highest stored height, even if that block was then found damaged.
-    pub height: u64,
-    /// The heights that are stored and not known to be damaged.
-    pub held: RangeInclusiveSet<u64>,
-    /// The heights found damaged in this run and not yet replaced.
-    pub damaged: RangeInclusiveSet<u64>,
-    /// Every entry that is not in the index files yet, and the highest of the others.
-    pub entries: BTreeMap<u64, IndexEntry>,
-    /// Counts replaced blocks, so that a slow reader of an old copy does not mark the new one.
-    replacement_count: u64,
-}
-
-impl Catalog {
-    pub fn insert_block(&mut self, height: u64, entry: IndexEntry) {
-        if self.held.contains(&height) || self.damaged.contains(&height) {
-            self.replacement_count += 1;
-            self.damaged.remove(height..=height);
-        }
-        self.held.insert(height..=height);
-        self.height = self.height.max(height);
-        self.entries.insert(height, entry);
-    }
-
-    /// Forgets the blocks below `first_height`.
-    pub fn prune_blocks(&mut self, first_height: u64) {
-        if first_height > self.first_height {
-            self.first_height = first_height;
-            self.held.remove(0..=first_height - 1);
-            self.damaged.remove(0..=first_height - 1);
-        }
-    }
-
-    /// Drops the oldest entries. All of them must be in the index files.
-    pub fn trim_entries(&mut self) {
-        while self.entries.len() > MAX_RECENT_ENTRIES {
-            self.entries.pop_first();
-        }
-    }
-
-    /// Returns the lowest held height at or above `height`.
-    pub fn find_next_held(&self, height: u64) -> Option<u64> {
-        let range = self.held.overlapping(height..=u64::MAX).next()?;
-        Some(height.max(*range.start()))
-    }
-
-    /// Returns the highest held height at or below `height`.
-    pub fn find_previous_held(&self, height: u64) -> Option<u64> {
-        let range = self.held.overlapping(0..=height).next_back()?;
-        Some(height.min(*range.end()))
-    }
-}
 
 /// A block's head, with the Merkle tree over its page roots.
 pub(crate) struct LoadedHead {
@@ -101,19 +43,11 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn new(directory: Directory, network: Network, options: Options) -> Self {
-        let catalog = Catalog {
-            first_height: 1,
-            height: 0,
-            held: RangeInclusiveSet::new(),
-            damaged: RangeInclusiveSet::new(),
-            entries: BTreeMap::new(),
-            replacement_count: 0,
-        };
         Self {
             directory,
             network,
             options,
-            catalog: RwLock::new(catalog),
+            catalog: RwLock::new(Catalog::new()),
             heads: Cache::new(options.cache_bytes),
             files: Cache::new(MAX_OPEN_FILES),
         }
@@ -185,7 +119,10 @@ impl Store {
         while low <= high {
             let middle = high - step.min((high - low) / 2);
             step = step.saturating_mul(2).saturating_add(1);
-            let next = self.get_catalog().find_next_held(middle);
+            let next = self
+                .get_catalog()
+                .find_next_run(middle)
+                .map(|run| *run.start());
             let Some(height) = next.filter(|height| *height <= high) else {
                 high = middle - 1;
                 continue;
@@ -200,11 +137,21 @@ impl Store {
         Ok(found)
     }
 
-    /// Returns a stored block's timestamp, or `None` on damage, which it does not mark.
-    pub fn peek_timestamp(&self, height: u64) -> Result<Option<u64>> {
-        let entry = self.get_catalog().entries.get(&height).copied();
-        let entry = entry.map_or_else(|| self.read_index_entry(height), Ok);
-        Ok(ignore_damage(entry)?.map(|entry| entry.timestamp_ms))
+    /// Returns the entries of a run of the catalog. It does not mark damage, which gives `None`.
+    pub fn peek_entries(&self, run: RangeInclusive<u64>) -> Result<Vec<Option<IndexEntry>>> {
+        let first = *run.start();
+        let mut entries = vec![None; run.clone().count()];
+        for (height, entry) in self.get_catalog().entries.range(run.clone()) {
+            entries[(height - first) as usize] = Some(*entry);
+        }
+        if entries.iter().any(Option::is_none) {
+            let file = self.open_file(FileId::Index(first / HEIGHTS_PER_INDEX_FILE));
+            let stored = ignore_damage(file.and_then(|file| IndexEntry::read_run(&file, run)))?;
+            for (entry, stored) in entries.iter_mut().zip(stored.unwrap_or_default()) {
+                *entry = entry.or(stored);
+            }
+        }
+        Ok(entries)
     }
 
     fn read_index_entry(&self, height: u64) -> Result<IndexEntry> {

@@ -48,6 +48,7 @@ define_commands! {
     Follow => follow,
     #[cfg(feature = "simulation")]
     Sim => sim,
+    Archive => archive,
     Completions => completions,
 }
 

@@ -1,9 +1,9 @@
-//! Builds batches and blocks. Signatures and certificates are placeholders: storage checks none.
+//! Builds batches and blocks. Signatures are placeholders by default: storage checks none.
 
 use std::sync::Arc;
 
 use morrow_crypto::{
-    CombinedSignature, Digest, PublicKey, ShareBytes, ShareProof, Signature, SignedShares,
+    CombinedSignature, Dealing, Digest, PublicKey, ShareBytes, ShareProof, Signature, SignedShares,
     ThresholdSignature, hash_parts,
 };
 use morrow_storage::{
@@ -125,6 +125,8 @@ pub struct Chain {
     pub unordered: Vec<Arc<Batch>>,
     /// The time of the last block. New ids are created shortly after it.
     pub now_ms: u64,
+    /// Signs real certificates, if set.
+    pub dealing: Option<Dealing>,
     lane_indexes: Vec<u64>,
     serial: u64,
 }
@@ -138,6 +140,7 @@ impl Chain {
             now_ms: START_MS,
             lane_indexes: vec![0; network.validator_count],
             serial: 0,
+            dealing: None,
         }
     }
 
@@ -178,7 +181,14 @@ impl Chain {
         let block = Arc::new(DurableBlock {
             certified: CertifiedHeader {
                 header,
-                certificate: PLACEHOLDER,
+                certificate: self.dealing.as_ref().map_or(PLACEHOLDER, |dealing| {
+                    dealing.sign(
+                        &header
+                            .to_subject()
+                            .to_certificate_statement(&self.network)
+                            .vote,
+                    )
+                }),
             },
             lane_indexes: self.lane_indexes.clone(),
             body,

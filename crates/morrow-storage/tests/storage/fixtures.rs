@@ -5,10 +5,10 @@
 use std::fs;
 use std::path::PathBuf;
 
-use morrow_storage::{Disk, MemoryDisk, Options, STORAGE_FORMAT_VERSION, verify_archive};
+use morrow_storage::{Disk, MemoryDisk, Options, STORAGE_FORMAT_VERSION};
 use morrow_types::{DataRecord, LogRecord, View};
 
-use crate::archive::{create_verifier, export, store_certified};
+use crate::archive::{create_certified_chain, create_verifier, export, verify};
 use crate::chain::*;
 use crate::votes::create_view_records;
 
@@ -39,7 +39,7 @@ fn create_files() -> (MemoryDisk, Chain) {
         opened.vote_log.append(&record).unwrap();
     }
     opened.vote_log.sync().unwrap();
-    let mut chain = Chain::new(create_network());
+    let mut chain = create_certified_chain();
     chain.add_blocks(1, 2, 1_000);
     write_records(&mut opened, &chain.add_blocks(1, 20, 1_000));
     write_records(&mut opened, &[create_stray_batch(0), chain.fetch_block(1)]);
@@ -48,11 +48,7 @@ fn create_files() -> (MemoryDisk, Chain) {
         &mut opened,
         &[chain.add_block(1_000), chain.add_batch(2, 1, 0), evidence],
     );
-    write_file(
-        &disk,
-        ARCHIVE_NAME,
-        &export(&store_certified(&chain), 1, 3).unwrap(),
-    );
+    write_file(&disk, ARCHIVE_NAME, &export(&opened.reader, 1, 3).unwrap());
     (disk, chain)
 }
 
@@ -82,8 +78,7 @@ fn version_1_files_are_read() {
         check_block(&opened.reader, block).unwrap();
     }
     let archive = read_file(&disk, ARCHIVE_NAME);
-    let summary = verify_archive(&archive[..], &chain.network, &create_verifier(), |_| {});
-    assert_eq!(summary.unwrap().transfer_count, 21);
+    assert_eq!(verify(&archive, &create_verifier()).unwrap().len(), 3);
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! The in-memory record of which blocks are stored.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use rangemap::RangeInclusiveSet;
+
+use crate::index::IndexEntry;
+
+/// The index entries kept in memory: the default duplicate window at 5 blocks a second.
+const MAX_RECENT_ENTRIES: usize = 2048;
+/// A run never crosses a multiple of this power of two, so its entries are in one index file.
+const MAX_RUN_HEIGHTS: u64 = 32;
+
+/// Which blocks are readable. It changes only after a sync, and no I/O runs under its lock.
+pub(crate) struct Catalog {
+    /// The first retained height.
+    pub first_height: u64,
+    /// The highest stored height, even if that block was then found damaged.
+    pub height: u64,
+    /// The heights that are stored and not known to be damaged.
+    pub held: RangeInclusiveSet<u64>,
+    /// The heights found damaged in this run and not yet replaced.
+    pub damaged: RangeInclusiveSet<u64>,
+    /// Every entry that is not in the index files yet, and the highest of the others.
+    pub entries: BTreeMap<u64, IndexEntry>,
+    /// Counts replaced blocks, so that a slow reader of an old copy does not mark the new one.
+    pub replacement_count: u64,
+}
+
+impl Catalog {
+    pub fn new() -> Self {
+        Self {
+            first_height: 1,
+            height: 0,
+            held: RangeInclusiveSet::new(),
+            damaged: RangeInclusiveSet::new(),
+            entries: BTreeMap::new(),
+            replacement_count: 0,
+        }
+    }
+
+    pub fn insert_block(&mut self, height: u64, entry: IndexEntry) {
+        if self.held.contains(&height) || self.damaged.contains(&height) {
+            self.replacement_count += 1;
+            self.damaged.remove(height..=height);
+        }
+        self.held.insert(height..=height);
+        self.height = self.height.max(height);
+        self.entries.insert(height, entry);
+    }
+
+    /// Forgets the blocks below `first_height`.
+    pub fn prune_blocks(&mut self, first_height: u64) {
+        if first_height > self.first_height {
+            self.first_height = first_height;
+            self.held.remove(0..=first_height - 1);
+            self.damaged.remove(0..=first_height - 1);
+        }
+    }
+
+    /// Drops the oldest entries. All of them must be in the index files.
+    pub fn trim_entries(&mut self) {
+        while self.entries.len() > MAX_RECENT_ENTRIES {
+            self.entries.pop_first();
+        }
+    }
+
+    /// Returns the run of held heights that starts with the lowest one at or above `height`.
+    pub fn find_next_run(&self, height: u64) -> Option<RangeInclusive<u64>> {
+        let range = self.held.overlapping(height..=u64::MAX).next()?;
+        let first = height.max(*range.start());
+        Some(first..=(first | (MAX_RUN_HEIGHTS - 1)).min(*range.end()))
+    }
+
+    /// Returns the run of held heights that ends with the highest one at or below `height`.
+    pub fn find_previous_run(&self, height: u64) -> Option<RangeInclusive<u64>> {
+        let range = self.held.overlapping(0..=height).next_back()?;
+        let last = height.min(*range.end());
+        Some((last & !(MAX_RUN_HEIGHTS - 1)).max(*range.start())..=last)
+    }
+}

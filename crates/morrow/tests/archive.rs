@@ -1,0 +1,148 @@
+//! `morrow archive`, run as a process against a data directory that is in use.
+
+#[path = "../../morrow-storage/tests/storage/chain.rs"]
+#[allow(dead_code)]
+mod chain;
+
+use std::fs;
+use std::process::Command;
+
+use morrow_crypto::{Bls, deal_keys};
+use morrow_storage::{FileDisk, Opened, Options};
+use morrow_types::{Genesis, Parameters};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use chain::{Chain, VALIDATOR, write_records};
+
+const EXPORT: &str = "archive export --data-directory data --genesis genesis.json --json";
+
+struct Fixture {
+    root: TempDir,
+    chain: Chain,
+    /// Holds the directory's lock, as a running validator does.
+    _opened: Opened,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let deal = |seed| Genesis::deal::<Bls>(4, 3, Parameters::default(), [seed; 32]).0;
+        fs::write(root.path().join("genesis.json"), deal(1).to_json()).unwrap();
+        fs::write(root.path().join("other.json"), deal(2).to_json()).unwrap();
+        let mut chain = Chain::new(deal(1).to_network());
+        chain.dealing = Some(deal_keys::<Bls>(4, 3, [1; 32]));
+        let disk = FileDisk::open(root.path().join("data")).unwrap();
+        let options = Options::default();
+        let mut opened = morrow_storage::open(disk, &chain.network, VALIDATOR, options).unwrap();
+        write_records(&mut opened, &chain.add_blocks(5, 11, 1_000));
+        Self {
+            root,
+            chain,
+            _opened: opened,
+        }
+    }
+
+    /// Returns standard output after exit code 0, and standard error after any other.
+    fn run(&self, arguments: &str, expected_code: i32) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_morrow"));
+        command.current_dir(&self.root).args(arguments.split(' '));
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+        let text = if expected_code == 0 {
+            output.stdout
+        } else {
+            output.stderr
+        };
+        String::from_utf8(text).unwrap()
+    }
+
+    fn run_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run(arguments, 0)).unwrap()
+    }
+}
+
+#[test]
+fn exported_ranges_verify_link_and_give_receipts() {
+    let fixture = Fixture::new();
+    let first = fixture.run_json(&format!("{EXPORT} --output a --to-height 2"));
+    let second = fixture.run_json(&format!("{EXPORT} --output b --from-height 3"));
+    assert_eq!(first["first_height"], 1);
+    assert_eq!(first["last_digest"], second["previous_digest"]);
+    assert_eq!(second["last_height"], 5);
+    assert_eq!(second["transfer_count"], 30);
+    assert_eq!(
+        fixture.run_json("archive verify b --genesis genesis.json --json"),
+        second
+    );
+
+    let transfer = fixture.chain.get_block(4).body.get(7).unwrap();
+    let (sender, id) = (transfer.get_sender(), transfer.get_id());
+    let find = format!("archive receipt --genesis genesis.json --sender {sender} --id {id}");
+    assert!(
+        fixture
+            .run(&format!("{find} a"), 1)
+            .contains("does not hold")
+    );
+    fixture.run(&format!("{find} b --output receipt.json"), 0);
+    let receipt = fixture.run_json("verify receipt.json --genesis genesis.json --json");
+    assert_eq!(receipt["sequence"], 38);
+}
+
+#[test]
+fn bad_input_names_its_cause_and_leaves_no_file() {
+    let fixture = Fixture::new();
+    let path = |name| fixture.root.path().join(name);
+    fixture.run(&format!("{EXPORT} --output a"), 0);
+    let mut bytes = fs::read(path("a")).unwrap();
+    fs::write(path("truncated"), &bytes[..bytes.len() - 1]).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path("changed"), bytes).unwrap();
+    let mut segment = fs::read(path("data/data-0000000000.log")).unwrap();
+    segment[300] ^= 1;
+    fs::write(path("data/data-0000000000.log"), segment).unwrap();
+    let file_count = fs::read_dir(&fixture.root).unwrap().count();
+
+    let export = |flags| format!("{EXPORT} {flags}");
+    let verify = |name| format!("archive verify {name} --genesis genesis.json");
+    for (arguments, code, cause) in [
+        (export("--output a"), 1, "already exists"),
+        (export("--output b"), 1, "height 1 is damaged"),
+        (export("--output b --to-height 6"), 1, "heights 1 to 5"),
+        (export("--output b --from-height 6"), 1, "heights 1 to 5"),
+        (export("--output b --from-height 0"), 2, "--from-height"),
+        (
+            export("--output b --from-height 3 --to-height 2"),
+            2,
+            "is above",
+        ),
+        (export("--output missing/b"), 1, "cannot create"),
+        (
+            export("--output b").replace(" data ", " . "),
+            1,
+            "holds no block",
+        ),
+        (
+            export("--output b").replace(" data ", " missing "),
+            1,
+            "cannot open directory",
+        ),
+        (
+            export("--output b").replace("genesis.json", "other.json"),
+            1,
+            "belongs to network",
+        ),
+        (
+            verify("a").replace("genesis.json", "other.json"),
+            1,
+            "belongs to network",
+        ),
+        (verify("truncated"), 1, "ends before the block at height 5"),
+        (verify("changed"), 1, "Merkle root"),
+        (verify("genesis.json"), 1, "not a Morrow archive"),
+    ] {
+        let message = fixture.run(&arguments, code);
+        assert!(message.contains(cause), "{arguments}: {message}");
+    }
+    assert_eq!(fs::read_dir(&fixture.root).unwrap().count(), file_count);
+}
