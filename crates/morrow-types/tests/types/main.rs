@@ -1,0 +1,9 @@
+//! Tests of the public interface, with real signatures.
+
+mod encoding;
+mod evidence;
+mod fixture;
+mod merkle;
+mod network;
+mod tampering;
+mod transfer;
