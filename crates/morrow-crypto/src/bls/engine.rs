@@ -55,6 +55,8 @@ pub struct Selection {
     pub name: &'static str,
     /// The vote count at which one batch equation costs as much as the proofs.
     pub min_batch_size: usize,
+    /// Whether the bucket method of `blst` beats `engine` on large G1 sums.
+    pub prefers_buckets: bool,
 }
 
 pub fn select_engine(allow_ifma: bool) -> Selection {
@@ -70,6 +72,7 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
                 engine,
                 name: "avx512-ifma",
                 min_batch_size: 40,
+                prefers_buckets: false,
             };
         }
     }
@@ -79,6 +82,7 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
         engine: &Portable,
         name: "portable",
         min_batch_size: 10,
+        prefers_buckets: true,
     }
 }
 

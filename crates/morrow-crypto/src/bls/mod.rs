@@ -17,7 +17,7 @@ use self::{
     engine::{Commitment, Engine, OpaqueTable, select_engine},
     group::{Subgroup, multiply_small},
     native::{CurvePoint, Lines, PairingLoops},
-    portable::Portable,
+    portable::{Portable, sum_with_buckets},
     split::{EIGENVALUE, Split},
 };
 use crate::{
@@ -65,7 +65,13 @@ impl<const ALLOW_IFMA: bool> Bls12<ALLOW_IFMA> {
         bit_count: u32,
     ) -> G1 {
         let points: Vec<_> = points.iter().map(|point| point.0).collect();
-        let sum = Self::get_engine().sum_points(&points, &Vec::from_iter(scalars), bit_count);
+        let (scalars, selection) = (Vec::from_iter(scalars), select_engine(ALLOW_IFMA));
+        let bucket_sum = selection
+            .prefers_buckets
+            .then(|| sum_with_buckets(&points, &scalars, bit_count));
+        let sum = bucket_sum
+            .flatten()
+            .unwrap_or_else(|| selection.engine.sum_points(&points, &scalars, bit_count));
         Subgroup(multiply_small(&sum, Self::COFACTOR))
     }
 }

@@ -1,12 +1,45 @@
 //! The back end for every CPU: one lane of `blst` arithmetic over affine tables.
 
+use blst::{MultiPoint, blst_p1, blst_p1_affine};
+
 use super::{
     multiply::{Addend, Backend},
     native::CurvePoint,
+    split::Split,
 };
 
 #[derive(Clone, Copy)]
 pub struct Portable;
+
+/// Below 32 points `blst` leaves its bucket method for tables that small-order points corrupt.
+const MIN_BUCKET_POINT_COUNT: usize = 32;
+
+/// Returns `Σ scalars[i] * points[i]` through the bucket method of `blst`, which is exact on the
+/// whole curve and here a quarter faster than tables, or `None` if there are too few points.
+pub fn sum_with_buckets(
+    points: &[blst_p1_affine],
+    scalars: &[Split],
+    bit_count: u32,
+) -> Option<blst_p1> {
+    if points.len() < MIN_BUCKET_POINT_COUNT {
+        return None;
+    }
+    let (mut signed_points, mut magnitudes) = (Vec::new(), Vec::new());
+    for (point, scalar) in points.iter().zip(scalars) {
+        let image = blst_p1::default()
+            .add_affine(point)
+            .apply_endomorphism(false)
+            .to_affine();
+        for (entry, half) in [(point, scalar.low), (&image, scalar.high)] {
+            signed_points.push(apply_sign::<blst_p1>(&Addend {
+                entry,
+                is_negated: half < 0,
+            }));
+            magnitudes.extend(&half.unsigned_abs().to_le_bytes()[..bit_count as usize / 8]);
+        }
+    }
+    Some(signed_points.mult(&magnitudes, bit_count as usize))
+}
 
 fn apply_sign<P: CurvePoint>(addend: &Addend<P::Affine>) -> P::Affine {
     if addend.is_negated {

@@ -1,0 +1,34 @@
+//! No edit of a certificate verifies.
+
+#![no_main]
+
+use std::sync::LazyLock;
+
+use morrow_crypto::CombinedSignature;
+use morrow_fuzz::{FIXTURE, SUBJECT, apply_edits};
+use morrow_types::{Certificate, encode};
+
+static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let statement = SUBJECT.to_certificate_statement(&FIXTURE.network);
+    let seed = statement.seed.map(|seed| FIXTURE.dealing.sign(&seed));
+    let signature = CombinedSignature {
+        vote: FIXTURE.dealing.sign(&statement.vote),
+        seed,
+    };
+    encode(&Certificate {
+        subject: SUBJECT,
+        signature,
+    })
+});
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    for bytes in [input, &apply_edits(&VALID, input)] {
+        if let Ok(certificate) = borsh::from_slice::<Certificate>(bytes) {
+            assert_eq!(encode(&certificate), bytes);
+            assert_eq!(
+                certificate.verify(&FIXTURE.network, &FIXTURE.keys),
+                bytes == *VALID
+            );
+        }
+    }
+});

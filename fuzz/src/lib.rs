@@ -1,0 +1,53 @@
+//! A four-validator network, and inputs that start from valid encodings.
+
+use std::sync::LazyLock;
+
+use morrow_crypto::{Bls, Dealing, Digest, KeySet, ShareSigner, SigningKey, deal_keys};
+use morrow_types::{Genesis, Network, Parameters, Subject, View};
+
+pub const SUBJECT: Subject = Subject::Notarize {
+    view: View(7),
+    proposal: Digest([3; 32]),
+};
+
+pub struct Fixture {
+    pub network: Network,
+    pub dealing: Dealing,
+    pub keys: KeySet<Bls>,
+    pub signers: Vec<ShareSigner<Bls>>,
+}
+
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let (genesis, secrets) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+    let dealing = deal_keys::<Bls>(4, 3, [1; 32]);
+    let create_signer = |(index, identity): (u16, &SigningKey)| {
+        ShareSigner::new(
+            &genesis.threshold,
+            index,
+            &dealing.shares[usize::from(index)],
+            identity,
+        )
+        .unwrap()
+    };
+    Fixture {
+        network: genesis.to_network(),
+        keys: KeySet::new(&genesis.threshold, &genesis.get_identities()).unwrap(),
+        signers: (0..).zip(&secrets.identities).map(create_signer).collect(),
+        dealing,
+    }
+});
+
+/// Applies `edits`, read as (two-byte offset, mask) triples, so that a short input is nearly valid.
+/// A mask of zero truncates instead.
+pub fn apply_edits(valid: &[u8], edits: &[u8]) -> Vec<u8> {
+    let mut bytes = valid.to_vec();
+    for &[low, high, mask] in edits.as_chunks().0 {
+        let offset = usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1);
+        match (mask, bytes.get_mut(offset)) {
+            (0, _) => bytes.truncate(offset),
+            (_, Some(byte)) => *byte ^= mask,
+            (_, None) => bytes.push(mask),
+        }
+    }
+    bytes
+}
