@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::{
-    Bls, Curve, Dealing, KeySet, Model, ShareSigner, Signature, SignedMessage, Signer, SigningKey,
+    Bls, Curve, Dealing, Forger, KeySet, Model, ShareSigner, Signature, SignedMessage, SigningKey,
     Verifier, deal_keys,
 };
 use morrow_types::{Genesis, Network, TransferRef};
@@ -14,7 +14,7 @@ use crate::{Crypto, Scenario, Weakening};
 pub(crate) struct Keys {
     pub network: Network,
     /// By validator index.
-    pub signers: Vec<Arc<dyn Signer>>,
+    pub signers: Vec<Arc<dyn Forger>>,
     /// What validators verify with. It carries the run's weakening.
     pub verifier: Arc<dyn Verifier>,
     /// What checkers and clients verify with. It is never weakened.
@@ -50,7 +50,7 @@ impl Keys {
             Some(weakening) => Arc::new(create_key_set().weaken(weakening)),
             None => strict_verifier.clone(),
         };
-        let create_signer = |index: usize| -> Arc<dyn Signer> {
+        let create_signer = |index: usize| -> Arc<dyn Forger> {
             let (share, identity) = (&secrets.shares[index], &secrets.identities[index]);
             let signer = ShareSigner::<C>::new(&genesis.threshold, index as u16, share, identity);
             Arc::new(signer.expect("dealt keys are valid"))

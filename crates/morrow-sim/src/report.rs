@@ -127,6 +127,8 @@ pub struct Counters {
     pub state_losses: u64,
     pub twin_detections: u64,
     pub invalid_shares: u64,
+    /// By kind, the hostile actions that the adversary took.
+    pub attacks: BTreeMap<&'static str, u64>,
     /// By offense, the number of times that an honest validator reported one.
     pub offenses: BTreeMap<&'static str, u64>,
     pub guarded_views: u64,
@@ -150,6 +152,7 @@ impl Counters {
         self.guarded_views += other.guarded_views;
         self.submissions += other.submissions;
         merge_counts(&mut self.faults, &other.faults);
+        merge_counts(&mut self.attacks, &other.attacks);
         merge_counts(&mut self.offenses, &other.offenses);
         merge_counts(&mut self.answers, &other.answers);
     }

@@ -105,7 +105,7 @@ impl World<'_, '_> {
             .as_ref()
             .filter(|_| state.role == Role::Byzantine)
         {
-            return adversary.create_machine(config, restored, now);
+            return adversary.create_machine(self.keys, config, restored, now);
         }
         let signer = self.keys.signers[state.validator.as_usize()].clone();
         let validator = Validator::new(config, signer, restored, now);

@@ -166,6 +166,9 @@ impl World<'_, '_> {
         let mut byzantine = [&scenario.byzantine[..], &scenario.twins].concat();
         byzantine.sort_unstable();
         self.counters.guarded_views = checkers.views.guarded_view_count;
+        if let Some(adversary) = &self.adversary {
+            self.counters.attacks = adversary.get_action_counts();
+        }
         let (latency_ms, worst_bank) = self.clients.summarize_latency();
         Report {
             scenario: scenario.name.clone(),

@@ -1,0 +1,51 @@
+//! What the hostile validators of one network share.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use morrow_types::{Network, ValidatorIndex, ValidatorSet};
+
+use crate::Behavior;
+
+type Counts = BTreeMap<&'static str, u64>;
+
+/// The colluding validators. The simulator has one for all of them, and a process has its own.
+pub struct Coalition {
+    pub(crate) behavior: Behavior,
+    pub(crate) members: ValidatorSet,
+    pub(crate) honest: ValidatorSet,
+    pub(crate) everyone: ValidatorSet,
+    counts: Mutex<Counts>,
+}
+
+impl Coalition {
+    /// Ignores `members` that are not in `network`.
+    pub fn new(network: &Network, behavior: Behavior, members: &[ValidatorIndex]) -> Self {
+        let select = |is_member: bool| {
+            let validators = network.iter_validators();
+            validators
+                .filter(|index| members.contains(index) == is_member)
+                .collect()
+        };
+        Self {
+            behavior,
+            members: select(true),
+            honest: select(false),
+            everyone: network.iter_validators().collect(),
+            counts: Mutex::default(),
+        }
+    }
+
+    /// Returns how often the members have taken each hostile action.
+    pub fn get_action_counts(&self) -> BTreeMap<&'static str, u64> {
+        self.lock_counts().clone()
+    }
+
+    pub(crate) fn count_action(&self, action: &'static str) {
+        *self.lock_counts().entry(action).or_default() += 1;
+    }
+
+    fn lock_counts(&self) -> MutexGuard<'_, Counts> {
+        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,21 @@
+//! Hostile validators that test the protocol, in the simulator and as devnet processes.
+//!
+//! An adversary wraps an honest [`Validator`](morrow_core::Validator), which follows the chain for
+//! it. A [`Behavior`] drops, delays, replaces and adds that validator's messages.
+//!
+//! Members of a [`Coalition`] coordinate in two ways. They derive each plan from public values, so
+//! that all pick the same one. And they send each other the votes that they withhold from everyone
+//! else, so that they hold certificates that no honest validator has. In the simulator that
+//! exchange takes no time, which is equivalent to one party holding every member's key.
+//!
+//! An adversary is deterministic, and sees nothing but the messages that are sent to it.
+
+mod adversary;
+mod behaviors;
+mod coalition;
+#[expect(dead_code, reason = "the timing attacks use the delayed queue")]
+mod member;
+
+pub use adversary::{MemberSetup, create_adversary};
+pub use behaviors::Behavior;
+pub use coalition::Coalition;

@@ -1,0 +1,160 @@
+//! What every behavior needs: the member's keys, its view of the protocol and its send queue.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use morrow_core::{Input, Now, Output, Timing};
+use morrow_crypto::{Forger, Verifier, hash_parts};
+use morrow_types::{Message, Network, Subject, ValidatorIndex, ValidatorSet, View, Vote};
+
+use crate::{Coalition, MemberSetup};
+
+/// The limit on delayed messages. Beyond it, the latest one is dropped.
+const MAX_DELAYED_MESSAGES: usize = 4_096;
+
+pub(crate) struct Member {
+    pub network: Network,
+    pub index: ValidatorIndex,
+    pub timing: Timing,
+    pub coalition: Arc<Coalition>,
+    pub forger: Arc<dyn Forger>,
+    pub verifier: Arc<dyn Verifier>,
+    pub now: Now,
+    /// The wrapped validator's view. It can be ahead of the honest validators.
+    pub view: View,
+    pub leader: ValidatorIndex,
+    /// Private to this member.
+    pub random: Rng,
+    /// For the wrapped validator.
+    pub inputs: VecDeque<Input>,
+    /// For the driver.
+    pub outputs: VecDeque<Output>,
+    /// By send time, then in order of insertion.
+    delayed: BTreeMap<(Duration, u64), (ValidatorSet, Message)>,
+    delayed_count: u64,
+}
+
+impl Member {
+    pub fn new(setup: MemberSetup, now: Now) -> Self {
+        Self {
+            network: setup.config.network,
+            index: setup.config.index,
+            timing: setup.timing,
+            coalition: setup.coalition,
+            forger: setup.forger,
+            verifier: setup.verifier,
+            now,
+            view: View(0),
+            leader: ValidatorIndex(0),
+            random: create_random(&[b"member", &setup.config.seed]),
+            inputs: VecDeque::new(),
+            outputs: VecDeque::new(),
+            delayed: BTreeMap::new(),
+            delayed_count: 0,
+        }
+    }
+
+    pub fn is_colluder(&self, validator: ValidatorIndex) -> bool {
+        self.coalition.members.contains(validator)
+    }
+
+    pub fn count_action(&self, action: &'static str) {
+        self.coalition.count_action(action);
+    }
+
+    /// Returns `percent` of Δ.
+    pub fn get_delay(&self, percent: u32) -> Duration {
+        Duration::from_micros(self.network.parameters.delay_bound_ms * 10 * u64::from(percent))
+    }
+
+    /// Returns a generator that yields the same values at every member.
+    pub fn create_shared_random(&self, purpose: &str, number: u64) -> Rng {
+        create_random(&[
+            &self.network.id.0,
+            &number.to_le_bytes(),
+            purpose.as_bytes(),
+        ])
+    }
+
+    /// Returns `count` honest validators, the same at every member. A larger `count` adds to them.
+    pub fn draw_honest(&self, number: u64, count: usize) -> ValidatorSet {
+        let mut honest: Vec<_> = self.coalition.honest.iter().collect();
+        self.create_shared_random("honest", number)
+            .shuffle(&mut honest);
+        honest.into_iter().take(count).collect()
+    }
+
+    /// Returns the number of honest votes with which the coalition's votes make a quorum.
+    pub fn get_completing_count(&self) -> usize {
+        self.network
+            .quorum
+            .saturating_sub(self.coalition.members.len())
+    }
+
+    pub fn sign_vote(&self, subject: Subject) -> Message {
+        let shares = Arc::new(self.forger.sign(&subject.to_vote_statement(&self.network)));
+        Message::Vote(Vote { subject, shares })
+    }
+
+    pub fn send(&mut self, recipients: ValidatorSet, message: Message) {
+        if recipients.len() == self.network.validator_count {
+            return self.broadcast(message);
+        }
+        for to in recipients.iter().filter(|to| *to != self.index) {
+            let message = message.clone();
+            self.outputs.push_back(Output::Send { to, message });
+        }
+    }
+
+    pub fn broadcast(&mut self, message: Message) {
+        self.outputs.push_back(Output::Broadcast(message));
+    }
+
+    /// Sends `message` to the colluders among `recipients`.
+    pub fn send_privately(&mut self, recipients: ValidatorSet, message: Message) {
+        if recipients.len() == self.network.validator_count {
+            return self.send(self.coalition.members, message);
+        }
+        let colluders = recipients.iter().filter(|to| self.is_colluder(*to));
+        self.send(colluders.collect(), message);
+    }
+
+    pub fn send_at(&mut self, time: Duration, recipients: ValidatorSet, message: Message) {
+        if time <= self.now.monotonic {
+            return self.send(recipients, message);
+        }
+        self.delayed_count += 1;
+        self.delayed
+            .insert((time, self.delayed_count), (recipients, message));
+        if self.delayed.len() > MAX_DELAYED_MESSAGES {
+            self.delayed.pop_last();
+        }
+    }
+
+    pub fn get_next_send_time(&self) -> Duration {
+        let first = self.delayed.first_key_value();
+        first.map_or(Duration::MAX, |((time, _), _)| *time)
+    }
+
+    pub fn send_due_messages(&mut self) {
+        while self.get_next_send_time() <= self.now.monotonic
+            && let Some((_, (recipients, message))) = self.delayed.pop_first()
+        {
+            self.send(recipients, message);
+        }
+    }
+}
+
+/// Returns the members of `set` that are not in `excluded`.
+pub(crate) fn subtract_set(set: ValidatorSet, excluded: ValidatorSet) -> ValidatorSet {
+    set.iter()
+        .filter(|index| !excluded.contains(*index))
+        .collect()
+}
+
+fn create_random(parts: &[&[u8]]) -> Rng {
+    let digest = hash_parts(parts).0;
+    Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|i| digest[i])))
+}
