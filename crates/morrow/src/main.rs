@@ -42,6 +42,8 @@ define_commands! {
     Devnet => devnet,
     Evidence => evidence,
     Bench => bench,
+    Keygen => keygen,
+    Submit => submit,
     Receipt => receipt,
     Verify => verify,
     Status => status,

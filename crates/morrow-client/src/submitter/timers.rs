@@ -33,6 +33,7 @@ pub struct Frontier {
     /// `(received_at, sent_at)` of recent advances, ascending in both.
     recent: VecDeque<(Duration, Duration)>,
     settled_sent_at: Duration,
+    settled_received_at: Duration,
 }
 
 impl Frontier {
@@ -46,11 +47,12 @@ impl Frontier {
 
     /// Counts the receipts that arrived by `cutoff`.
     fn settle(&mut self, cutoff: Duration) {
-        while let Some((_, sent_at)) = self
+        while let Some((received_at, sent_at)) = self
             .recent
             .pop_front_if(|(received_at, _)| *received_at <= cutoff)
         {
             self.settled_sent_at = self.settled_sent_at.max(sent_at);
+            self.settled_received_at = received_at;
         }
     }
 }
@@ -167,7 +169,14 @@ impl<C> Submitter<C> {
         sent_at: Duration,
     ) -> Verdict {
         let timeout = self.config.attempt_timeout;
-        let is_backlog = self.links[validator.as_usize()].has_backlog(now, sent_at, timeout);
+        // A validator with a backlog has receipts in every block in which others have them.
+        let spread = RECEIPT_SPREAD * self.get_delay_bound();
+        let since_latest_block = now.saturating_sub(self.frontier.settled_received_at) + spread;
+        let is_backlog = self.links[validator.as_usize()].has_backlog(
+            now,
+            sent_at,
+            timeout.min(since_latest_block),
+        );
         if now < sent_at + timeout || (is_backlog && now < self.overloaded_until) {
             return Verdict::Wait;
         }

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, ensure};
 use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList};
 use morrow_client::{Client, ClientConfig, Connector};
 use morrow_crypto::GroupVerifier;
+use morrow_node::GENESIS_FILE_NAME;
 use morrow_types::{Genesis, Network, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use crate::output::UsageError;
 
-const GENESIS_FILE_NAME: &str = "genesis.json";
 /// How long other `--node` URLs may take to identify themselves once one has.
 const IDENTIFICATION_GRACE: Duration = Duration::from_secs(1);
 

@@ -1,6 +1,7 @@
 //! What the client commands share: connection flags, input files and result lines.
 
 pub mod connection;
+pub mod key_file;
 pub mod result;
 pub mod table;
 

@@ -8,9 +8,11 @@ pub mod devnet;
 pub mod evidence;
 pub mod follow;
 pub mod init;
+pub mod keygen;
 pub mod receipt;
-pub mod status;
-pub mod validator;
-pub mod verify;
 #[cfg(feature = "simulation")]
 pub mod sim;
+pub mod status;
+pub mod submit;
+pub mod validator;
+pub mod verify;
