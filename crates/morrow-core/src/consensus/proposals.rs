@@ -78,6 +78,7 @@ impl Consensus {
         let digest = match offer.content {
             OfferContent::Candidate(digest) => digest,
             OfferContent::Proposal(proposal) => {
+                lanes.repeat_old_reports(context, &proposal.cut);
                 let digest = proposal.compute_digest();
                 let timing = self.store_proposal(context, lanes, digest, proposal);
                 self.pace.observe_proposal(timing);

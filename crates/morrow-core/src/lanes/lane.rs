@@ -40,8 +40,8 @@ pub(super) struct Held {
     pub hashed: Arc<HashedBatch>,
     /// The data log count at which the batch is synced.
     pub write_count: u64,
-    /// Whether this validator has promised to keep the batch and its unordered ancestors.
-    is_reported: bool,
+    /// When this validator promised to keep the batch and its unordered ancestors.
+    pub reported_at: Option<Duration>,
 }
 
 struct Reports {
@@ -103,25 +103,27 @@ impl Lane {
                 Held {
                     hashed,
                     write_count,
-                    is_reported: false,
+                    reported_at: None,
                 },
             );
         }
     }
 
     pub fn is_reported(&self, id: &BatchId) -> bool {
-        self.get_held(id).is_some_and(|held| held.is_reported)
+        self.get_held(id)
+            .is_some_and(|held| held.reported_at.is_some())
     }
 
     pub fn iter_reported(&self) -> impl Iterator<Item = BatchId> {
         self.iter_unordered()
-            .filter(|(_, held)| held.is_reported)
+            .filter(|(_, held)| held.reported_at.is_some())
             .map(|(_, held)| held.hashed.batch.id)
     }
 
     /// Marks and returns the synced batches whose chains are complete, each with its size.
-    pub fn take_reportable(&mut self, synced_count: u64) -> Vec<(BatchId, usize)> {
-        let is_candidate = |held: &&Held| !held.is_reported && held.write_count <= synced_count;
+    pub fn take_reportable(&mut self, context: &Context) -> Vec<(BatchId, usize)> {
+        let is_candidate =
+            |held: &&Held| held.reported_at.is_none() && held.write_count <= context.data.synced;
         let candidates = self
             .iter_unordered()
             .map(|(_, held)| held)
@@ -135,7 +137,7 @@ impl Lane {
             if (parent.index <= self.ordered_index || self.is_reported(&parent))
                 && let Some(held) = self.held.get_mut(&to_key(&batch.id))
             {
-                held.is_reported = true;
+                held.reported_at = Some(context.now);
                 reportable.push((batch.id, batch.transfers.as_bytes().len()));
             }
         }

@@ -178,7 +178,9 @@ impl Lanes {
             match outcome.hashed {
                 Some(hashed) => {
                     self.fetcher.complete(context, &outcome.id, source);
+                    let parent = hashed.batch.get_parent_id();
                     self.store_batch(context, hashed);
+                    self.fetch_ancestors(context, parent);
                 }
                 None => context.blame(source, Offense::InvalidBatch),
             }
@@ -197,6 +199,17 @@ impl Lanes {
         }
     }
 
+    /// Continues down the chains that lack `parent`. Its own reports may be lost, so the tips'
+    /// reports vouch for it.
+    fn fetch_ancestors(&mut self, context: &mut Context, parent: BatchId) {
+        let lane = &self.lanes[parent.lane.as_usize()];
+        if lane.needs(&parent) {
+            for tip in lane.list_vouched_tips(parent.lane, context.network.get_honest_threshold()) {
+                self.fetch_vouched(context, tip);
+            }
+        }
+    }
+
     /// Reports the batches that the latest sync has made safe.
     pub fn report_synced(&mut self, context: &mut Context) {
         while let Some((_, id)) = self
@@ -208,7 +221,7 @@ impl Lanes {
     }
 
     fn report_lane(&mut self, context: &mut Context, lane: ValidatorIndex) {
-        for (id, byte_count) in self.lanes[lane.as_usize()].take_reportable(context.data.synced) {
+        for (id, byte_count) in self.lanes[lane.as_usize()].take_reportable(context) {
             self.lanes[lane.as_usize()].record_report(context, context.index, &id);
             self.reporter.push(context, id, byte_count);
         }
@@ -279,9 +292,23 @@ impl Lanes {
         self.reporter.broadcast(context);
     }
 
+    /// Repeats the old reports of a proposal's tips. The leader has them from a quorum, but a voter
+    /// that was down or cut off may have lost them, and would refuse an honest leader's cut.
+    pub fn repeat_old_reports(&self, context: &mut Context, cut: &[BatchId]) {
+        let is_old = |tip: &BatchId| {
+            let held = self.lanes[tip.lane.as_usize()].get_held(tip);
+            held.and_then(|held| held.reported_at)
+                .is_some_and(|time| context.now >= time + get_stale_age(context))
+        };
+        let tips: Vec<BatchId> = cut.iter().copied().filter(is_old).collect();
+        if !tips.is_empty() {
+            context.broadcast(Message::Report(tips.into()));
+        }
+    }
+
     /// Repairs the effects of lost messages. Call once per resend period.
     pub fn maintain(&mut self, context: &mut Context) {
-        let stale_age = context.get_block_interval() + context.get_resend_period();
+        let stale_age = get_stale_age(context);
         let (lanes, is_behind) = (&self.lanes, self.is_behind);
         self.fetcher
             .retain(|id| !is_behind && lanes[id.lane.as_usize()].needs(id));
@@ -297,4 +324,9 @@ impl Lanes {
         self.dispersal.expire(context.now);
         self.resend_own_batches(context);
     }
+}
+
+/// Without faults, a reported batch is ordered within this time.
+fn get_stale_age(context: &Context) -> Duration {
+    context.get_block_interval() + context.get_resend_period()
 }
