@@ -37,7 +37,7 @@ const MAX_DESCRIPTORS: u64 = 1 << 20;
 /// threads that write to disk are joined.
 pub async fn run_node(
     setup: &Setup,
-    create_machine: impl FnOnce(Restored, Now) -> Result<Box<dyn Machine>>,
+    create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<()> {
     raise_descriptor_limit()?;
@@ -120,11 +120,11 @@ impl Starter<'_> {
         listeners: Listeners,
         authenticator: Authenticator,
         opened: Opened,
-        create_machine: impl FnOnce(Restored, Now) -> Result<Box<dyn Machine>>,
+        create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     ) -> Result<RunningNode> {
         let (setup, supervisor, metrics) = (self.setup, &self.supervisor, &self.metrics);
         let clock = Clock::start();
-        let machine = create_machine(opened.restored, clock.get_now())?;
+        let machine = create_machine(opened.restored, clock.get_now());
         let status = machine.get_status(clock.get_now());
         let snapshot = SnapshotCell::new(status, &setup.network.parameters);
 

@@ -40,6 +40,8 @@ define_commands! {
     Init => init,
     Validator => validator,
     Devnet => devnet,
+    #[cfg(feature = "simulation")]
+    Attack => attack,
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,

@@ -17,13 +17,29 @@ use crate::output::{UsageError, print_line};
 pub struct Arguments {
     #[command(flatten)]
     network: NetworkArguments,
+    /// Run the last K validators as colluding attackers
+    #[cfg(feature = "simulation")]
+    #[arg(long, value_name = "K", requires = "behavior")]
+    byzantine: Option<u16>,
+    /// What the attackers do
+    #[cfg(feature = "simulation")]
+    #[arg(long, value_name = "NAME", requires = "byzantine", value_parser = super::attack::create_behavior_parser())]
+    behavior: Option<morrow_adversary::Behavior>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let network = &arguments.network;
-    let validator_count = prepare_network(network)?;
-    let honest_count = validator_count;
-    let commands = vec![vec!["validator".to_owned()]; honest_count];
+    let existing_count = check_existing_network(network)?;
+    let validator_count = existing_count.unwrap_or(network.get_validator_count());
+    #[cfg(feature = "simulation")]
+    let attackers = create_attack_commands(&arguments, validator_count)?;
+    #[cfg(not(feature = "simulation"))]
+    let attackers = Vec::new();
+    if existing_count.is_none() {
+        network.write_development_network()?;
+    }
+    let honest_count = validator_count - attackers.len();
+    let commands = [vec![vec!["validator".to_owned()]; honest_count], attackers].concat();
     run_on_main_thread(async {
         let stop_signal = listen_for_stop_signal()?;
         let mut cluster = Cluster::start(&network.directory, &commands)?;
@@ -37,11 +53,43 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// Writes the network, or checks that the existing one agrees with the flags. Returns its size.
-fn prepare_network(arguments: &NetworkArguments) -> Result<usize> {
+#[cfg(feature = "simulation")]
+fn create_attack_commands(arguments: &Arguments, count: usize) -> Result<Vec<Vec<String>>> {
+    let (Some(attacker_count), Some(behavior)) = (arguments.byzantine, arguments.behavior) else {
+        return Ok(Vec::new());
+    };
+    let Some(first_index @ 1..) = count.checked_sub(attacker_count.into()) else {
+        bail!(UsageError(format!(
+            "--byzantine is {attacker_count}, expected fewer than {count}"
+        )));
+    };
+    let fault_count = morrow_types::get_fault_count(count);
+    if usize::from(attacker_count) > fault_count {
+        tracing::warn!(
+            "{count} validators tolerate only {fault_count} attackers, so no promise holds"
+        );
+    }
+    let colluders: Vec<String> = (first_index..count)
+        .map(|index| index.to_string())
+        .collect();
+    let command = [
+        "attack",
+        "--behavior",
+        behavior.get_name(),
+        "--colluders",
+        &colluders.join(","),
+    ];
+    Ok(vec![
+        command.map(str::to_owned).to_vec();
+        attacker_count.into()
+    ])
+}
+
+/// Returns the size of the directory's network, if it has one. Fails if the flags disagree with it.
+fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<usize>> {
     let genesis_path = arguments.directory.join(GENESIS_FILE_NAME);
     if !genesis_path.exists() {
-        return Ok(arguments.write_development_network()?.validators.len());
+        return Ok(None);
     }
     let (genesis, _) = Genesis::load(&genesis_path)?;
     let (count, parameters) = (genesis.validators.len(), genesis.parameters);
@@ -62,7 +110,7 @@ fn prepare_network(arguments: &NetworkArguments) -> Result<usize> {
             parameters.transfer_lifetime_ms,
         )));
     }
-    Ok(count)
+    Ok(Some(count))
 }
 
 fn load_config(arguments: &NetworkArguments, index: usize) -> Result<Config> {

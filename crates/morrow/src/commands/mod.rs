@@ -1,6 +1,8 @@
 //! One module per subcommand.
 
 pub mod archive;
+#[cfg(feature = "simulation")]
+pub mod attack;
 pub mod bench;
 pub mod completions;
 pub mod demo;

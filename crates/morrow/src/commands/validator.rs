@@ -18,9 +18,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    arguments.node.run_machine(|setup, restored, now| {
+    let setup = arguments.node.load_setup()?;
+    arguments.node.run_machine(&setup, |restored, now| {
         let config = setup.create_core_config(arguments.recover);
-        let validator = Validator::new(config, setup.signer.clone(), restored, now);
-        Ok(Box::new(validator))
+        Box::new(Validator::new(config, setup.signer.clone(), restored, now))
     })
 }

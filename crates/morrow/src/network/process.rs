@@ -25,22 +25,25 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
+    pub fn load_setup(&self) -> Result<Setup> {
+        Setup::load(&self.config)
+    }
+
     /// Runs the machine that `create_machine` returns, until a signal or a failure.
     pub fn run_machine(
         &self,
-        create_machine: impl FnOnce(&Setup, Restored, Now) -> Result<Box<dyn Machine>>,
+        setup: &Setup,
+        create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     ) -> Result<()> {
         run_on_main_thread(async {
             let signal = listen_for_stop_signal()?;
-            let setup = Setup::load(&self.config)?;
             let stop = async {
                 tokio::select! {
                     () = signal => {}
                     () = wait_for_closed_input(), if self.stop_on_closed_input => {}
                 }
             };
-            let create_machine = |restored, now| create_machine(&setup, restored, now);
-            run_node(&setup, create_machine, stop).await
+            run_node(setup, create_machine, stop).await
         })
     }
 }

@@ -73,6 +73,49 @@ fn devnet_reports_why_a_validator_did_not_start() {
     assert_failure(&output, 1, "validator 2 did not start: cannot listen on");
 }
 
+#[cfg(feature = "simulation")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attacker_is_named_and_its_evidence_verifies_offline() {
+    let network = TestNetwork::reserve();
+    let _devnet = Devnet::start(
+        &network,
+        &["--byzantine", "1", "--behavior", "invalid-shares"],
+    );
+    network.submit_transfers(10, 0).await;
+    let config = network.get_path(0, "config.toml");
+    let mut export = create_command(&["evidence", "export", "--config", to_text(&config)]);
+    wait_until("evidence is stored", || {
+        !export.output().unwrap().stdout.is_empty()
+    });
+    let exported = String::from_utf8(export.output().unwrap().stdout).unwrap();
+
+    let (path, genesis) = (
+        network.get_path(0, "evidence.jsonl"),
+        network.get_genesis_path(),
+    );
+    let verify = |text: &str| {
+        fs::write(&path, text).unwrap();
+        let mut command = create_command(&["evidence", "verify", to_text(&path)]);
+        command.arg("--genesis").arg(&genesis).output().unwrap()
+    };
+    let output = verify(&exported);
+    assert!(output.status.success(), "{output:?}");
+    let expected = "validator 3 (\"validator-3\"): invalid-share is proven\n";
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), expected);
+    let relabeled = exported.replace("\"validator\":3", "\"validator\":2");
+    assert_failure(&verify(&relabeled), 1, "differ from those in proof");
+    let forged = relabeled.replace("\"proof\":\"0003", "\"proof\":\"0002");
+    assert_failure(&verify(&forged), 1, "identity signature of validator 2");
+    assert_failure(&verify("\n"), 1, "holds no proof");
+
+    let mut attack = create_command(&["attack", "--behavior", "silent", "--colluders", "3"]);
+    assert_failure(
+        &attack.arg("--config").arg(config).output().unwrap(),
+        2,
+        "must include",
+    );
+}
+
 #[test]
 fn completions_name_the_subcommands() {
     let output = create_command(&["completions", "bash"]).output().unwrap();
