@@ -27,6 +27,8 @@ const DIRECT_BURST_BYTES: usize = 2 << 20;
 const DIRECT_BYTES_PER_SECOND: usize = 30 << 20;
 /// Below this size, the owner's upload with erasure coding is most of the direct one.
 const MIN_DISPERSAL_VALIDATORS: usize = 7;
+/// After this many resend periods without progress, the owner resends reported batches too.
+const DISTRUST_PERIOD_COUNT: u32 = 2;
 /// After this many resend periods without progress, the owner sends a filler batch.
 const STUCK_PERIOD_COUNT: u32 = 10;
 
@@ -266,8 +268,12 @@ impl Lanes {
     pub(super) fn resend_own_batches(&mut self, context: &mut Context) {
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
         let is_old = |batch: &&Arc<Batch>| batch.id.index <= owner.resend_index;
-        // What f + 1 validators report, the others fetch.
-        let threshold = context.network.get_honest_threshold();
+        // What f + 1 validators report, the others fetch. But f of those may have reported to the
+        // owner alone, or have lost the batch, so a lane that is stuck relies on no report.
+        let threshold = match owner.stuck.1 >= DISTRUST_PERIOD_COUNT {
+            true => context.network.quorum,
+            false => context.network.get_honest_threshold(),
+        };
         let is_scarce = |batch: &&Arc<Batch>| lane.get_reporters(&batch.id).len() < threshold;
         let mut byte_count = 0;
         for batch in lane
