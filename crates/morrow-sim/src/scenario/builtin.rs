@@ -1,6 +1,6 @@
 //! The named scenarios. The seed picks the faulty validators and the fault schedule.
 
-use morrow_types::get_fault_count;
+use morrow_types::{MAX_MEMO_BYTES, get_fault_count};
 use serde::Serialize;
 
 use super::schedule::ScheduleBuilder;
@@ -17,6 +17,11 @@ pub struct BuiltinScenario {
     /// What happens in it.
     pub description: &'static str,
 }
+
+/// A burst that costs its bank's validator this much upload is erasure-coded, and its block is
+/// fetched in several chunks.
+const BURST_UPLOAD_BYTES: usize = 36 << 20;
+const BURST_PERIOD_SECONDS: u64 = 12;
 
 type Generator = fn(&mut ScheduleBuilder);
 
@@ -160,13 +165,12 @@ fn draw_chaos_settings(builder: &mut ScheduleBuilder) {
     scenario.protocol.block_interval_ms = [1_000, 1_000, 500, 200][random.usize(..4)];
     scenario.protocol.transfer_lifetime_ms = [300_000, 8_000][random.usize(..2)];
     (scenario.load.stale_percent, scenario.load.invalid_percent) = (5, 3);
-    // Bursts of long memos make batches large enough for erasure coding.
-    if random.u8(..8) == 0 {
-        (
-            scenario.load.rate,
-            scenario.load.burst_size,
-            scenario.load.memo_bytes,
-        ) = (20, 20, 4_000);
+    // Rare, because such a run costs as much as a hundred others.
+    if random.u8(..100) == 0 {
+        let burst_size = BURST_UPLOAD_BYTES / (scenario.validators * MAX_MEMO_BYTES);
+        scenario.load.memo_bytes = MAX_MEMO_BYTES;
+        scenario.load.burst_size = burst_size as u64;
+        scenario.load.rate = (burst_size as u64 / BURST_PERIOD_SECONDS).max(1);
     }
 }
 
