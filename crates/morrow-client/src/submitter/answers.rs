@@ -8,6 +8,9 @@ use morrow_types::{CertifiedHeader, Receipt, ValidatorIndex};
 use super::Submitter;
 use crate::{Outcome, UnknownCause};
 
+/// In units of Δ.
+const REFUSAL_TIMEOUT: u32 = 4;
+
 impl<C> Submitter<C> {
     pub(super) fn handle_inclusion(
         &mut self,
@@ -138,6 +141,13 @@ impl<C> Submitter<C> {
 
     fn handle_busy(&mut self, now: Duration, from: ValidatorIndex, tag: u64, reason: BusyReason) {
         self.statistics.busy_count += 1;
+        // A refusal takes one round trip. A late one, with no receipts beside it, is censorship.
+        if let Some(attempt) = self.pending[&tag].in_flight
+            && now > attempt.sent_at + REFUSAL_TIMEOUT * self.get_delay_bound()
+            && !self.links[from.as_usize()].has_delivered_within(now, self.config.attempt_timeout)
+        {
+            self.suspend(now, from, attempt.sent_at, false);
+        }
         self.retry(now, tag, UnknownCause::Busy(reason));
         // An id from the future is a property of that transfer, which must not hold up the others.
         let horizon = now + Duration::from_millis(self.network.parameters.transfer_lifetime_ms);

@@ -73,7 +73,7 @@ pub struct Statistics {
     pub busy_count: u64,
     /// Answers that were provably false.
     pub false_answer_count: u64,
-    /// Suspensions of a validator, for false answers or overdue receipts.
+    /// Suspensions of a validator, for false answers, overdue receipts or a lost stream.
     pub suspension_count: u64,
 }
 

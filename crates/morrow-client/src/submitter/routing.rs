@@ -202,7 +202,7 @@ impl<C> Submitter<C> {
         }
     }
 
-    /// Retries everything in flight to `validator`.
+    /// Retries everything in flight to `validator`, and suspends it if there was anything.
     pub(super) fn retry_all(&mut self, now: Duration, validator: ValidatorIndex) {
         let link = &mut self.links[validator.as_usize()];
         let cause = if link.heard_at.is_some() {
@@ -212,6 +212,7 @@ impl<C> Submitter<C> {
         };
         for attempt in std::mem::take(&mut link.attempts) {
             if self.is_awaited(&attempt) {
+                self.suspend(now, validator, attempt.sent_at, false);
                 self.retry(now, attempt.tag, cause);
             }
         }

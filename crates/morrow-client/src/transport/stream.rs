@@ -2,6 +2,8 @@
 
 use std::convert::Infallible;
 use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use morrow_api::proto::submit_stream_response::Response;
@@ -10,6 +12,7 @@ use morrow_crypto::Digest;
 use morrow_types::ValidatorIndex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::{Connector, describe_error};
@@ -83,7 +86,22 @@ impl SubmitStream {
 
     async fn run_stream(&self, requests: RequestReceiver) -> Result<Infallible, StreamError> {
         let mut channel = self.connector.open_channel();
-        let call = channel.submit_stream(ReceiverStream::new(requests));
+        let unanswered_count = Arc::new(AtomicUsize::new(0));
+        let counter = unanswered_count.clone();
+        let requests = ReceiverStream::new(requests).map(move |request| {
+            counter.fetch_add(request.submissions.len(), Ordering::SeqCst);
+            request
+        });
+        // Each submission has one result, which bounds the work that a validator can cause.
+        let count_results = |count: usize| {
+            let previous = unanswered_count.fetch_sub(count, Ordering::SeqCst);
+            if (1..=previous).contains(&count) {
+                Ok(())
+            } else {
+                Err("the validator sent results for no submission")
+            }
+        };
+        let call = channel.submit_stream(requests);
         let mut responses = timeout(IDLE_TIMEOUT, call).await??.into_inner();
         let mut is_identified = false;
         loop {
@@ -97,6 +115,7 @@ impl SubmitStream {
                     return Err("the stream did not start with a heartbeat".into());
                 }
                 Some(Response::Receipts(receipts)) => {
+                    count_results(receipts.entries.len())?;
                     let (certified, inclusions) = decode_block_receipts(receipts)?;
                     vec![Input::Receipts {
                         from: self.validator,
@@ -104,7 +123,10 @@ impl SubmitStream {
                         inclusions,
                     }]
                 }
-                Some(Response::Results(results)) => self.decode_results(results)?,
+                Some(Response::Results(results)) => {
+                    count_results(results.results.len())?;
+                    self.decode_results(results)?
+                }
                 // A kind of message from a newer version.
                 None => continue,
             };

@@ -48,7 +48,13 @@ fn frozen_validators_cost_one_block_once() {
 
 #[test]
 fn censors_get_only_probes_once_detected() {
-    for behavior in [Behavior::Censor, Behavior::BusyCensor, Behavior::Delaying] {
+    for behavior in [
+        Behavior::Censor,
+        Behavior::BusyCensor,
+        Behavior::Delaying,
+        Behavior::LateBusy,
+        Behavior::Flapping,
+    ] {
         let mut model = run_with_49(behavior);
         model.finish();
         assert!(model.get_latency_ms(0, 1.0) <= 6000, "{behavior:?}");

@@ -120,6 +120,23 @@ async fn two_addresses_of_one_validator_do_not_confirm_an_expiry() {
 }
 
 #[tokio::test]
+async fn unsolicited_results_close_the_stream() {
+    let client = start_with_first(Flooding)
+        .await
+        .create_client(ClientConfig::default());
+    let wait_for_failure = async {
+        loop {
+            if let Some((_, reason)) = client.get_snapshot().await.failures.pop_first() {
+                return reason;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let reason = timeout(TEST_TIMEOUT, wait_for_failure).await.unwrap();
+    assert!(reason.contains("results for no submission"), "{reason}");
+}
+
+#[tokio::test]
 async fn unreachable_network_gives_unknown_and_errors_without_control_characters() {
     let mock = MockNetwork::start(&[Unavailable; 4]).await;
     let client = mock.create_client(ClientConfig {

@@ -73,7 +73,7 @@ fn read_rows(
         }
         let result = match &header {
             None => parse_header(&record, required, optional).map(|columns| header = Some(columns)),
-            Some(columns) => check_width(columns, &record).and_then(|()| {
+            Some(columns) => check_cells(columns, &record).and_then(|()| {
                 handle_row(Row {
                     columns,
                     record: &record,
@@ -145,9 +145,15 @@ fn parse_header(
     Ok(columns)
 }
 
-/// A value outside the named columns usually comes from an unquoted comma, as in 1,000.
-fn check_width(columns: &[String], record: &csv::StringRecord) -> Result<()> {
+/// A value outside the named columns usually comes from an unquoted comma, as in 1,000. A line
+/// break in a value usually comes from an unclosed quote, which swallows the following rows.
+fn check_cells(columns: &[String], record: &csv::StringRecord) -> Result<()> {
     for (position, cell) in record.iter().enumerate() {
+        ensure!(
+            !cell.trim().contains(['\r', '\n']),
+            "the value in column {} has a line break or an unclosed quote",
+            position + 1
+        );
         let has_name = columns.get(position).is_some_and(|name| !name.is_empty());
         ensure!(
             has_name || cell.trim().is_empty(),

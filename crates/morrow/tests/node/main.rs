@@ -2,6 +2,9 @@
 
 mod api;
 mod bad_input;
+mod client_support;
 mod commands;
 mod faults;
+mod load;
+mod submit;
 mod support;

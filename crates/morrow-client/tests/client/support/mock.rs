@@ -35,6 +35,8 @@ pub enum Behavior {
     Forging,
     /// It says expired, under the index of validator 0.
     Alias,
+    /// It sends a result for no submission with each heartbeat.
+    Flooding,
     /// It has pruned every block.
     Pruned,
 }
@@ -191,6 +193,9 @@ impl Validator for MockValidator {
                         responses = validator.answer_submissions(request.submissions)
                     }
                     Ok(_) => return,
+                    Err(_) if validator.behavior == Behavior::Flooding => {
+                        responses = encode_results([(0, Answer::Pruned)])
+                    }
                     Err(_) => {}
                 }
             }

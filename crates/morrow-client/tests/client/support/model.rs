@@ -29,6 +29,10 @@ pub enum Behavior {
     Censor,
     /// It holds each submission for 4 s, then treats it as an honest validator does.
     Delaying,
+    /// It says `busy` to each submission after 1.5 s.
+    LateBusy,
+    /// It drops every submission, and closes and reopens its stream every 1.5 s.
+    Flapping,
     /// It refuses new submissions and drops those that it has admitted.
     BusyCensor,
     AlwaysBusy,
@@ -40,7 +44,7 @@ impl Behavior {
     fn drops_lane(self) -> bool {
         matches!(
             self,
-            Self::Crashed | Self::Frozen | Self::Censor | Self::BusyCensor
+            Self::Crashed | Self::Frozen | Self::Censor | Self::BusyCensor | Self::Flapping
         )
     }
 }
@@ -116,9 +120,10 @@ impl Model {
         assert_eq!(self.latencies_ms.len() as u64, self.submitted_count);
         assert_eq!(self.log.count_transfers() as u64, self.submitted_count);
         let statistics = self.submitter.get_statistics();
+        let behavior = self.behaviors[0];
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| self.get_latency_ms(0, quantile));
         println!(
-            "{} transfers, p50 {p50} p99 {p99} max {max} ms, {statistics:?}",
+            "{behavior:?}: {} transfers, p50 {p50} p99 {p99} max {max} ms, {statistics:?}",
             self.submitted_count
         );
         statistics
@@ -144,6 +149,9 @@ impl Model {
         for (from, behavior) in self.log.network.iter_validators().zip(&self.behaviors) {
             match behavior {
                 Behavior::Crashed => self.submitter.handle(now, Input::Disconnected(from)),
+                Behavior::Flapping if self.now_ms.is_multiple_of(1500) => {
+                    self.submitter.handle(now, Input::Disconnected(from))
+                }
                 Behavior::Frozen => {}
                 _ if self.now_ms.is_multiple_of(200) => self.submitter.handle(
                     now,
@@ -193,7 +201,11 @@ impl Model {
                     due_ms.max(receipt.certified.header.timestamp_ms - START_UNIX_MS + COMMIT_MS);
                 Answer::Receipt(receipt)
             }
-            Behavior::Crashed | Behavior::Frozen | Behavior::Censor => return,
+            Behavior::Crashed | Behavior::Frozen | Behavior::Censor | Behavior::Flapping => return,
+            Behavior::LateBusy => {
+                due_ms += 1500;
+                Answer::Busy(BusyReason::Overloaded)
+            }
             Behavior::FalseExpired => Answer::Expired,
             Behavior::FalseInvalid => Answer::Invalid("bad signature".to_owned()),
             Behavior::Delaying => return lane.push_back((self.now_ms + DELAY_MS, tag, transfer)),

@@ -109,6 +109,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         });
     };
     let payments = payment::read_payments(path)?;
+    if arguments.state.is_none() && !path.symlink_metadata()?.is_file() {
+        bail!(UsageError(format!(
+            "{} is a pipe or a link, so --state is required",
+            path.display()
+        )));
+    }
     let state_path = arguments
         .state
         .clone()

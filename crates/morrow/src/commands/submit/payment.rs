@@ -81,8 +81,7 @@ pub fn read_payments(path: &Path) -> Result<Vec<(String, Payment)>> {
                 references.insert(reference.clone()),
                 "reference {reference:?} appears more than once"
             );
-            // A quoted memo's line ends change with the editor, and the signed bytes must not.
-            let memo = row.get_text("memo").trim().replace("\r\n", "\n");
+            let memo = row.get_text("memo").trim().to_owned();
             ensure!(
                 memo.len() <= MAX_MEMO_BYTES,
                 "memo has {} bytes, above the limit of {MAX_MEMO_BYTES}",

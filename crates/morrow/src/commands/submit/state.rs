@@ -145,3 +145,68 @@ fn read_bindings(file: &File, expected: &Header) -> Result<(HashMap<String, Bind
     }
     Ok((bindings, length))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SENDER: PublicKey = PublicKey([1; 32]);
+
+    fn create_binding(number: u8) -> Binding {
+        Binding {
+            id: TransferId::new(1, &[number; 10]),
+            digest: Digest([number; 32]),
+            ordered: None,
+        }
+    }
+
+    fn write_state(path: &Path) -> Vec<u8> {
+        let (mut state, _) = StateFile::open(path, Digest::ZERO, SENDER).unwrap();
+        state.append("a", &create_binding(1)).unwrap();
+        state.append("b", &create_binding(2)).unwrap();
+        state.sync().unwrap();
+        std::fs::read(path).unwrap()
+    }
+
+    #[test]
+    fn cut_at_any_byte_keeps_every_complete_entry() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let bytes = write_state(&path);
+        for length in 0..=bytes.len() {
+            std::fs::write(&path, &bytes[..length]).unwrap();
+            let (mut state, _) = StateFile::open(&path, Digest::ZERO, SENDER).unwrap();
+            state.append("c", &create_binding(3)).unwrap();
+            drop(state);
+            let (_, bindings) = StateFile::open(&path, Digest::ZERO, SENDER).unwrap();
+            let complete_count = bytes[..length].iter().filter(|byte| **byte == b']').count();
+            assert_eq!(bindings.len(), complete_count + 1, "length {length}");
+            assert_eq!(bindings["c"], create_binding(3));
+        }
+    }
+
+    #[test]
+    fn locked_foreign_or_damaged_file_is_refused_and_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let text = String::from_utf8(write_state(&path)).unwrap();
+        let get_error = |sender| {
+            format!(
+                "{:#}",
+                StateFile::open(&path, Digest::ZERO, sender).err().unwrap()
+            )
+        };
+        let holder = StateFile::open(&path, Digest::ZERO, SENDER).unwrap();
+        assert!(get_error(SENDER).contains("another process"));
+        drop(holder);
+        assert!(get_error(PublicKey([2; 32])).contains("another network, key or format"));
+        for (contents, expected) in [
+            (text.replace("[\"a", "?"), "line 2 is damaged"),
+            ("notes".to_owned(), "not a state file"),
+        ] {
+            std::fs::write(&path, &contents).unwrap();
+            assert!(get_error(SENDER).contains(expected));
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), contents);
+        }
+    }
+}

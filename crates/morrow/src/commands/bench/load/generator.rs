@@ -146,3 +146,74 @@ impl Iterator for Generator {
         retry.or_else(|| self.draw_send(next_offset_us?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn generate_sends(seed: u64, index: u64, count: u64) -> Vec<ScheduledSend> {
+        let config = TrafficConfig {
+            rate: 10_000,
+            duration_seconds: 4,
+            seed,
+            banks: (49..150).map(ValidatorIndex).collect(),
+            busiest_validator: None,
+            busiest_share: None,
+            memo_bytes: 13,
+            retry_fraction: 0.1,
+        };
+        generate_schedule(config, Shard { index, count })
+            .unwrap()
+            .sends
+            .collect()
+    }
+
+    fn find_busiest_bank(sends: &[ScheduledSend]) -> (usize, f64) {
+        let mut counts = [0; 150];
+        sends
+            .iter()
+            .for_each(|send| counts[send.payment.bank.as_usize()] += 1);
+        let (bank, count) = counts
+            .into_iter()
+            .enumerate()
+            .max_by_key(|(_, count)| *count)
+            .unwrap();
+        (bank, f64::from(count) / sends.len() as f64)
+    }
+
+    #[test]
+    fn traffic_is_uneven_ordered_and_avoids_skipped_validators() {
+        for seed in 0..5 {
+            let sends = generate_sends(seed, 0, 1);
+            assert!(sends.is_sorted_by_key(|send| send.offset_us));
+            assert!((43_500..44_500).contains(&sends.len()));
+            assert!(sends.iter().all(|send| send.validator.0 >= 49));
+            assert!((0.29..0.51).contains(&find_busiest_bank(&sends).1));
+            // The first of 10 million accounts has 1 / H(10^7) = 6% of the draws.
+            let first_account_count = sends.iter().filter(|send| send.payment.sender == 0).count();
+            assert!((2200..3100).contains(&first_account_count));
+        }
+    }
+
+    #[test]
+    fn shards_partition_the_transfers_and_share_the_busiest_bank() {
+        let shards = [0, 1, 2].map(|index| generate_sends(9, index, 3));
+        assert_eq!(
+            shards
+                .iter()
+                .map(|sends| find_busiest_bank(sends).0)
+                .collect::<BTreeSet<_>>()
+                .len(),
+            1
+        );
+        let first_sends = shards
+            .iter()
+            .flatten()
+            .filter(|send| send.offset_us == send.payment.offset_us);
+        let mut indexes: Vec<u64> = first_sends.map(|send| send.payment.index).collect();
+        indexes.sort_unstable();
+        assert_eq!(indexes, (0..40_000).collect::<Vec<_>>());
+    }
+}
