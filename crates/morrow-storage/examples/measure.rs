@@ -1,6 +1,7 @@
 //! Measures storage on real files: `cargo run --release -p morrow-storage --example measure -- DIR`.
 //!
-//! Further arguments select measurements: `votes`, `rate`, `history`, `memory`.
+//! Further arguments select measurements: `votes`, `base`, `skewed`, `peak`, `largest`, `history`,
+//! `memory`.
 
 #![allow(clippy::disallowed_types, reason = "a benchmark reads the clock")]
 
@@ -17,6 +18,7 @@ use morrow_types::{Height, LogRecord, Network, Parameters, Subject, Transfer, Vi
 use chain::{Chain, START_MS, VALIDATOR, create_transfer, find_transfer, write_records};
 
 const MEMO_BYTES: usize = 13;
+const BATCHES_PER_SECOND: usize = 2_000;
 
 #[derive(Default)]
 struct Samples(Vec<Duration>);
@@ -82,22 +84,33 @@ fn measure_votes(path: &Path) {
 }
 
 /// Writes one-second blocks, with a sync for every 50 ms of batches, and then reads them.
-fn measure_rate(path: &Path, rate: usize, batch_count: usize, block_count: u64) {
-    println!("{rate} transfers/s in {batch_count} batches/s, {block_count} blocks");
+/// With `is_skewed`, each block also holds the oldest and the newest id that it can order.
+fn measure_rate(path: &Path, rate: usize, block_count: u64, is_skewed: bool) {
+    println!("{rate} transfers/s, {block_count} blocks, skewed ids: {is_skewed}");
     let mut opened = open_directory(path, Options::default());
     let mut chain = Chain::new(create_network());
     let (mut groups, mut blocks, mut transfers) = (Samples::default(), Samples::default(), vec![]);
-    for _ in 0..block_count {
-        let add_batch = |index| chain.add_batch(index % 150, rate / batch_count + 1, MEMO_BYTES);
-        let batches: Vec<_> = (0..batch_count).map(add_batch).collect();
-        for group in batches.chunks(batch_count / 20) {
+    let mut recent = Vec::new();
+    for height in 1..=block_count {
+        let add_batch =
+            |index| chain.add_batch(index % 150, rate / BATCHES_PER_SECOND + 1, MEMO_BYTES);
+        let batches: Vec<_> = (0..BATCHES_PER_SECOND).map(add_batch).collect();
+        for group in batches.chunks(BATCHES_PER_SECOND / 20) {
             groups.time(|| write_records(&mut opened, group));
+        }
+        if is_skewed {
+            let times = [chain.now_ms - 299_000, chain.now_ms + 31_000];
+            let skewed = times.map(|created_ms| create_transfer(created_ms, created_ms, 0));
+            write_records(&mut opened, &[chain.add_transfers(0, &skewed)]);
         }
         let record = chain.add_block(1_000);
         blocks.time(|| write_records(&mut opened, &[record]));
         chain.blocks.drain(..chain.blocks.len() - 1);
         let body = &chain.blocks[0].body;
         transfers.extend(body.iter().step_by(101).map(|t| t.to_transfer()));
+        if height + 3 > block_count {
+            recent.extend(body.iter().take(rate * 2 / 5).map(|t| t.to_transfer()));
+        }
     }
     groups.print("50 ms of batches, append and sync");
     blocks.print("block, append and sync");
@@ -110,10 +123,31 @@ fn measure_rate(path: &Path, rate: usize, batch_count: usize, block_count: u64) 
     );
     drop(opened);
     let reader = measure_start(path).reader;
-    measure_lookups(&reader, &transfers[transfers.len() * 9 / 10..], "recent");
+    measure_lookups(&reader, &recent, "40% of the last 3 blocks");
     measure_lookups(&reader, &transfers, "any block");
     measure_absent(&reader, chain.now_ms);
-    measure_reads(&reader, transfer_bytes);
+    measure_reads(&reader);
+    drop(reader);
+
+    println!("  with the files evicted from the page cache before each:");
+    evict_files(path);
+    let reader = measure_start(path).reader;
+    evict_files(path);
+    let sparse: Vec<_> = transfers
+        .iter()
+        .step_by(transfers.len() / 100)
+        .cloned()
+        .collect();
+    measure_lookups(&reader, &sparse, "any block");
+    evict_files(path);
+    measure_reads(&reader);
+}
+
+fn evict_files(path: &Path) {
+    for entry in std::fs::read_dir(path).unwrap() {
+        let file = std::fs::File::open(entry.unwrap().path()).unwrap();
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
 }
 
 fn measure_start(path: &Path) -> Opened {
@@ -154,7 +188,7 @@ fn measure_absent(reader: &BlockReader, now_ms: u64) {
     }
 }
 
-fn measure_reads(reader: &BlockReader, transfer_bytes: f64) {
+fn measure_reads(reader: &BlockReader) {
     let start = Instant::now();
     let mut transfer_count = 0;
     for height in (1..=reader.get_height().0).map(Height) {
@@ -168,12 +202,6 @@ fn measure_reads(reader: &BlockReader, transfer_bytes: f64) {
     }
     let rate = transfer_count as f64 / start.elapsed().as_secs_f64();
     println!("  read_chunk: {:.1} million transfers/s", rate / 1e6);
-    let start = Instant::now();
-    assert!(chain::scrub_blocks(reader, 4 << 20).is_empty());
-    println!(
-        "  scrub: {:.0} MB/s",
-        transfer_bytes / start.elapsed().as_secs_f64() / 1e6
-    );
 }
 
 fn measure_history(path: &Path, block_count: usize) {
@@ -223,8 +251,10 @@ fn main() {
         }
     };
     run("votes", &measure_votes);
-    run("rate", &|path| measure_rate(path, 20_000, 2_000, 400));
-    run("rate", &|path| measure_rate(path, 200_000, 2_000, 40));
+    run("base", &|path| measure_rate(path, 20_000, 400, false));
+    run("skewed", &|path| measure_rate(path, 20_000, 400, true));
+    run("peak", &|path| measure_rate(path, 200_000, 40, false));
+    run("largest", &|path| measure_rate(path, 1_200_000, 4, false));
     run("history", &|path| measure_history(path, 1_000));
     run("history", &|path| measure_history(path, 1_000_000));
     run("memory", &|_| measure_memory_disk());

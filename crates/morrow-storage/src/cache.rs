@@ -27,17 +27,12 @@ impl<K: Copy + Ord, V: Clone> Cache<K, V> {
         Self { capacity, contents }
     }
 
-    /// Returns the cached value, or calls `load` without holding the lock.
-    pub fn get_or_load(
-        &self,
-        key: K,
-        weight: usize,
-        load: impl FnOnce() -> Result<V>,
-    ) -> Result<V> {
+    /// Returns the cached value, or calls `load` for it and its weight, without the lock.
+    pub fn get_or_load(&self, key: K, load: impl FnOnce() -> Result<(V, usize)>) -> Result<V> {
         if let Some(value) = self.lock().values.get(&key) {
             return Ok(value.clone());
         }
-        let value = load()?;
+        let (value, weight) = load()?;
         let mut contents = self.lock();
         if contents.values.insert(key, value.clone()).is_none() {
             contents.queue.push_back((key, weight));

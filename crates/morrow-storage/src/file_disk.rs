@@ -2,21 +2,22 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::Arc;
+
+use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
 use crate::error::Result;
 use crate::{Disk, DiskFile, DiskSpace, StorageError};
 
-/// The size of one write of zeros. The kernel sizes a cached page after the write that creates it
-/// and writes a dirty page back whole, so larger writes would make every later sync slower.
+/// One page. Larger writes of zeros made later syncs slower (journal/storage-vote-log.md).
 const PREALLOCATION_STEP_BYTES: usize = 4096;
 
-/// A data directory.
+/// A data directory. Names resolve against its descriptor, so a process whose directory was deleted
+/// or moved never writes into a new one at the same path.
 #[derive(Debug)]
 pub struct FileDisk {
-    path: PathBuf,
     /// The lock is on the directory itself, so there is no lock file to delete by mistake.
     directory: File,
     is_writable: bool,
@@ -42,17 +43,29 @@ impl FileDisk {
         let directory =
             File::open(path.join(".")).map_err(|cause| to_error("open directory", path, cause))?;
         Ok(Self {
-            path: path.to_owned(),
             directory,
             is_writable: false,
         })
     }
 
-    fn get_writable_path(&self, name: &str) -> io::Result<PathBuf> {
+    fn get_writable_directory(&self) -> io::Result<&File> {
         if self.is_writable {
-            return Ok(self.path.join(name));
+            return Ok(&self.directory);
         }
         Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+}
+
+fn open_at(directory: &File, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
+    let mode = Mode::from_raw_mode(0o666);
+    let descriptor = rustix::fs::openat(directory, name, flags | OFlags::CLOEXEC, mode)?;
+    Ok(Arc::new(File::from(descriptor)))
+}
+
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -71,37 +84,34 @@ fn create_directory(path: &Path) -> io::Result<()> {
 
 impl Disk for FileDisk {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
-        let path = self.path.join(name);
-        match File::options()
-            .read(true)
-            .write(self.is_writable)
-            .open(path)
-        {
-            Ok(file) => Ok(Some(Arc::new(file))),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
-        }
+        let flags = if self.is_writable {
+            OFlags::RDWR
+        } else {
+            OFlags::RDONLY
+        };
+        ignore_missing(open_at(&self.directory, name, flags))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(File::create_new(self.get_writable_path(name)?)?))
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
+        open_at(self.get_writable_directory()?, name, flags)
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.get_writable_path(from)?, self.path.join(to))
+        let directory = self.get_writable_directory()?;
+        Ok(rustix::fs::renameat(directory, from, directory, to)?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.get_writable_path(name)?) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        let result = rustix::fs::unlinkat(self.get_writable_directory()?, name, AtFlags::empty());
+        ignore_missing(result.map_err(io::Error::from)).map(drop)
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(&self.path)?
+        let mut names = Dir::read_from(&self.directory)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != "." && name != "..");
         names.sort_unstable();
         Ok(names)
     }
@@ -142,7 +152,12 @@ impl DiskFile for File {
         offsets.try_for_each(|offset| self.write_all_at(&[0; PREALLOCATION_STEP_BYTES], offset))
     }
 
+    /// The kernel syncs a deleted file without an error, but no restart could read it.
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.sync_data()?;
+        match self.metadata()?.nlink() {
+            0 => Err(io::Error::new(ErrorKind::NotFound, "the file was deleted")),
+            _ => Ok(()),
+        }
     }
 }

@@ -24,6 +24,7 @@ mod memory;
 mod open;
 mod options;
 mod reader;
+mod receipt;
 mod recovery;
 mod retention;
 mod scrub;

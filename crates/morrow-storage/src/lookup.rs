@@ -1,15 +1,14 @@
 //! Finds a transfer by its sender and id, or proves that it was never ordered.
 
 use morrow_crypto::PublicKey;
-use morrow_types::{
-    MerkleTree, Receipt, Transfer, TransferId, TransferKey, TransferList, hash_leaf,
-};
+use morrow_types::{Receipt, Transfer, TransferId, TransferKey};
 
 use crate::BlockReader;
 use crate::error::Result;
 use crate::index::IndexEntry;
-use crate::layout::{BlockHead, GROUP_TRANSFERS, PAGE_TRANSFERS, decode_key_entry};
-use crate::store::{LoadedHead, Store, to_damage_error};
+use crate::layout::{BlockHead, decode_key_entry};
+use crate::receipt::read_receipt;
+use crate::store::{Store, to_damage_error};
 
 /// What the stored blocks say about one `(sender, id)`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -199,37 +198,4 @@ fn find_position(store: &Store, head: &BlockHead, key: &TransferKey) -> Result<O
         let index = entries.binary_search_by_key(key, |entry| decode_key_entry(entry).0);
         index.ok().map(|index| decode_key_entry(&entries[index]).1)
     })
-}
-
-/// Joins the paths through the group, the page and the block. Returns `None` if they disagree.
-fn read_receipt(store: &Store, loaded: &LoadedHead, position: u32) -> Result<Option<Receipt>> {
-    let page_index = position as usize / PAGE_TRANSFERS;
-    let group_index = position as usize % PAGE_TRANSFERS / GROUP_TRANSFERS;
-    let transfer_index = position as usize % GROUP_TRANSFERS;
-    let Some(summary) = loaded.head.pages.get(page_index) else {
-        return Ok(None);
-    };
-    let page = store.read_tree_page(summary)?;
-    let extents: Vec<_> = page
-        .iter_extents()
-        .filter_map(|(index, extent)| (index / GROUP_TRANSFERS == group_index).then_some(extent))
-        .collect();
-    let Ok(transfers) = TransferList::decode(store.read_extents(&extents)?.into()) else {
-        return Ok(None);
-    };
-    let group_tree = MerkleTree::new(transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect());
-    let is_group_valid = page.group_roots.get(group_index) == Some(&group_tree.get_root());
-    let page_tree = MerkleTree::new(page.group_roots);
-    if !is_group_valid || page_tree.get_root() != summary.root {
-        return Ok(None);
-    }
-    let mut path = group_tree.get_path(transfer_index);
-    path.extend(page_tree.get_path(group_index));
-    path.extend(loaded.tree.get_path(page_index));
-    Ok(transfers.get(transfer_index).map(|transfer| Receipt {
-        certified: loaded.head.certified,
-        position,
-        path,
-        transfer: transfer.to_transfer(),
-    }))
 }

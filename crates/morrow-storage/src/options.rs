@@ -23,7 +23,7 @@ pub struct Options {
     pub manifest_interval_blocks: usize,
     /// The preallocated size of the vote log.
     pub vote_log_bytes: u32,
-    /// The limit on cached block heads.
+    /// The limit on the block heads and transfers that readers cache.
     pub cache_bytes: usize,
 }
 

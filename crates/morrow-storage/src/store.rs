@@ -14,6 +14,7 @@ use crate::frame::{FrameKind, Location, compute_checksum, read_frame};
 use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
 use crate::layout::{BlockHead, Extent, KEY_ENTRY_BYTES, PageSummary, TreePage};
 use crate::manifest::get_segment_name;
+use crate::receipt::LoadedGroup;
 use crate::{Options, StorageError};
 
 /// The limit on the file descriptors of readers.
@@ -38,6 +39,8 @@ pub(crate) struct Store {
     catalog: RwLock<Catalog>,
     /// A replaced block has a new location, so no entry is ever stale.
     heads: Cache<Location, Arc<LoadedHead>>,
+    /// By tree page and index in that page.
+    pub groups: Cache<(Location, usize), Arc<LoadedGroup>>,
     files: Cache<FileId, File>,
 }
 
@@ -48,7 +51,8 @@ impl Store {
             network,
             options,
             catalog: RwLock::new(Catalog::new()),
-            heads: Cache::new(options.cache_bytes),
+            heads: Cache::new(options.cache_bytes / 2),
+            groups: Cache::new(options.cache_bytes / 2),
             files: Cache::new(MAX_OPEN_FILES),
         }
     }
@@ -169,10 +173,10 @@ impl Store {
     pub fn load_head(&self, height: u64, entry: IndexEntry) -> Result<Arc<LoadedHead>> {
         // The tree is nearly as large as the head.
         let weight = 2 * entry.head.length as usize;
-        self.heads.get_or_load(entry.head, weight, || {
+        self.heads.get_or_load(entry.head, || {
             let head = self.read_head(height, entry)?;
             let tree = MerkleTree::new(head.pages.iter().map(|page| page.root).collect());
-            Ok(Arc::new(LoadedHead { head, tree }))
+            Ok((Arc::new(LoadedHead { head, tree }), weight))
         })
     }
 
@@ -235,13 +239,16 @@ impl Store {
     }
 
     fn open_file(&self, id: FileId) -> Result<File> {
-        self.files.get_or_load(id, 1, || {
+        self.files.get_or_load(id, || {
             let file = match id {
                 FileId::Segment(number) => get_segment_name(number),
                 FileId::Index(number) => get_index_name(number),
             };
             let opened = self.directory.open_file(&file)?;
-            opened.ok_or(StorageError::DamagedFile { file, offset: 0 })
+            Ok((
+                opened.ok_or(StorageError::DamagedFile { file, offset: 0 })?,
+                1,
+            ))
         })
     }
 }

@@ -6,7 +6,7 @@ use morrow_crypto::Digest;
 use morrow_storage::{
     Disk, FileDisk, Lookup, MemoryDisk, Options, StorageError, open, open_reader, read_evidence,
 };
-use morrow_types::{DataRecord, Network, ValidatorIndex};
+use morrow_types::{DataRecord, LogRecord, Network, ValidatorIndex};
 
 use crate::chain::*;
 
@@ -31,6 +31,30 @@ fn a_directory_is_created_and_locked_until_every_part_is_dropped() {
             .is_err()
     );
     assert!(FileDisk::open(path.join("manifest")).is_err());
+}
+
+#[test]
+fn a_deleted_directory_fails_the_next_sync_and_its_successor_is_untouched() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("data");
+    let disk = FileDisk::open(&path).unwrap();
+    let mut opened = open(disk, &create_network(), VALIDATOR, create_small_options()).unwrap();
+    std::fs::remove_dir_all(&path).unwrap();
+    let successor = FileDisk::open(&path).unwrap();
+
+    opened.vote_log.append(&LogRecord::VoteFloor(None)).unwrap();
+    let error = opened.vote_log.sync().unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "cannot sync votes.log: the file was deleted"
+    );
+    let records = Chain::new(create_network()).add_blocks(9, 50, 1_000);
+    assert!(
+        records
+            .iter()
+            .any(|record| opened.data_log.append(record).is_err())
+    );
+    assert!(successor.list_files().unwrap().is_empty());
 }
 
 fn read_files(disk: &MemoryDisk) -> Vec<(Vec<u8>, String)> {
