@@ -42,6 +42,7 @@ define_commands! {
     Devnet => devnet,
     #[cfg(feature = "simulation")]
     Attack => attack,
+    Dkg => dkg,
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,

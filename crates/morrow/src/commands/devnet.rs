@@ -98,7 +98,7 @@ fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<usize>>
         .validators
         .is_some_and(|flag| usize::from(flag) != count)
         || arguments.base_port.is_some_and(|flag| flag != base_port)
-        || arguments.override_parameters(parameters) != parameters
+        || arguments.parameters.override_parameters(parameters) != parameters
     {
         bail!(UsageError(format!(
             "{} already holds a network with --validators {count} --base-port {base_port} \

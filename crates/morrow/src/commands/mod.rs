@@ -7,6 +7,7 @@ pub mod bench;
 pub mod completions;
 pub mod demo;
 pub mod devnet;
+pub mod dkg;
 pub mod evidence;
 pub mod follow;
 pub mod init;

@@ -30,6 +30,13 @@ pub struct NetworkArguments {
     /// One host name or IP address per line and validator. The API then uses mutual TLS
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
+    #[command(flatten)]
+    pub parameters: ParameterArguments,
+}
+
+/// The flags that set protocol parameters.
+#[derive(Default, clap::Args)]
+pub struct ParameterArguments {
     /// The time between blocks [default: 1000]
     #[arg(long, value_name = "MS")]
     pub block_interval_ms: Option<u64>,
@@ -41,11 +48,7 @@ pub struct NetworkArguments {
     pub transfer_lifetime_ms: Option<u64>,
 }
 
-impl NetworkArguments {
-    pub fn get_validator_count(&self) -> usize {
-        self.validators.map_or(MIN_VALIDATORS, usize::from)
-    }
-
+impl ParameterArguments {
     /// Returns the validated protocol parameters.
     pub fn get_parameters(&self) -> Result<Parameters> {
         let parameters = self.override_parameters(Parameters::default());
@@ -62,6 +65,12 @@ impl NetworkArguments {
             ..base
         }
     }
+}
+
+impl NetworkArguments {
+    pub fn get_validator_count(&self) -> usize {
+        self.validators.map_or(MIN_VALIDATORS, usize::from)
+    }
 
     /// Reads the hosts file, if any, and returns the addresses of the network.
     pub fn create_layout(&self) -> Result<NetworkLayout> {
@@ -73,7 +82,7 @@ impl NetworkArguments {
 
     /// Deals keys and writes the network directory.
     pub fn write_development_network(&self) -> Result<Genesis> {
-        let (parameters, layout) = (self.get_parameters()?, self.create_layout()?);
+        let (parameters, layout) = (self.parameters.get_parameters()?, self.create_layout()?);
         let count = self.get_validator_count();
         let (genesis, keys) =
             Genesis::deal::<Bls>(count, get_quorum(count), parameters, rand::random());

@@ -1,0 +1,249 @@
+//! One dealer's polynomial: its commitments, their proof and the encrypted shares.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::{
+    Element, Field, G1, G2, Group, GroupKey, Polynomial, PublicShare, Scalar, hash_parts,
+};
+use morrow_types::ValidatorIndex;
+use zeroize::Zeroizing;
+
+use crate::encryption::{DecryptionKey, EncryptedShare};
+use crate::secret::draw_secret_bytes;
+use crate::{Roster, hash_value};
+
+/// The G2 commitments sum to the group key. The G1 commitments yield the public share of every
+/// member, also of an absent one.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Dealing {
+    pub g1_commitments: Vec<PublicShare>,
+    pub g2_commitments: Vec<GroupKey>,
+    pub proof: KnowledgeProof,
+    /// By recipient.
+    pub shares: Vec<EncryptedShare>,
+}
+
+/// A batched Schnorr proof, `response = nonce + Σ challenge^(k+1) a_k`, that holds in both groups.
+///
+/// It shows that the dealer knows each coefficient, and that both commitments have the same ones.
+/// Valid shares do not show that: a dealer that subtracts the other dealers' constant terms from
+/// its own still has enough free coefficients for `quorum - 1` valid shares.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct KnowledgeProof {
+    pub g1_nonce: PublicShare,
+    pub g2_nonce: GroupKey,
+    pub response: [u8; 32],
+}
+
+/// A defect of a dealing that anyone can see.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum DealingError {
+    #[error("it has {count} {name}, expected {expected}")]
+    Length {
+        name: &'static str,
+        count: usize,
+        expected: usize,
+    },
+    #[error("a commitment is not a canonical, nonzero point of the subgroup")]
+    InvalidPoint,
+    #[error("the proof of knowledge of its coefficients is invalid")]
+    InvalidProof,
+}
+
+impl Dealing {
+    /// Deals a random polynomial, which is zeroized before this returns.
+    pub fn generate(roster: &Roster, dealer: ValidatorIndex) -> Self {
+        Self::create(roster, dealer, &draw_polynomial(roster.get_quorum()))
+    }
+
+    pub fn create(roster: &Roster, dealer: ValidatorIndex, secret: &Polynomial<Scalar>) -> Self {
+        let nonce = Zeroizing::new(draw_scalar());
+        let shares = roster.iter_members().map(|recipient| {
+            let share = Zeroizing::new(secret.evaluate_share(recipient.0));
+            encrypt_share(roster, dealer, recipient, &share)
+        });
+        let mut dealing = Self {
+            g1_commitments: encode_points::<G1, _>(&secret.commit(), PublicShare),
+            g2_commitments: encode_points::<G2, _>(&secret.commit(), GroupKey),
+            proof: KnowledgeProof {
+                g1_nonce: PublicShare((G1::generator() * *nonce).to_bytes()),
+                g2_nonce: GroupKey((G2::generator() * *nonce).to_bytes()),
+                response: [0; 32],
+            },
+            shares: shares.collect(),
+        };
+        let challenge = dealing.derive_challenge(roster, dealer);
+        dealing.proof.response = (*nonce + sum_powers(secret, challenge)).to_bytes();
+        dealing
+    }
+
+    fn derive_challenge(&self, roster: &Roster, dealer: ValidatorIndex) -> Scalar {
+        let nonces = (self.proof.g1_nonce, self.proof.g2_nonce);
+        let commitments = (&self.g1_commitments, &self.g2_commitments);
+        let statement = (roster.get_id(), dealer, commitments, nonces);
+        let digest = hash_value("morrow/v1/dkg-proof", &statement);
+        let mut bytes = [0; 64];
+        for (counter, half) in (0..).zip(bytes.as_chunks_mut().0) {
+            *half = hash_parts(&[&digest.0, &[counter]]).0;
+        }
+        Scalar::from_wide_bytes(&bytes)
+    }
+}
+
+/// A dealing from the channel. Each costly check runs at most once, and only when it is needed.
+pub struct ReceivedDealing {
+    roster: Arc<Roster>,
+    pub dealer: ValidatorIndex,
+    dealing: Arc<Dealing>,
+    g1_polynomial: OnceLock<Result<Polynomial<G1>, DealingError>>,
+    g2_polynomial: OnceLock<Result<Polynomial<G2>, DealingError>>,
+    verdict: OnceLock<Result<(), DealingError>>,
+}
+
+impl ReceivedDealing {
+    pub fn new(roster: Arc<Roster>, dealer: ValidatorIndex, dealing: Arc<Dealing>) -> Self {
+        Self {
+            roster,
+            dealer,
+            dealing,
+            g1_polynomial: OnceLock::new(),
+            g2_polynomial: OnceLock::new(),
+            verdict: OnceLock::new(),
+        }
+    }
+
+    pub fn get_g1_polynomial(&self) -> Result<&Polynomial<G1>, DealingError> {
+        let points = self.dealing.g1_commitments.iter().map(|point| &point.0);
+        let decode = || decode_points("G1 commitments", points, self.roster.get_quorum());
+        (self.g1_polynomial.get_or_init(decode).as_ref()).map_err(Clone::clone)
+    }
+
+    pub fn get_g2_polynomial(&self) -> Result<&Polynomial<G2>, DealingError> {
+        let points = self.dealing.g2_commitments.iter().map(|point| &point.0);
+        let decode = || decode_points("G2 commitments", points, self.roster.get_quorum());
+        (self.g2_polynomial.get_or_init(decode).as_ref()).map_err(Clone::clone)
+    }
+
+    /// Checks the lengths, the points and the proof.
+    pub fn verify(&self) -> Result<(), DealingError> {
+        self.verdict.get_or_init(|| self.check_proof()).clone()
+    }
+
+    /// Decrypts the share of `recipient` without checking it against the commitments.
+    pub fn decrypt_share(
+        &self,
+        recipient: ValidatorIndex,
+        key: &DecryptionKey,
+    ) -> Option<Zeroizing<Scalar>> {
+        let context = self.roster.get_share_context(self.dealer, recipient);
+        key.decrypt(&context, self.dealing.shares.get(recipient.as_usize())?)
+    }
+
+    /// Returns whether the share of `recipient` decrypts and matches the commitments.
+    pub fn has_valid_share(&self, recipient: ValidatorIndex, key: &DecryptionKey) -> bool {
+        (self.decrypt_share(recipient, key))
+            .is_some_and(|share| self.check_share(recipient, &share))
+    }
+
+    pub fn check_share(&self, recipient: ValidatorIndex, share: &Scalar) -> bool {
+        self.get_g1_polynomial()
+            .is_ok_and(|points| points.evaluate_share(recipient.0) == G1::generator() * *share)
+    }
+
+    fn check_proof(&self) -> Result<(), DealingError> {
+        let Dealing { proof, shares, .. } = &*self.dealing;
+        check_length("shares", shares.len(), self.roster.get_member_count())?;
+        let (g1_points, g2_points) = (self.get_g1_polynomial()?, self.get_g2_polynomial()?);
+        let challenge = self.dealing.derive_challenge(&self.roster, self.dealer);
+        let is_valid = Scalar::from_bytes(&proof.response).is_some_and(|response| {
+            check_equation(g1_points, &proof.g1_nonce.0, challenge, response)
+                && check_equation(g2_points, &proof.g2_nonce.0, challenge, response)
+        });
+        is_valid.then_some(()).ok_or(DealingError::InvalidProof)
+    }
+}
+
+pub fn draw_polynomial(coefficient_count: usize) -> Zeroizing<Polynomial<Scalar>> {
+    let coefficients = (0..coefficient_count).map(|_| draw_scalar());
+    Zeroizing::new(Polynomial::new(coefficients.collect()))
+}
+
+pub fn encrypt_share(
+    roster: &Roster,
+    dealer: ValidatorIndex,
+    recipient: ValidatorIndex,
+    share: &Scalar,
+) -> EncryptedShare {
+    let context = roster.get_share_context(dealer, recipient);
+    EncryptedShare::encrypt(
+        roster.get_encryption_key(dealer, recipient),
+        &context,
+        share,
+    )
+}
+
+/// Evaluates at `member` the polynomial through `shares`, whose indexes are distinct.
+pub fn interpolate_share(shares: &[(ValidatorIndex, Scalar)], member: ValidatorIndex) -> Scalar {
+    let subtract =
+        |a: ValidatorIndex, b: ValidatorIndex| Scalar::from_i64(i64::from(a.0) - i64::from(b.0));
+    shares.iter().fold(Scalar::zero(), |sum, &(index, share)| {
+        let (mut numerator, mut denominator) = (share, Scalar::from_u64(1));
+        for &(other, _) in shares.iter().filter(|(other, _)| *other != index) {
+            numerator = numerator * subtract(member, other);
+            denominator = denominator * subtract(index, other);
+        }
+        sum + numerator * denominator.invert()
+    })
+}
+
+fn draw_scalar() -> Scalar {
+    Scalar::from_wide_bytes(&draw_secret_bytes())
+}
+
+/// Returns `Σ challenge^(k+1) coefficient_k`.
+fn sum_powers<T>(polynomial: &Polynomial<T>, challenge: Scalar) -> T
+where
+    T: Element + std::ops::Mul<Scalar, Output = T>,
+{
+    (polynomial.get_coefficients().iter().rev()).fold(T::zero(), |sum, &coefficient| {
+        (sum + coefficient) * challenge
+    })
+}
+
+fn check_equation<G: Group<Scalar>>(
+    commitments: &Polynomial<G>,
+    nonce: &G::Bytes,
+    challenge: Scalar,
+    response: Scalar,
+) -> bool {
+    G::from_bytes(nonce).is_some_and(|nonce| {
+        G::generator() * response == nonce + sum_powers(commitments, challenge)
+    })
+}
+
+fn encode_points<G: Group<Scalar>, T>(points: &Polynomial<G>, wrap: fn(G::Bytes) -> T) -> Vec<T> {
+    let points = points.get_coefficients().iter();
+    points.map(|point| wrap(point.to_bytes())).collect()
+}
+
+fn decode_points<'a, G: Group<Scalar>>(
+    name: &'static str,
+    points: impl ExactSizeIterator<Item = &'a G::Bytes>,
+    expected: usize,
+) -> Result<Polynomial<G>, DealingError> {
+    check_length(name, points.len(), expected)?;
+    let points: Option<Vec<G>> = points.map(G::from_bytes).collect();
+    points
+        .map(Polynomial::new)
+        .ok_or(DealingError::InvalidPoint)
+}
+
+fn check_length(name: &'static str, count: usize, expected: usize) -> Result<(), DealingError> {
+    ((count == expected).then_some(())).ok_or(DealingError::Length {
+        name,
+        count,
+        expected,
+    })
+}

@@ -1,0 +1,211 @@
+//! What a board proves: who cheated, which dealings are exposed, and which seed shares are valid.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use morrow_crypto::{Digest, Field, Scalar, SignedShares, Verifier};
+use morrow_types::{ValidatorIndex, ValidatorSet};
+
+use crate::genesis::get_seed_statement;
+use crate::message::{Body, Complaint, RevealedShare};
+use crate::transcript::Transcript;
+use crate::{Board, DealingError, Message, TranscriptError};
+
+/// A violation that no honest member commits and that the channel cannot cause.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Offense {
+    #[error("its dealing is malformed: {0}")]
+    MalformedDealing(DealingError),
+    #[error("its dealing holds an invalid share for member {0}")]
+    InvalidShare(ValidatorIndex),
+    #[error("it signed two different {0} messages")]
+    Equivocation(&'static str),
+    #[error("its complaint against member {0} is false")]
+    FalseComplaint(ValidatorIndex),
+    #[error("it revealed an invalid share of the dealing of member {0}")]
+    InvalidReveal(ValidatorIndex),
+    #[error("its proposal is invalid: {0}")]
+    InvalidProposal(TranscriptError),
+    #[error("its seed share is invalid")]
+    InvalidSeedShare,
+}
+
+/// An offense with its proof.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// What the member did.
+    pub offense: Offense,
+    /// The names of the files that prove it.
+    pub evidence: Vec<String>,
+}
+
+/// A dealing with a valid complaint. Its dealer is dishonest, so its polynomial is no secret.
+#[derive(Default)]
+pub struct Exposure {
+    pub complainers: ValidatorSet,
+    /// Valid shares by holder. A quorum of them determines every member's share.
+    pub shares: BTreeMap<ValidatorIndex, Scalar>,
+    /// The digests of the messages that hold `shares`.
+    pub reveals: Vec<Digest>,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub faults: BTreeMap<ValidatorIndex, Fault>,
+    /// By the dealing's digest.
+    pub exposures: BTreeMap<Digest, Exposure>,
+    /// Valid shares of `seed(0)` for the decided transcript.
+    pub seed_shares: BTreeMap<ValidatorIndex, Arc<SignedShares>>,
+    /// Their further complaints and reveals are skipped, which bounds the work that they cause.
+    liars: ValidatorSet,
+}
+
+impl Findings {
+    pub fn derive(board: &Board) -> Self {
+        let mut findings = Self::default();
+        findings.check_equivocations(board);
+        for (digest, dealing) in &board.dealings {
+            if let Err(error) = board.check_dealing(digest) {
+                let offense = Offense::MalformedDealing(error);
+                findings.blame(dealing.dealer, offense, &[&board.messages[digest]]);
+            }
+        }
+        for message in board.messages.values() {
+            if let Body::Review(review) = &message.body {
+                for complaint in &review.complaints {
+                    findings.check_complaint(board, message, complaint);
+                }
+            }
+        }
+        for message in board.messages.values() {
+            match &message.body {
+                Body::Reveal(shares) => {
+                    for share in shares {
+                        findings.check_reveal(board, message, share);
+                    }
+                }
+                Body::SeedShare(shares) => findings.check_seed_share(board, message, shares),
+                _ => {}
+            }
+        }
+        findings.check_proposals(board);
+        findings
+    }
+
+    /// Iterates over the exposed dealings of `transcript`.
+    pub fn iter_exposures(&self, transcript: &Transcript) -> impl Iterator<Item = &Exposure> {
+        (transcript.iter_digests()).filter_map(|digest| self.exposures.get(&digest))
+    }
+
+    /// Returns an exposed dealing of `transcript` from which a member may still lack its share.
+    pub fn find_unrepaired(&self, transcript: &Transcript) -> Option<&Exposure> {
+        let quorum = transcript.key.get_quorum();
+        (self.iter_exposures(transcript)).find(|exposure| exposure.shares.len() < quorum)
+    }
+
+    fn blame(&mut self, member: ValidatorIndex, offense: Offense, evidence: &[&Message]) {
+        self.faults.entry(member).or_insert_with(|| Fault {
+            offense,
+            evidence: evidence.iter().map(|m| m.get_file_name()).collect(),
+        });
+    }
+
+    fn check_equivocations(&mut self, board: &Board) {
+        let mut first_messages = BTreeMap::new();
+        for message in board.messages.values() {
+            let (kind, round) = (message.get_kind(), message.get_round());
+            if round.is_none() && !matches!(message.body, Body::Dealing(_)) {
+                continue;
+            }
+            if let Some(first) = first_messages.insert((message.author, kind, round), message) {
+                let offense = Offense::Equivocation(kind);
+                self.blame(message.author, offense, &[first, message]);
+            }
+        }
+    }
+
+    fn check_complaint(&mut self, board: &Board, message: &Message, complaint: &Complaint) {
+        let (author, digest) = (message.author, complaint.dealing);
+        let Some(dealing) = board.dealings.get(&digest) else {
+            return;
+        };
+        let exposure = self.exposures.get(&digest);
+        if self.liars.contains(author)
+            || exposure.is_some_and(|exposure| exposure.complainers.contains(author))
+        {
+            return;
+        }
+        let (dealer, evidence) = (dealing.dealer, [message, &board.messages[&digest]]);
+        if complaint.key.get_public_key() != *board.roster.get_encryption_key(dealer, author)
+            || dealing.has_valid_share(author, &complaint.key)
+        {
+            self.liars.insert(author);
+            self.blame(author, Offense::FalseComplaint(dealer), &evidence);
+            return;
+        }
+        (self.exposures.entry(digest).or_default().complainers).insert(author);
+        self.blame(dealer, Offense::InvalidShare(author), &evidence);
+    }
+
+    fn check_reveal(&mut self, board: &Board, message: &Message, revealed: &RevealedShare) {
+        let author = message.author;
+        let Some(exposure) = self.exposures.get_mut(&revealed.dealing) else {
+            return;
+        };
+        if self.liars.contains(author)
+            || exposure.shares.contains_key(&author)
+            || exposure.shares.len() == board.roster.get_quorum()
+        {
+            return;
+        }
+        let dealing = &board.dealings[&revealed.dealing];
+        match Scalar::from_bytes(&revealed.share).filter(|s| dealing.check_share(author, s)) {
+            Some(share) => {
+                exposure.shares.insert(author, share);
+                exposure.reveals.push(message.get_digest());
+            }
+            None => {
+                self.liars.insert(author);
+                let evidence = [message, &board.messages[&revealed.dealing]];
+                self.blame(author, Offense::InvalidReveal(dealing.dealer), &evidence);
+            }
+        }
+    }
+
+    fn check_seed_share(&mut self, board: &Board, message: &Message, shares: &Arc<SignedShares>) {
+        let Some(decision) = board.get_decision() else {
+            return;
+        };
+        let Ok(key_set) = board.transcripts[&decision.transcript].get_key_set(&board.roster) else {
+            return;
+        };
+        let (author, statement) = (message.author, get_seed_statement(&decision.transcript));
+        if key_set.verify_identity(author.0, &statement, shares)
+            && key_set.verify_shares(author.0, &statement, shares)
+        {
+            self.seed_shares.insert(author, shares.clone());
+        } else {
+            self.blame(author, Offense::InvalidSeedShare, &[message]);
+        }
+    }
+
+    fn check_proposals(&mut self, board: &Board) {
+        let honest_threshold = board.roster.get_honest_threshold();
+        for (ballot, proposers) in &board.proposals {
+            let approval_count = board.approvals.get(ballot).map_or(0, BTreeMap::len);
+            for (&coordinator, digest) in proposers {
+                if approval_count >= honest_threshold || self.faults.contains_key(&coordinator) {
+                    continue;
+                }
+                match board.transcripts[&ballot.transcript].verify(board) {
+                    Ok(()) | Err(TranscriptError::MissingDealing(_)) => {}
+                    Err(error) => {
+                        let offense = Offense::InvalidProposal(error);
+                        self.blame(coordinator, offense, &[&board.messages[digest]]);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The key ceremony: Joint-Feldman over signed files, with no broadcast channel.
+//!
+//! | Message | Author | Content |
+//! |---|---|---|
+//! | dealing | each member | Commitments to a random polynomial, and one encrypted share per member |
+//! | review | each member | The dealings whose share is valid, and a complaint for each other one |
+//! | proposal | the round's coordinator | A transcript: a set of dealings and their sum |
+//! | approval | each member | At most one transcript per round |
+//! | reveal | each member | Its share of a dealing that a complaint proves dishonest |
+//! | signature | each member | The transcript that a quorum approved in the round |
+//! | seed share | each member | Its share of `seed(0)`, once a quorum has signed in one round |
+//!
+//! Approvals and signatures are the two phases of a single-decision consensus with locks, so at
+//! most one transcript is ever decided, whatever the channel delays, drops or shows to whom.
+//!
+//! The crate does no IO. A [`Board`] holds the messages that one party has received, and
+//! [`Participant::step`] returns the messages that a member owes. `docs/ceremony.md` is the manual.
+
+mod board;
+mod coordinator;
+mod dealing;
+mod encryption;
+mod findings;
+mod genesis;
+mod message;
+mod participant;
+mod progress;
+mod roster;
+mod secret;
+#[cfg(test)]
+mod tests;
+mod transcript;
+
+pub use board::Board;
+pub use dealing::DealingError;
+pub use findings::{Fault, Offense};
+pub use genesis::AuditError;
+pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};
+pub use participant::{Obstacle, Participant, Step, StepOptions};
+pub use progress::{Progress, Stage};
+pub use roster::{Card, Roster, RosterError, RosterFile};
+pub use secret::MemberSecret;
+pub use transcript::TranscriptError;
+
+/// The version of cards, rosters and messages.
+pub const FORMAT_VERSION: u32 = 1;
+
+fn hash_value(domain: &str, value: &impl borsh::BorshSerialize) -> morrow_crypto::Digest {
+    morrow_crypto::hash_parts(&[&morrow_types::encode(&(domain, value))])
+}

@@ -1,0 +1,131 @@
+//! What a round waits for, and who is late.
+
+use std::collections::BTreeMap;
+
+use morrow_crypto::Digest;
+use morrow_types::{ValidatorIndex, ValidatorSet};
+use serde::Serialize;
+
+use crate::board::get_voters;
+use crate::message::Ballot;
+use crate::{Board, Round};
+
+/// The kind of message that the ceremony waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum Stage {
+    Dealings,
+    Reviews,
+    Proposal,
+    Approvals,
+    Reveals,
+    Signatures,
+    SeedShares,
+    Complete,
+}
+
+/// The state of the ceremony on one board.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// What is awaited.
+    pub stage: Stage,
+    /// The members whose message has not arrived, without those that provably cheated.
+    pub late: Vec<ValidatorIndex>,
+    /// The digest of the decided transcript.
+    pub transcript: Option<Digest>,
+}
+
+impl Board {
+    /// Returns the state of the ceremony for members that are in `round`.
+    pub fn get_progress(&self, round: Round) -> Progress {
+        let decision = self.get_decision();
+        let (stage, late) = match decision {
+            Some(decision) => self.get_decided_stage(decision),
+            None => self.get_round_stage(round),
+        };
+        Progress {
+            stage,
+            late,
+            transcript: decision.map(|ballot| ballot.transcript),
+        }
+    }
+
+    /// Returns the members that have neither approved in the ballot's round nor complained about
+    /// its transcript. Any of them may hold an invalid share.
+    pub(crate) fn list_unanswered(&self, ballot: Ballot) -> Vec<ValidatorIndex> {
+        let transcript = &self.transcripts[&ballot.transcript].transcript;
+        let exposures = self.get_findings().iter_exposures(transcript);
+        let complainers: ValidatorSet = exposures.flat_map(|e| e.complainers.iter()).collect();
+        let voters = get_voters(&self.approvals, ballot.round);
+        self.list_late(|member| voters.contains(member) || complainers.contains(member))
+    }
+
+    /// Returns the dealing of each member that has not provably cheated.
+    pub(crate) fn get_usable_dealings(&self) -> BTreeMap<ValidatorIndex, Digest> {
+        (self.dealings.iter())
+            .filter(|(_, dealing)| !self.get_faults().contains_key(&dealing.dealer))
+            .map(|(digest, dealing)| (dealing.dealer, *digest))
+            .collect()
+    }
+
+    /// Returns the stage of a round that has no proposal.
+    pub(crate) fn get_dealing_stage(&self, round: Round) -> (Stage, Vec<ValidatorIndex>) {
+        let dealings = self.get_usable_dealings();
+        let late = self.list_late(|member| dealings.contains_key(&member));
+        if !late.is_empty() {
+            return (Stage::Dealings, late);
+        }
+        let acceptors: Vec<_> = dealings.values().map(|d| self.get_acceptors(d)).collect();
+        let late = self.list_late(|member| acceptors.iter().all(|set| set.contains(member)));
+        if !late.is_empty() {
+            return (Stage::Reviews, late);
+        }
+        (Stage::Proposal, vec![self.roster.get_coordinator(round)])
+    }
+
+    fn get_decided_stage(&self, decision: Ballot) -> (Stage, Vec<ValidatorIndex>) {
+        let shares = &self.get_findings().seed_shares;
+        if shares.len() < self.roster.get_quorum() {
+            let late = self.list_late(|member| shares.contains_key(&member));
+            return (Stage::SeedShares, late);
+        }
+        (self.get_reveal_stage(decision)).unwrap_or((Stage::Complete, Vec::new()))
+    }
+
+    fn get_round_stage(&self, round: Round) -> (Stage, Vec<ValidatorIndex>) {
+        let approved = self.iter_approved().find(|ballot| ballot.round == round);
+        let find_proposed = || (self.proposals.keys().copied()).find(|b| b.round == round);
+        let Some(ballot) = approved.or_else(find_proposed) else {
+            return self.get_dealing_stage(round);
+        };
+        if let Some(stage) = self.get_reveal_stage(ballot) {
+            return stage;
+        }
+        let (late, signers) = (
+            self.list_unanswered(ballot),
+            get_voters(&self.signatures, round),
+        );
+        let is_signing = late.is_empty() || signers.len() >= self.roster.get_honest_threshold();
+        if approved.is_none() || !is_signing {
+            return (Stage::Approvals, late);
+        }
+        let late = self.list_late(|member| signers.contains(member));
+        (Stage::Signatures, late)
+    }
+
+    fn get_reveal_stage(&self, ballot: Ballot) -> Option<(Stage, Vec<ValidatorIndex>)> {
+        let transcript = &self.transcripts[&ballot.transcript].transcript;
+        let exposure = self.get_findings().find_unrepaired(transcript)?;
+        let late = self.list_late(|member| {
+            exposure.shares.contains_key(&member) || exposure.complainers.contains(member)
+        });
+        Some((Stage::Reveals, late))
+    }
+
+    fn list_late(&self, has_answered: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
+        (self.roster.iter_members())
+            .filter(|&member| !has_answered(member) && !self.get_faults().contains_key(&member))
+            .collect()
+    }
+}

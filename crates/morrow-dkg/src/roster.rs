@@ -1,0 +1,239 @@
+//! Who takes part. The roster's digest is the only value that members compare outside the channel.
+
+use std::collections::BTreeSet;
+
+use borsh::BorshSerialize;
+use morrow_crypto::{Digest, PublicKey, Signature, SignedMessage, verify_signature};
+use morrow_types::{
+    GenesisError, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex, encode,
+    get_fault_count, get_quorum,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::encryption::KEY_BYTES;
+use crate::{FORMAT_VERSION, MemberSecret, Round, hash_value};
+
+const MAX_NAME_BYTES: usize = 64;
+/// A DNS name, a colon and a port.
+const MAX_ADDRESS_BYTES: usize = 253 + 6;
+/// A coordinator's second proposal drops the dealers that its first one exposed.
+const ROUNDS_PER_COORDINATOR: usize = 2;
+
+/// One member's public keys and peer address, signed by its identity key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    /// Always [`FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The member's name in genesis.
+    pub name: String,
+    /// `HOST:PORT` at which other validators connect.
+    pub address: String,
+    /// The key that signs the member's messages, and later its votes.
+    pub identity: PublicKey,
+    /// Covers the other fields.
+    pub signature: Signature,
+    /// One X25519 key for each possible dealer index, concatenated.
+    #[serde(with = "hex")]
+    pub encryption_keys: Vec<u8>,
+}
+
+/// The contents of a roster file, not yet validated.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RosterFile {
+    /// Always [`FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The protocol settings for genesis.
+    pub parameters: Parameters,
+    /// The members, by validator index.
+    pub members: Vec<Card>,
+}
+
+/// A validated roster.
+#[derive(Debug)]
+pub struct Roster {
+    file: RosterFile,
+    id: Digest,
+}
+
+/// A reason to refuse a card or a roster.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RosterError {
+    #[error("format_version is {0}, expected {FORMAT_VERSION}")]
+    Version(u32),
+    #[error("name {0:?} is not 1 to {MAX_NAME_BYTES} ASCII letters, digits, '.', '_' or '-'")]
+    Name(String),
+    #[error("address {0:?} is not HOST:PORT")]
+    Address(String),
+    #[error("the card of {0} does not have {MAX_VALIDATORS} encryption keys")]
+    KeyCount(String),
+    #[error("the card of {0} has an invalid signature")]
+    Signature(String),
+    #[error("the roster has {0} members, expected {MIN_VALIDATORS} to {MAX_VALIDATORS}")]
+    MemberCount(usize),
+    #[error("more than one card has the {field} {value}")]
+    Duplicate { field: &'static str, value: String },
+    #[error("the roster has no card with this member's identity {0}")]
+    NotMember(PublicKey),
+    #[error(transparent)]
+    Parameters(#[from] GenesisError),
+}
+
+impl Card {
+    /// Derives and signs the card of `secret`.
+    pub fn create(secret: &MemberSecret, name: &str, address: &str) -> Result<Self, RosterError> {
+        let identity = secret.derive_identity();
+        let mut card = Self {
+            format_version: FORMAT_VERSION,
+            name: name.to_owned(),
+            address: address.to_owned(),
+            identity: identity.public_key(),
+            signature: Signature([0; 64]),
+            encryption_keys: (0..MAX_VALIDATORS as u16)
+                .map(|dealer| secret.derive_decryption_key(ValidatorIndex(dealer)))
+                .flat_map(|key| key.get_public_key())
+                .collect(),
+        };
+        card.signature = identity.sign(&card.get_signed_bytes());
+        card.validate().map(|()| card)
+    }
+
+    /// Checks the fields and the signature. A valid name or address is safe to print.
+    pub fn validate(&self) -> Result<(), RosterError> {
+        check_version(self.format_version)?;
+        if !is_token(&self.name, MAX_NAME_BYTES, b"._-") {
+            return Err(RosterError::Name(self.name.clone()));
+        }
+        let has_port = (self.address.rsplit_once(':'))
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+        if !has_port || !is_token(&self.address, MAX_ADDRESS_BYTES, b"._-:[]") {
+            return Err(RosterError::Address(self.address.clone()));
+        }
+        if self.encryption_keys.len() != MAX_VALIDATORS * KEY_BYTES {
+            return Err(RosterError::KeyCount(self.name.clone()));
+        }
+        let is_valid = verify_signature(&SignedMessage {
+            key: self.identity,
+            signature: self.signature,
+            message: &self.get_signed_bytes(),
+        });
+        (is_valid.then_some(())).ok_or_else(|| RosterError::Signature(self.name.clone()))
+    }
+
+    pub(crate) fn get_signed_bytes(&self) -> Vec<u8> {
+        encode(&(
+            "morrow/v1/dkg-card",
+            self.format_version,
+            &self.name,
+            &self.address,
+            &self.encryption_keys,
+        ))
+    }
+}
+
+impl Roster {
+    /// Validates `file`.
+    pub fn new(file: RosterFile) -> Result<Self, RosterError> {
+        check_version(file.format_version)?;
+        file.parameters.validate()?;
+        if !(MIN_VALIDATORS..=MAX_VALIDATORS).contains(&file.members.len()) {
+            return Err(RosterError::MemberCount(file.members.len()));
+        }
+        let mut values = BTreeSet::new();
+        for card in &file.members {
+            card.validate()?;
+            for (field, value) in [
+                ("identity", card.identity.to_string()),
+                ("name", card.name.to_ascii_lowercase()),
+                ("address", card.address.to_ascii_lowercase()),
+            ] {
+                if !values.insert((field, value.clone())) {
+                    return Err(RosterError::Duplicate { field, value });
+                }
+            }
+        }
+        let id = hash_value("morrow/v1/dkg-roster", &file);
+        Ok(Self { file, id })
+    }
+
+    /// Returns the ceremony id, which every message names.
+    pub fn get_id(&self) -> Digest {
+        self.id
+    }
+
+    /// Returns the validated contents.
+    pub fn get_file(&self) -> &RosterFile {
+        &self.file
+    }
+
+    /// Returns n.
+    pub fn get_member_count(&self) -> usize {
+        self.file.members.len()
+    }
+
+    /// Returns n - f, which is also the coefficient count of every polynomial.
+    pub fn get_quorum(&self) -> usize {
+        get_quorum(self.get_member_count())
+    }
+
+    /// Returns the name of `member`, which must be in the roster.
+    pub fn get_name(&self, member: ValidatorIndex) -> &str {
+        &self.file.members[member.as_usize()].name
+    }
+
+    /// Returns the member that proposes in `round`.
+    pub fn get_coordinator(&self, round: Round) -> ValidatorIndex {
+        let turn = usize::from(round) / ROUNDS_PER_COORDINATOR;
+        ValidatorIndex((turn % self.get_member_count()) as u16)
+    }
+
+    /// Returns the index of the card that `secret` signed.
+    pub fn find_index(&self, secret: &MemberSecret) -> Result<ValidatorIndex, RosterError> {
+        let identity = secret.derive_identity().public_key();
+        self.iter_members()
+            .find(|member| self.file.members[member.as_usize()].identity == identity)
+            .ok_or(RosterError::NotMember(identity))
+    }
+
+    /// Returns f + 1, the size of the smallest set that must contain an honest member.
+    pub(crate) fn get_honest_threshold(&self) -> usize {
+        get_fault_count(self.get_member_count()) + 1
+    }
+
+    pub(crate) fn iter_members(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.get_member_count() as u16).map(ValidatorIndex)
+    }
+
+    pub(crate) fn get_identities(&self) -> Vec<PublicKey> {
+        self.file.members.iter().map(|card| card.identity).collect()
+    }
+
+    pub(crate) fn get_encryption_key(
+        &self,
+        dealer: ValidatorIndex,
+        recipient: ValidatorIndex,
+    ) -> &[u8; KEY_BYTES] {
+        let keys = &self.file.members[recipient.as_usize()].encryption_keys;
+        &keys.as_chunks().0[dealer.as_usize()]
+    }
+
+    /// Returns the HPKE `info` value of one share.
+    pub(crate) fn get_share_context(
+        &self,
+        dealer: ValidatorIndex,
+        recipient: ValidatorIndex,
+    ) -> Vec<u8> {
+        encode(&("morrow/v1/dkg-share", self.id, dealer, recipient))
+    }
+}
+
+fn check_version(version: u32) -> Result<(), RosterError> {
+    ((version == FORMAT_VERSION).then_some(())).ok_or(RosterError::Version(version))
+}
+
+fn is_token(text: &str, max_bytes: usize, punctuation: &[u8]) -> bool {
+    (1..=max_bytes).contains(&text.len())
+        && (text.bytes()).all(|byte| byte.is_ascii_alphanumeric() || punctuation.contains(&byte))
+}

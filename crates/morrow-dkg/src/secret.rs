@@ -1,0 +1,47 @@
+//! The one secret that a member keeps during the ceremony.
+
+use morrow_crypto::{SigningKey, hash_parts};
+use morrow_types::ValidatorIndex;
+use rand::TryRng;
+use zeroize::Zeroizing;
+
+use crate::encryption::DecryptionKey;
+
+/// The seed of a member's identity key and decryption keys. Its polynomial is not derived from it.
+#[derive(Clone)]
+pub struct MemberSecret(Zeroizing<[u8; 32]>);
+
+impl MemberSecret {
+    /// Draws a secret from the operating system.
+    pub fn generate() -> Self {
+        Self(draw_secret_bytes())
+    }
+
+    /// Wraps stored bytes.
+    pub fn from_bytes(bytes: Zeroizing<[u8; 32]>) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns the bytes to store.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    /// Returns the key that signs the member's messages, and later its votes.
+    pub fn derive_identity(&self) -> SigningKey {
+        SigningKey::from_seed(hash_parts(&[b"morrow/v1/dkg-identity", &*self.0]).0)
+    }
+
+    pub(crate) fn derive_decryption_key(&self, dealer: ValidatorIndex) -> DecryptionKey {
+        let dealer = dealer.0.to_le_bytes();
+        DecryptionKey(hash_parts(&[b"morrow/v1/dkg-decryption", &*self.0, &dealer]).0)
+    }
+}
+
+/// Reads the operating system directly, so that no generator state in memory can repeat the bytes.
+pub(crate) fn draw_secret_bytes<const N: usize>() -> Zeroizing<[u8; N]> {
+    let mut bytes = Zeroizing::new([0; N]);
+    (rand::rngs::SysRng.try_fill_bytes(&mut *bytes))
+        .expect("the operating system provides random bytes");
+    bytes
+}

@@ -1,0 +1,216 @@
+//! Invalid shares, true and false complaints, and members that arrive late.
+
+use morrow_crypto::Digest;
+
+use super::fixture::*;
+use crate::dealing::Dealing;
+use crate::encryption::DecryptionKey;
+use crate::message::{Body, Complaint, RevealedShare, Review};
+use crate::{Message, Obstacle, Offense, Stage, StepOptions};
+
+pub fn sign_complaint(
+    ceremony: &Ceremony,
+    author: usize,
+    dealing: Digest,
+    key: DecryptionKey,
+) -> Message {
+    let review = Review {
+        accepted: Vec::new(),
+        complaints: vec![Complaint { dealing, key }],
+    };
+    ceremony.sign(author, Body::Review(review))
+}
+
+#[test]
+fn dealers_whose_errors_cancel_are_both_named() {
+    let (ceremony, mut board) = Ceremony::new(7);
+    board.insert(ceremony.deal_with_offset(5, &[2], 1));
+    board.insert(ceremony.deal_with_offset(6, &[2], -1));
+    ceremony.step_until_idle(&mut board, 0..5, StepOptions::default());
+    ceremony.assert_working_key(&board, 0..5);
+    for dealer in [5, 6] {
+        assert_eq!(
+            get_offense(&board, dealer),
+            Some(Offense::InvalidShare(to_index(2)))
+        );
+    }
+    assert_eq!(list_dealers(&board), [0, 1, 2, 3, 4]);
+    assert_eq!(count_messages(&board, "reveal"), 0);
+}
+
+#[test]
+fn ciphertext_that_does_not_decrypt_is_provable() {
+    let changes: [fn(&mut Dealing); 3] = [
+        |dealing| dealing.shares[1].ciphertext[0] ^= 1,
+        |dealing| dealing.shares[1].encapsulated_key = [0; 32],
+        |dealing| dealing.shares[1] = dealing.shares[0].clone(),
+    ];
+    for change in changes {
+        let (ceremony, mut board) = Ceremony::new(4);
+        let mut dealing = Dealing::generate(&ceremony.roster, to_index(3));
+        change(&mut dealing);
+        board.insert(ceremony.sign_dealing(3, dealing));
+        ceremony.step_until_idle(&mut board, 0..3, StepOptions::default());
+        ceremony.assert_working_key(&board, 0..3);
+        assert_eq!(
+            get_offense(&board, 3),
+            Some(Offense::InvalidShare(to_index(1)))
+        );
+    }
+}
+
+#[test]
+fn false_complaint_names_its_author_and_reveals_nothing() {
+    for key_dealer in [0, 1] {
+        let (ceremony, mut board) = Ceremony::new(4);
+        ceremony.step_once(&mut board, 0..4, StepOptions::default());
+        let dealing = board.get_usable_dealings()[&to_index(0)];
+        // Key 0 decrypts a valid share. Key 1 fails to decrypt, but is not the key for dealer 0.
+        let key = ceremony.members[3]
+            .secret
+            .derive_decryption_key(to_index(key_dealer));
+        board.insert(sign_complaint(&ceremony, 3, dealing, key));
+        ceremony.step_until_idle(&mut board, 0..3, StepOptions::default());
+        ceremony.assert_working_key(&board, 0..3);
+        assert_eq!(list_cheaters(&board), [3]);
+        assert_eq!(
+            get_offense(&board, 3),
+            Some(Offense::FalseComplaint(to_index(0)))
+        );
+        assert!(list_dealers(&board).contains(&0));
+        assert_eq!(count_messages(&board, "reveal"), 0);
+    }
+}
+
+#[test]
+fn complaint_key_opens_no_share_of_another_dealer() {
+    let (ceremony, mut board) = Ceremony::new(4);
+    ceremony.step_once(&mut board, 0..4, StepOptions::default());
+    let key = ceremony.members[1]
+        .secret
+        .derive_decryption_key(to_index(3));
+    for dealing in board.dealings.values() {
+        let is_opened = dealing.decrypt_share(to_index(1), &key).is_some();
+        assert_eq!(is_opened, dealing.dealer == to_index(3));
+    }
+}
+
+#[test]
+fn absent_member_is_named_and_gets_its_share_later() {
+    let (ceremony, mut board) = Ceremony::new(4);
+    ceremony.step_until_idle(&mut board, 0..3, StepOptions::default());
+    let progress = board.get_progress(0);
+    assert_eq!(
+        (progress.stage, progress.late),
+        (Stage::Dealings, vec![to_index(3)])
+    );
+    ceremony.run_round(&mut board, 0..3, 0);
+    let genesis = ceremony.assert_working_key(&board, 0..3);
+
+    ceremony.step_until_idle(&mut board, 3..4, StepOptions::default());
+    assert_eq!(ceremony.assert_working_key(&board, 1..4), genesis);
+    assert_eq!(board.dealings.len(), 3);
+}
+
+#[test]
+fn absent_member_that_a_dealer_cheated_gets_its_share_from_the_others() {
+    let (ceremony, mut board) = Ceremony::new(7);
+    let dealing = ceremony.deal_with_offset(6, &[5], 1);
+    board.insert(dealing.clone());
+    ceremony.run_round(&mut board, 0..5, 0);
+    let genesis = ceremony.assert_working_key(&board, 0..5);
+    assert!(list_dealers(&board).contains(&6));
+
+    ceremony.step_until_idle(&mut board, 5..6, StepOptions::default());
+    assert_eq!(board.get_progress(0).stage, Stage::Reveals);
+    let share = RevealedShare {
+        dealing: dealing.get_digest(),
+        share: [1; 32],
+    };
+    board.insert(ceremony.sign(6, Body::Reveal(vec![share])));
+    ceremony.step_until_idle(&mut board, 0..4, StepOptions::default());
+    let error = ceremony.members[5].compute_share(&board).unwrap_err();
+    assert_eq!(error, Obstacle::MissingShare(to_index(6)));
+    assert_eq!(board.get_progress(0).late, [to_index(4)]);
+
+    ceremony.step_until_idle(&mut board, 4..5, StepOptions::default());
+    assert_eq!(ceremony.assert_working_key(&board, 1..6), genesis);
+    for message in board.messages.values() {
+        if let Body::Reveal(shares) = &message.body {
+            assert!(shares.iter().all(|s| s.dealing == dealing.get_digest()));
+        }
+    }
+}
+
+#[test]
+fn transcript_that_leaves_an_honest_member_without_a_share_is_never_signed() {
+    let (ceremony, mut board) = Ceremony::new(4);
+    let mut dealings = vec![ceremony.deal_with_offset(0, &[3], 1)];
+    dealings.extend((1..4).map(|dealer| ceremony.deal_honestly(dealer)));
+    dealings.iter().for_each(|m| board.insert(m.clone()));
+    let (proposal, ballot) = ceremony.propose(&board, 0, &dealings);
+    board.insert(proposal);
+    board.insert(ceremony.sign(0, Body::Approval(ballot)));
+    board.insert(ceremony.sign(0, Body::Signature(ballot)));
+    ceremony.run_round(&mut board, 1..4, 0);
+    assert_eq!(board.iter_approved().next(), Some(ballot));
+    assert_eq!(count_messages(&board, "signature"), 1);
+
+    ceremony.run_round(&mut board, 1..4, 2);
+    ceremony.assert_working_key(&board, 1..4);
+    assert_eq!(list_dealers(&board), [1, 2, 3]);
+}
+
+#[test]
+fn complaint_of_one_colluder_against_another_costs_no_round() {
+    let (ceremony, mut board) = Ceremony::new(7);
+    let dealing = ceremony.deal_with_offset(5, &[6], 1);
+    board.insert(dealing.clone());
+    let options = StepOptions {
+        skip_late_reviews: true,
+        ..StepOptions::default()
+    };
+    ceremony.step_until_idle(&mut board, 0..5, options);
+    assert_eq!(count_messages(&board, "approval"), 5);
+    let key = ceremony.members[6]
+        .secret
+        .derive_decryption_key(to_index(5));
+    board.insert(sign_complaint(&ceremony, 6, dealing.get_digest(), key));
+    ceremony.run_round(&mut board, 0..5, 0);
+    ceremony.assert_working_key(&board, 0..5);
+    assert_eq!(list_cheaters(&board), [5]);
+}
+
+#[test]
+fn second_proposal_drops_a_dealer_whose_victim_reviewed_late() {
+    let (ceremony, mut board) = Ceremony::new(4);
+    let dealing = ceremony.deal_with_offset(3, &[2], 1);
+    ceremony.step_once(&mut board, 0..3, StepOptions::default());
+    ceremony.step_once(&mut board, 0..3, StepOptions::default());
+    board.insert(dealing.clone());
+    let review = Review {
+        accepted: vec![dealing.get_digest()],
+        complaints: Vec::new(),
+    };
+    board.insert(ceremony.sign(3, Body::Review(review)));
+    ceremony.run_round(&mut board, 0..2, 0);
+    ceremony.run_round(&mut board, 0..3, 0);
+    assert_eq!(board.get_progress(0).stage, Stage::Reveals);
+
+    // A further dealing of the cheater does not enter the second proposal.
+    board.insert(ceremony.deal_with_offset(3, &[1], 1));
+    ceremony.run_round(&mut board, 0..3, 1);
+    ceremony.assert_working_key(&board, 0..3);
+    assert_eq!(list_dealers(&board), [0, 1, 2]);
+}
+
+#[test]
+fn invalid_seed_share_is_named_and_dropped() {
+    let (ceremony, mut board) = Ceremony::new(4);
+    ceremony.run_round(&mut board, 0..3, 0);
+    let genesis = ceremony.assert_working_key(&board, 0..3);
+    let copy = board.get_findings().seed_shares[&to_index(0)].clone();
+    board.insert(ceremony.sign(3, Body::SeedShare(copy)));
+    assert_eq!(get_offense(&board, 3), Some(Offense::InvalidSeedShare));
+    assert_eq!(board.build_genesis(), Some(genesis));
+}

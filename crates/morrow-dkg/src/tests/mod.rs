@@ -1,0 +1,8 @@
+//! Ceremonies in one process, with members that cheat and a channel that hides messages.
+
+mod agreement;
+mod complaints;
+mod dealings;
+mod fixture;
+mod formats;
+mod scale;

@@ -1,0 +1,60 @@
+//! The reference size: 150 members, of which 49 are absent or cheat.
+
+use rayon::prelude::*;
+
+use super::complaints::sign_complaint;
+use super::fixture::*;
+use crate::dealing::{Dealing, draw_polynomial};
+use crate::{Message, Stage, StepOptions};
+
+#[test]
+fn ceremony_of_150_survives_49_absent_or_cheating_members() {
+    let (ceremony, mut board) = Ceremony::new(150);
+    let (honest, absent) = (0..101, 101..115);
+    ceremony.step_once(&mut board, honest.clone(), StepOptions::default());
+    let honest_dealings = board.get_usable_dealings();
+    let deal_with_degree = |dealer, count| {
+        let dealing = Dealing::create(&ceremony.roster, to_index(dealer), &draw_polynomial(count));
+        ceremony.sign_dealing(dealer, dealing)
+    };
+    let cheat = |member: usize| -> Vec<Message> {
+        match member {
+            115..122 => vec![ceremony.deal_with_offset(member, &[7], 1)],
+            122..129 => vec![ceremony.deal_with_offset(member, &[7], -1)],
+            129..135 => vec![deal_with_degree(member, [0, 100, 102][member % 3])],
+            135..141 => vec![
+                ceremony.deal_honestly(member),
+                ceremony.deal_honestly(member),
+            ],
+            141..147 => {
+                let dealer = to_index(member - 141);
+                let key = ceremony.members[member]
+                    .secret
+                    .derive_decryption_key(dealer);
+                vec![sign_complaint(
+                    &ceremony,
+                    member,
+                    honest_dealings[&dealer],
+                    key,
+                )]
+            }
+            _ => vec![ceremony.deal_with_offset(member, &Vec::from_iter(absent.clone()), 1)],
+        }
+    };
+    let messages: Vec<_> = (115..150).into_par_iter().flat_map(cheat).collect();
+    messages.into_iter().for_each(|m| board.insert(m));
+
+    ceremony.run_round(&mut board, honest.clone(), 0);
+    let genesis = ceremony.assert_working_key(&board, honest.clone());
+    assert_eq!(list_cheaters(&board), Vec::from_iter(115..147));
+    assert_eq!(
+        list_dealers(&board),
+        Vec::from_iter(honest.clone().chain(147..150))
+    );
+
+    ceremony.step_until_idle(&mut board, absent, StepOptions::default());
+    ceremony.step_until_idle(&mut board, honest, StepOptions::default());
+    assert_eq!(ceremony.assert_working_key(&board, 14..115), genesis);
+    assert_eq!(list_cheaters(&board), Vec::from_iter(115..150));
+    assert_eq!(board.get_progress(0).stage, Stage::Complete);
+}

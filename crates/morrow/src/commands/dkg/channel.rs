@@ -1,0 +1,95 @@
+//! The directory through which members exchange messages. Nothing in it is trusted.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirEntry, File, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use morrow_crypto::Digest;
+use morrow_dkg::{Board, MAX_MESSAGE_BYTES, Message, Roster};
+use morrow_types::ValidatorIndex;
+
+/// An honest member of 300 writes about 200 KiB. The limit keeps a flood from displacing others.
+const MAX_BYTES_PER_AUTHOR: usize = 4 * 1024 * 1024;
+const MAX_WARNING_COUNT: usize = 20;
+
+pub struct Channel {
+    path: PathBuf,
+    messages: BTreeMap<Digest, Message>,
+    bytes_by_author: BTreeMap<ValidatorIndex, usize>,
+    pub ignored_file_count: usize,
+}
+
+impl Channel {
+    /// Adds the valid `.dkg` files of `path` to `board`, and warns of the invalid ones.
+    pub fn read(path: &Path, board: &mut Board) -> Result<Self> {
+        let mut channel = Self {
+            path: path.to_owned(),
+            messages: BTreeMap::new(),
+            bytes_by_author: BTreeMap::new(),
+            ignored_file_count: 0,
+        };
+        let describe_failure = || format!("cannot read the channel {}", path.display());
+        for entry in fs::read_dir(path).with_context(describe_failure)? {
+            let entry = entry.with_context(describe_failure)?;
+            let path = entry.path();
+            if path
+                .extension()
+                .is_some_and(|e| e.eq_ignore_ascii_case("dkg"))
+                && let Err(error) = channel.read_file(&entry, board.get_roster())
+            {
+                channel.ignored_file_count += 1;
+                if channel.ignored_file_count <= MAX_WARNING_COUNT {
+                    tracing::warn!(file = ?path, %error, "ignored a file");
+                }
+            }
+        }
+        (channel.iter_messages().cloned()).for_each(|message| board.insert(message));
+        Ok(channel)
+    }
+
+    pub fn iter_messages(&self) -> impl Iterator<Item = &Message> {
+        self.messages.values()
+    }
+
+    /// Writes `message` unless the channel has it, and returns whether it wrote a file.
+    pub fn publish(&self, message: &Message) -> Result<bool> {
+        if self.messages.contains_key(&message.get_digest()) {
+            return Ok(false);
+        }
+        let path = self.path.join(message.get_file_name());
+        // The rename replaces a damaged copy, and does not follow a symbolic link of that name.
+        let write = || {
+            let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
+                .tempfile_in(&self.path)?;
+            file.write_all(message.as_bytes())?;
+            anyhow::Ok(file.persist(&path)?)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(true)
+    }
+
+    fn read_file(&mut self, entry: &DirEntry, roster: &Roster) -> Result<()> {
+        ensure!(entry.file_type()?.is_file(), "it is not a regular file");
+        let mut bytes = Vec::new();
+        (File::open(entry.path())?.take(MAX_MESSAGE_BYTES as u64 + 1)).read_to_end(&mut bytes)?;
+        let message = Message::decode(roster, &bytes)?;
+        if self.messages.contains_key(&message.get_digest()) {
+            return Ok(());
+        }
+        let total_bytes = self
+            .bytes_by_author
+            .entry(message.get_author())
+            .or_default();
+        *total_bytes += bytes.len();
+        ensure!(
+            *total_bytes <= MAX_BYTES_PER_AUTHOR,
+            "{} wrote more than the limit of {MAX_BYTES_PER_AUTHOR} bytes",
+            roster.get_name(message.get_author())
+        );
+        self.messages.insert(message.get_digest(), message);
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! A member's private state.
+//!
+//! ```text
+//! secret.key     the seed of the identity key and the decryption keys
+//! card.json
+//! roster.json
+//! messages/      bundles of the member's own messages and of those that justify them
+//! finished       present once a vote log has been created
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use morrow_crypto::{Digest, hash_parts};
+use morrow_dkg::{Board, Card, MemberSecret, Message, Participant, Roster};
+use morrow_node::read_secret_file;
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+use super::roster::{format_json, load_roster};
+
+pub const CARD_FILE_NAME: &str = "card.json";
+const SECRET_FILE_NAME: &str = "secret.key";
+const ROSTER_FILE_NAME: &str = "roster.json";
+const FINISHED_FILE_NAME: &str = "finished";
+const MESSAGE_DIRECTORY_NAME: &str = "messages";
+const BUNDLE_EXTENSION: &str = "bundle";
+const SECRET_PREFIX: &[u8] = b"morrow-dkg-secret-1:";
+
+/// Holds an exclusive lock, because two concurrent steps could sign conflicting messages.
+pub struct MemberDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+/// A member that has joined, with its stored messages.
+pub struct Member {
+    pub directory: MemberDirectory,
+    pub participant: Participant,
+    /// Holds every message of `stored`.
+    pub board: Board,
+    pub stored: BTreeMap<Digest, Message>,
+}
+
+impl MemberDirectory {
+    pub fn create(path: &Path) -> Result<Self> {
+        (DirBuilder::new().recursive(true).mode(0o700))
+            .create(path.join(MESSAGE_DIRECTORY_NAME))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        Self::open(path)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let lock = File::open(path.join(MESSAGE_DIRECTORY_NAME)).with_context(|| {
+            let path = path.display();
+            format!("{path} is not a member directory; `morrow dkg card` creates one")
+        })?;
+        (lock.try_lock()).with_context(|| format!("another process uses {}", path.display()))?;
+        Ok(Self {
+            path: path.to_owned(),
+            _lock: lock,
+        })
+    }
+
+    pub fn load_or_create_secret(&self) -> Result<MemberSecret> {
+        let path = self.path.join(SECRET_FILE_NAME);
+        if !path.exists() {
+            let digits = Zeroizing::new(hex::encode(MemberSecret::generate().as_bytes()));
+            let text = Zeroizing::new([SECRET_PREFIX, digits.as_bytes(), b"\n"].concat());
+            create_file_atomically(&path, &text)?;
+        }
+        self.load_secret()
+    }
+
+    pub fn load_secret(&self) -> Result<MemberSecret> {
+        let path = self.path.join(SECRET_FILE_NAME);
+        let (text, mut bytes) = (read_secret_file(&path)?, Zeroizing::new([0; 32]));
+        (text.trim_ascii().strip_prefix(SECRET_PREFIX))
+            .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok())
+            .ok_or_else(|| anyhow!("{} is not a ceremony secret", path.display()))?;
+        Ok(MemberSecret::from_bytes(bytes))
+    }
+
+    pub fn save_card(&self, card: &Card) -> Result<PathBuf> {
+        self.save_once(
+            CARD_FILE_NAME,
+            &format_json(card)?,
+            "another name or address",
+        )
+    }
+
+    pub fn save_roster(&self, roster: &Roster) -> Result<PathBuf> {
+        let text = format_json(roster.get_file())?;
+        self.save_once(ROSTER_FILE_NAME, &text, "another ceremony")
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.path.join(FINISHED_FILE_NAME).exists()
+    }
+
+    pub fn mark_finished(&self) -> Result<()> {
+        create_file_atomically(&self.path.join(FINISHED_FILE_NAME), b"")
+    }
+
+    fn save_once(&self, name: &str, text: &str, difference: &str) -> Result<PathBuf> {
+        let path = self.path.join(name);
+        if !path.exists() {
+            create_file_atomically(&path, text.as_bytes())?;
+        }
+        ensure!(
+            fs::read(&path)? == text.as_bytes(),
+            "{} is for {difference}; use a new --directory",
+            path.display()
+        );
+        Ok(path)
+    }
+}
+
+impl Member {
+    pub fn load(path: &Path) -> Result<Self> {
+        let directory = MemberDirectory::open(path)?;
+        let roster_path = path.join(ROSTER_FILE_NAME);
+        ensure!(
+            roster_path.exists(),
+            "{} has no roster; run `morrow dkg join` first",
+            path.display()
+        );
+        let roster = load_roster(&roster_path)?;
+        let mut member = Self {
+            participant: Participant::new(&roster, directory.load_secret()?)?,
+            directory,
+            board: Board::new(roster),
+            stored: BTreeMap::new(),
+        };
+        for entry in fs::read_dir(path.join(MESSAGE_DIRECTORY_NAME))? {
+            let path = entry?.path();
+            if path.extension() == Some(BUNDLE_EXTENSION.as_ref()) {
+                // Skipping a damaged bundle could make the member contradict a message in it.
+                (member.load_bundle(&path))
+                    .with_context(|| format!("cannot load {}", path.display()))?;
+            }
+        }
+        Ok(member)
+    }
+
+    /// Stores durably, all or nothing, and adds to the board.
+    pub fn store_messages(&mut self, mut messages: Vec<Message>) -> Result<()> {
+        messages.retain(|message| !self.stored.contains_key(&message.get_digest()));
+        if messages.is_empty() {
+            return Ok(());
+        }
+        let bundle = borsh::to_vec(&Vec::from_iter(messages.iter().map(Message::as_bytes)))?;
+        let name = format!("{}.{BUNDLE_EXTENSION}", hash_parts(&[&bundle]));
+        let path = self.directory.path.join(MESSAGE_DIRECTORY_NAME).join(name);
+        create_file_atomically(&path, &bundle)?;
+        messages.into_iter().for_each(|m| self.add_message(m));
+        Ok(())
+    }
+
+    fn load_bundle(&mut self, path: &Path) -> Result<()> {
+        for bytes in borsh::from_slice::<Vec<Vec<u8>>>(&fs::read(path)?)? {
+            self.add_message(Message::decode(self.board.get_roster(), &bytes)?);
+        }
+        Ok(())
+    }
+
+    fn add_message(&mut self, message: Message) {
+        self.stored.insert(message.get_digest(), message.clone());
+        self.board.insert(message);
+    }
+}
+
+/// Creates a synced file with mode 0600, which is absent or complete after a crash.
+fn create_file_atomically(path: &Path, contents: &[u8]) -> Result<()> {
+    let write = || {
+        let directory = path.parent().context("the path has no parent")?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        anyhow::Ok(File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}

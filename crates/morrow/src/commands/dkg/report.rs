@@ -1,0 +1,153 @@
+//! The state of a ceremony, for operators.
+
+use std::fmt;
+
+use anyhow::Result;
+use morrow_crypto::Digest;
+use morrow_dkg::{Board, Round, Stage};
+use morrow_types::ValidatorIndex;
+use serde::Serialize;
+
+use super::channel::Channel;
+use crate::output::{print_json, print_line};
+
+#[derive(Serialize)]
+pub struct Report {
+    ceremony_id: Digest,
+    round: Round,
+    coordinator: NamedMember,
+    stage: Stage,
+    late: Vec<NamedMember>,
+    cheaters: Vec<Cheater>,
+    transcript: Option<Digest>,
+    ignored_file_count: usize,
+    /// The kinds of the messages that this run signed.
+    pub signed: Vec<&'static str>,
+    /// The files that this run added to the channel, relayed ones included.
+    pub written_file_count: usize,
+    pub obstacle: Option<String>,
+}
+
+#[derive(Serialize)]
+struct NamedMember {
+    index: ValidatorIndex,
+    name: String,
+}
+
+#[derive(Serialize)]
+struct Cheater {
+    #[serde(flatten)]
+    member: NamedMember,
+    offense: String,
+    evidence: Vec<String>,
+}
+
+impl Report {
+    pub fn new(board: &Board, channel: &Channel, round: Round) -> Self {
+        let (roster, progress) = (board.get_roster(), board.get_progress(round));
+        let name_member = |index| NamedMember {
+            index,
+            name: roster.get_name(index).to_owned(),
+        };
+        let cheaters = board.get_faults().iter().map(|(&index, fault)| Cheater {
+            member: name_member(index),
+            offense: fault.offense.to_string(),
+            evidence: fault.evidence.clone(),
+        });
+        Self {
+            ceremony_id: roster.get_id(),
+            round,
+            coordinator: name_member(roster.get_coordinator(round)),
+            stage: progress.stage,
+            late: progress.late.into_iter().map(name_member).collect(),
+            cheaters: cheaters.collect(),
+            transcript: progress.transcript,
+            ignored_file_count: channel.ignored_file_count,
+            signed: Vec::new(),
+            written_file_count: 0,
+            obstacle: None,
+        }
+    }
+
+    pub fn print(&self, is_json: bool) -> Result<()> {
+        if is_json {
+            print_json(self)
+        } else {
+            print_line(self)
+        }
+    }
+
+    /// Returns what is awaited, and what to do once its deadline has passed.
+    fn describe_stage(&self) -> (&'static str, String) {
+        let next_round = format!("every member passes --round {}", u32::from(self.round) + 1);
+        let skip_reviews = format!("{} passes --skip-late reviews", self.coordinator.name);
+        match self.stage {
+            Stage::Dealings => ("dealings", skip_reviews),
+            Stage::Reviews => ("reviews", skip_reviews),
+            Stage::Proposal => ("the proposal", next_round),
+            Stage::Approvals => (
+                "approvals",
+                format!(
+                    "every member passes --skip-late approvals; without a quorum, {next_round}"
+                ),
+            ),
+            Stage::Signatures => ("signatures", next_round),
+            Stage::Reveals if self.transcript.is_none() => ("answers to a complaint", next_round),
+            Stage::Reveals => ("answers to a complaint", String::new()),
+            Stage::SeedShares | Stage::Complete => ("seed shares", String::new()),
+        }
+    }
+}
+
+impl fmt::Display for NamedMember {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.name, self.index)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.signed.is_empty() {
+            writeln!(formatter, "Signed: {}", self.signed.join(", "))?;
+        }
+        if self.written_file_count > 0 {
+            let count = self.written_file_count;
+            writeln!(formatter, "New files in the channel: {count}")?;
+        }
+        for cheater in &self.cheaters {
+            let (member, evidence) = (&cheater.member, cheater.evidence.join(", "));
+            writeln!(
+                formatter,
+                "Cheated: {member}: {} [{evidence}]",
+                cheater.offense
+            )?;
+        }
+        if let Some(obstacle) = &self.obstacle {
+            writeln!(formatter, "Blocked: {obstacle}")?;
+        }
+        match self.transcript {
+            Some(transcript) => writeln!(formatter, "Decided transcript {transcript}")?,
+            None => writeln!(
+                formatter,
+                "Round {}, coordinator {}",
+                self.round, self.coordinator
+            )?,
+        }
+        if self.stage == Stage::Complete {
+            return write!(
+                formatter,
+                "Complete. Each member can run `morrow dkg finish`."
+            );
+        }
+        let (awaited, remedy) = self.describe_stage();
+        write!(formatter, "Waiting for {awaited}")?;
+        if !self.late.is_empty() {
+            let late: Vec<String> = self.late.iter().map(NamedMember::to_string).collect();
+            write!(formatter, " from: {}", late.join(", "))?;
+        }
+        if !remedy.is_empty() {
+            write!(formatter, "\nAfter the agreed deadline, {remedy}")?;
+        }
+        Ok(())
+    }
+}

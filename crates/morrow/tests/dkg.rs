@@ -1,0 +1,313 @@
+//! The key ceremony through the command line, one process per step.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use morrow_node::Setup;
+use morrow_types::KeyOrigin;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    /// Returns four members, in `m0` to `m3`, that have joined one ceremony.
+    fn join_members() -> Self {
+        let workspace = Self::new();
+        for index in 0..4 {
+            workspace.run_ok(&format!(
+                "card --directory m{index} --name bank-{index} --address bank-{index}.example:7000"
+            ));
+        }
+        let id = workspace.create_roster("roster.json", "--block-interval-ms 500");
+        for index in 0..4 {
+            workspace.run_ok(&format!(
+                "join --directory m{index} --roster roster.json --ceremony-id {id}"
+            ));
+        }
+        fs::create_dir(workspace.get_path("channel")).unwrap();
+        workspace
+    }
+
+    fn create_roster(&self, name: &str, flags: &str) -> String {
+        let cards = "m0/card.json m1/card.json m2/card.json m3/card.json";
+        let output = self.run_ok(&format!("roster --output {name} {flags} {cards}"));
+        output.split_whitespace().last().unwrap().to_owned()
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_morrow"));
+        command.arg("dkg").args(arguments.split_whitespace());
+        command.current_dir(&self.0).output().unwrap()
+    }
+
+    #[track_caller]
+    fn run_ok(&self, arguments: &str) -> String {
+        let output = self.run(arguments);
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_failure(&self, arguments: &str, code: i32, expected: &str) {
+        let output = self.run(arguments);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(code), "{error}");
+        assert!(error.contains(expected), "{error}");
+    }
+
+    fn step(&self, index: usize, flags: &str) -> Value {
+        let arguments = format!("step --directory m{index} --channel channel --json {flags}");
+        serde_json::from_str(&self.run_ok(&arguments)).unwrap()
+    }
+
+    /// Returns the last report once none of the first `member_count` members writes a file.
+    fn step_until_idle(&self, member_count: usize, flags: &str) -> Value {
+        loop {
+            let mut reports: Vec<_> = (0..member_count).map(|i| self.step(i, flags)).collect();
+            if reports
+                .iter()
+                .all(|report| report["written_file_count"] == 0)
+            {
+                return reports.pop().unwrap();
+            }
+        }
+    }
+
+    fn finish(&self, index: usize) -> Setup {
+        self.run_ok(&format!(
+            "finish --directory m{index} --channel channel --output v{index}"
+        ));
+        Setup::load(&self.get_path(&format!("v{index}/config.toml"))).unwrap()
+    }
+
+    fn list_files(&self, directory: &str) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.get_path(directory)).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+fn get_mode(path: &Path) -> u32 {
+    fs::metadata(path).unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn rehearsal_leaves_the_layout_of_init() {
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("hosts"), "localhost\n".repeat(5)).unwrap();
+    let rehearse = "rehearse --validators 5 --directory net --hosts hosts --delay-bound-ms 50";
+    workspace.run_ok(rehearse);
+    for index in 0..5 {
+        let config = workspace.get_path(&format!("net/validator-{index}/config.toml"));
+        let setup = Setup::load(&config).unwrap();
+        assert_eq!(setup.index.0, index);
+        assert_eq!(setup.genesis.key_origin, KeyOrigin::Ceremony);
+        assert_eq!(setup.genesis.parameters.delay_bound_ms, 50);
+        assert!(setup.config.api.tls.unwrap().certificate.exists());
+    }
+    // Five validators, genesis.json, nodes.json, client and ceremony.
+    assert_eq!(workspace.list_files("net").len(), 9);
+    workspace.run_ok(
+        "verify --roster net/ceremony/roster.json --channel net/ceremony/channel --genesis net/genesis.json",
+    );
+    workspace.assert_failure(rehearse, 1, "already exists");
+}
+
+#[test]
+fn absent_member_is_reported_and_finishes_later() {
+    let workspace = Workspace::join_members();
+    let absent = json!([{"index": 3, "name": "bank-3"}]);
+    for (flags, stage) in [("", "dealings"), ("--skip-late reviews", "approvals")] {
+        let report = workspace.step_until_idle(3, flags);
+        assert_eq!(
+            (&report["stage"], &report["late"]),
+            (&json!(stage), &absent)
+        );
+    }
+    let status = workspace.run_ok("status --roster roster.json --channel channel");
+    assert!(
+        status.contains("Waiting for approvals from: bank-3 (3)"),
+        "{status}"
+    );
+    workspace.assert_failure(
+        "finish --directory m0 --channel channel --output v0",
+        1,
+        "not complete",
+    );
+    assert_eq!(
+        workspace.step_until_idle(3, "--skip-late approvals")["stage"],
+        "complete"
+    );
+    let first = workspace.finish(0);
+
+    workspace.assert_failure(
+        "finish --directory m3 --channel channel --output v3",
+        1,
+        "dkg step",
+    );
+    workspace.step(3, "");
+    let last = workspace.finish(3);
+    assert_eq!((last.network.id, last.index.0), (first.network.id, 3));
+    assert_eq!(last.network.parameters.block_interval_ms, 500);
+    assert_eq!(last.config.peer.addresses[1], "bank-1.example:7000");
+    assert_eq!(last.config.peer.listen.to_string(), "0.0.0.0:7000");
+    assert_eq!(last.config.api.listen.to_string(), "127.0.0.1:7001");
+    for (name, mode) in [
+        ("m3", 0o700),
+        ("m3/secret.key", 0o600),
+        ("v3/validator.key", 0o600),
+    ] {
+        assert_eq!(get_mode(&workspace.get_path(name)), mode, "{name}");
+    }
+}
+
+#[test]
+fn damaged_channel_is_restored_without_a_second_signature() {
+    let workspace = Workspace::join_members();
+    for pass in 0..3 {
+        (0..4).for_each(|index| drop(workspace.step(index, "")));
+        for path in workspace.list_files("channel") {
+            match pass {
+                0 => fs::write(path, b"truncated").unwrap(),
+                _ => fs::remove_file(path).unwrap(),
+            }
+        }
+    }
+    fs::write(workspace.get_path("channel/large.dkg"), vec![0; 1 << 20]).unwrap();
+    fs::create_dir(workspace.get_path("channel/directory.dkg")).unwrap();
+    fs::write(workspace.get_path("channel/notes.txt"), "not a message").unwrap();
+    let report = workspace.step_until_idle(4, "");
+    assert_eq!(report["stage"], "complete");
+    assert_eq!(report["cheaters"], json!([]));
+    assert_eq!(report["ignored_file_count"], 2);
+    workspace.finish(2);
+}
+
+#[test]
+fn restored_member_adopts_its_files_and_a_cloned_one_is_named() {
+    let workspace = Workspace::join_members();
+    let erase_messages = || {
+        for path in workspace.list_files("m3/messages") {
+            fs::remove_file(path).unwrap();
+        }
+    };
+    assert_eq!(
+        workspace.step(3, "")["signed"],
+        json!(["dealing", "review"])
+    );
+    erase_messages();
+    assert_eq!(workspace.step(3, "")["signed"], json!([]));
+
+    erase_messages();
+    fs::create_dir(workspace.get_path("other")).unwrap();
+    workspace.run_ok("step --directory m3 --channel other");
+    for path in workspace.list_files("other") {
+        fs::copy(
+            &path,
+            workspace
+                .get_path("channel")
+                .join(path.file_name().unwrap()),
+        )
+        .unwrap();
+    }
+    let report = workspace.step_until_idle(3, "");
+    assert_eq!(report["stage"], "complete");
+    assert_eq!(report["cheaters"][0]["name"], "bank-3");
+    assert_eq!(
+        report["cheaters"][0]["offense"],
+        "it signed two different dealing messages"
+    );
+}
+
+#[test]
+fn finish_creates_one_vote_log_only() {
+    let workspace = Workspace::join_members();
+    workspace.step_until_idle(4, "");
+    let network_id = workspace.finish(0).network.id;
+    assert_eq!(workspace.finish(0).network.id, network_id);
+    // The state after a crash between the marker and the rename.
+    fs::rename(workspace.get_path("v0"), workspace.get_path("v0.partial")).unwrap();
+    assert_eq!(workspace.finish(0).network.id, network_id);
+    workspace.assert_failure(
+        "finish --directory m0 --channel channel --output again",
+        1,
+        "--recover",
+    );
+    workspace.assert_failure(
+        "finish --directory m1 --channel channel --output v0",
+        1,
+        "already exists",
+    );
+}
+
+#[test]
+fn bad_input_names_its_cause() {
+    let workspace = Workspace::join_members();
+    let other_id = workspace.create_roster("other.json", "");
+    let join = |roster| format!("join --directory m0 --roster {roster} --ceremony-id {other_id}");
+    workspace.assert_failure(
+        &join("roster.json"),
+        1,
+        "is not the roster of --ceremony-id",
+    );
+    workspace.assert_failure(&join("other.json"), 1, "another ceremony");
+    for (arguments, code, expected) in [
+        (
+            "card --directory new --name a --address a.example",
+            2,
+            "HOST:PORT",
+        ),
+        (
+            "card --directory new --name a --address a.example:65535",
+            2,
+            "ports",
+        ),
+        (
+            "card --directory new --name a/b --address a.example:1",
+            2,
+            "name \"a/b\"",
+        ),
+        (
+            "card --directory m0 --name a --address a.example:1",
+            1,
+            "another name",
+        ),
+        ("roster --output r.json m0/card.json", 1, "1 members"),
+        (
+            "roster --output r.json roster.json",
+            1,
+            "invalid card roster.json",
+        ),
+        ("step --directory new --channel channel", 1, "dkg join"),
+        ("step --directory missing --channel channel", 1, "dkg card"),
+        (
+            "step --directory m0 --channel missing",
+            1,
+            "cannot read the channel",
+        ),
+    ] {
+        workspace.assert_failure(arguments, code, expected);
+    }
+
+    let step = "step --directory m0 --channel channel";
+    let lock = fs::File::open(workspace.get_path("m0/messages")).unwrap();
+    lock.lock().unwrap();
+    workspace.assert_failure(step, 1, "another process");
+    lock.unlock().unwrap();
+    workspace.run_ok(step);
+    fs::write(&workspace.list_files("m0/messages")[0], b"damaged").unwrap();
+    workspace.assert_failure(step, 1, ".bundle");
+    let secret = workspace.get_path("m0/secret.key");
+    fs::set_permissions(secret, fs::Permissions::from_mode(0o644)).unwrap();
+    workspace.assert_failure(step, 1, "chmod 600");
+}
