@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -40,7 +41,8 @@ impl Row<'_> {
 }
 
 /// Passes each row of the file at `path` to `handle_row`. The header must have every `required`
-/// column and may have the `optional` ones, in any order and letter case.
+/// column and may have the `optional` ones, in any order and letter case. Any other column is
+/// refused, because ignoring one such as `sender` would change the meaning of a payment.
 pub fn read_table(
     path: &Path,
     required: &[&str],
@@ -57,11 +59,7 @@ fn read_rows(
     optional: &[&str],
     mut handle_row: impl FnMut(Row) -> Result<()>,
 ) -> Result<()> {
-    let mut builder = csv::ReaderBuilder::new();
-    let mut reader = builder
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(File::open(path)?);
+    let mut reader = open_reader(path)?;
     let mut record = csv::StringRecord::new();
     let mut header: Option<Vec<String>> = None;
     while reader
@@ -80,9 +78,7 @@ fn read_rows(
                 })
             }),
         };
-        result.with_context(|| {
-            format!("line {}", record.position().map_or(0, csv::Position::line))
-        })?;
+        result.with_context(|| format!("line {}", get_line_number(&record, reader.position())))?;
     }
     ensure!(
         header.is_some(),
@@ -90,6 +86,31 @@ fn read_rows(
         required.join(",")
     );
     Ok(())
+}
+
+/// Spreadsheets separate values with a comma, a semicolon or a tab, and the header shows which.
+fn open_reader(path: &Path) -> Result<csv::Reader<impl Read>> {
+    let mut file = BufReader::new(File::open(path)?);
+    let start = file.fill_buf()?;
+    let delimiter = start.iter().find(|byte| b",;\t".contains(byte));
+    let mut builder = csv::ReaderBuilder::new();
+    builder
+        .has_headers(false)
+        .flexible(true)
+        .delimiter(*delimiter.unwrap_or(&b','));
+    if start.contains(&b'\n') {
+        // The default ends a record at the CR of a CRLF, which makes line numbers lag by one.
+        builder.terminator(csv::Terminator::Any(b'\n'));
+    }
+    Ok(builder.from_reader(file.chain(&b"\n"[..])))
+}
+
+/// A record's own position is that of the empty lines before it, so this counts back from its `end`.
+fn get_line_number(record: &csv::StringRecord, end: &csv::Position) -> u64 {
+    let line_break_count = record.as_slice().matches('\n').count() as u64;
+    end.line()
+        .saturating_sub(1 + line_break_count)
+        .max(end.record())
 }
 
 fn describe_csv_error(error: csv::Error) -> anyhow::Error {
@@ -114,7 +135,7 @@ fn parse_header(
 ) -> Result<Vec<String>> {
     let columns: Vec<String> = record
         .iter()
-        .map(|name| name.trim().to_ascii_lowercase())
+        .map(|name| name.trim().to_ascii_lowercase().replace(' ', "_"))
         .collect();
     if let Some(missing) = required
         .iter()
@@ -122,7 +143,7 @@ fn parse_header(
     {
         let found: String = columns.join(",").chars().take(200).collect();
         bail!(
-            "column {missing} is missing: found {found:?}, expected the comma-separated header {}",
+            "column {missing} is missing: found {found:?}, expected the header {}",
             required.join(",")
         );
     }

@@ -59,7 +59,7 @@ fn every_transfer_is_acknowledged_once_although_the_busiest_validator_is_killed(
 #[test]
 fn trace_retries_send_identical_bytes() {
     let network = TestNetwork::start(&[]);
-    let rows = "500,0,1,2,10,USD,0,\n0,1,1,2,10,USD,4096,\n500,2,1,2,10,USD,0,0\n900000,3,,,,,,2\n7,3,9999999999,0,5,jpy,1,\n";
+    let rows = "500,0,1,2,10,USD,0,\n0,1,1,2,10,USD,4096,\n500,2,1,2,10,USD,0,0\n900000,3,,,,,,2.0\n7,3,9999999999,0,5,jpy,1,\n";
     network.write_file("trace.csv", format!("{TRACE_HEADER}{rows}"));
     let report = network
         .run_json("bench load --directory . --trace trace.csv --history history")

@@ -164,7 +164,8 @@ fn file_is_paid_once_across_kills_and_edits() {
     let resaved = extended
         .replace("amount", " Amount ")
         .replace("EUR", "\"eur\"")
-        .replace('\n', "\r\n,,\r\n");
+        .replace('\n', "\r\n,,\r\n")
+        .replace(',', ";");
     network.write_file("payments.csv", format!("\u{feff}{resaved}"));
     let rows = network.run_json(SUBMIT_FILE);
     assert_eq!(
@@ -234,7 +235,8 @@ fn bad_row_is_named_before_anything_is_sent() {
             "line 4: reference \"r1\" appears more than once",
         ),
         ("memo", "mmeo", "line 1: unknown column \"mmeo\""),
-        (",", ";", "comma-separated header"),
+        (",", "|", "line 1: column reference is missing"),
+        ("\nr2,", "\r\n\n\r\n,", "line 5: reference is empty"),
     ] {
         network.write_file("payments.csv", payments.replace(from, to));
         assert_failure(&network.run_client(SUBMIT_FILE), 1, expected);

@@ -58,7 +58,7 @@ pub fn generate_schedule(mut config: TrafficConfig, shard: Shard) -> Result<Sche
     }
     let busiest_share = config
         .busiest_share
-        .unwrap_or_else(|| random.random_range(0.3..0.5));
+        .unwrap_or_else(|| random.random_range(get_min_busiest_share(config.banks.len())..0.5));
     tracing::info!(
         "the busiest bank is validator {}, with {:.0}% of the traffic",
         config.banks[0],
@@ -89,6 +89,12 @@ pub fn generate_schedule(mut config: TrafficConfig, shard: Shard) -> Result<Sche
         sends: Box::new(generator),
         peak_rate,
     })
+}
+
+/// Returns 0.3, or more where so few banks share the rest that the second would be as busy.
+fn get_min_busiest_share(bank_count: usize) -> f64 {
+    let harmonic_sum: f64 = (1..bank_count).map(|rank| 1.0 / rank as f64).sum();
+    (1.0 / (1.0 + harmonic_sum) + 0.05).clamp(0.3, 0.49)
 }
 
 impl Generator {
@@ -153,8 +159,8 @@ mod tests {
 
     use super::*;
 
-    fn generate_sends(seed: u64, index: u64, count: u64) -> Vec<ScheduledSend> {
-        let config = TrafficConfig {
+    fn create_config(seed: u64) -> TrafficConfig {
+        TrafficConfig {
             rate: 10_000,
             duration_seconds: 4,
             seed,
@@ -163,8 +169,11 @@ mod tests {
             busiest_share: None,
             memo_bytes: 13,
             retry_fraction: 0.1,
-        };
-        generate_schedule(config, Shard { index, count })
+        }
+    }
+
+    fn generate_sends(seed: u64, index: u64, count: u64) -> Vec<ScheduledSend> {
+        generate_schedule(create_config(seed), Shard { index, count })
             .unwrap()
             .sends
             .collect()
@@ -194,6 +203,19 @@ mod tests {
             // The first of 10 million accounts has 1 / H(10^7) = 6% of the draws.
             let first_account_count = sends.iter().filter(|send| send.payment.sender == 0).count();
             assert!((2200..3100).contains(&first_account_count));
+        }
+    }
+
+    #[test]
+    fn named_validator_is_the_busiest_of_four() {
+        for seed in 0..20 {
+            let config = TrafficConfig {
+                banks: (0..4).map(ValidatorIndex).collect(),
+                busiest_validator: Some(ValidatorIndex(2)),
+                ..create_config(seed)
+            };
+            let schedule = generate_schedule(config, Shard { index: 0, count: 1 }).unwrap();
+            assert_eq!(find_busiest_bank(&schedule.sends.collect::<Vec<_>>()).0, 2);
         }
     }
 

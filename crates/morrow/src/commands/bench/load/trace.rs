@@ -1,6 +1,8 @@
 //! Reads a recorded schedule from a CSV file.
 
+use std::num::ParseIntError;
 use std::path::Path;
+use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use morrow_types::{MAX_MEMO_BYTES, Network, ValidatorIndex};
@@ -22,6 +24,17 @@ const COLUMNS: [&str; 8] = [
 const MAX_ROW_COUNT: usize = 100_000_000;
 /// One week. A larger offset is most likely a Unix time.
 const MAX_OFFSET_US: u64 = 7 * 24 * 3600 * 1_000_000;
+
+/// Data frame libraries write a column of integers that has empty cells as 1.0, 2.0 and so on.
+struct RowIndex(usize);
+
+impl FromStr for RowIndex {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        text.strip_suffix(".0").unwrap_or(text).parse().map(Self)
+    }
+}
 
 /// Rows may be in any order of time. A row for a validator outside `banks` goes to one inside.
 pub fn read_trace(
@@ -72,7 +85,7 @@ fn parse_row(
     if banks.binary_search(&validator).is_err() {
         validator = banks[validator.as_usize() % banks.len()];
     }
-    if let Some(retry_of) = row.parse_optional::<usize>("retry_of")? {
+    if let Some(RowIndex(retry_of)) = row.parse_optional("retry_of")? {
         let row_index = earlier.len();
         let repeated = earlier.get_mut(retry_of);
         let repeated = repeated.with_context(|| {
