@@ -7,8 +7,12 @@ use morrow_types::{Message, ValidatorIndex, ValidatorSet};
 
 use crate::context::Context;
 
-/// The most peers that one attempt asks.
-const MAX_FAN_OUT: usize = 8;
+/// The budget for awaited answers. Without one, late data causes requests that make it later still.
+const MAX_EXPECTED_BYTES: usize = 2 << 20;
+/// One attempt asks several peers only while their answers fit in this.
+const MAX_ATTEMPT_BYTES: usize = 512 << 10;
+/// The least charge for an answer, which also bounds the number of open requests.
+const MIN_ANSWER_BYTES: usize = 4 << 10;
 /// How many random peers compete for each request.
 const SAMPLE_SIZE: usize = 3;
 
@@ -43,20 +47,25 @@ struct Request {
     /// `None` asks any peer.
     holders: Option<ValidatorSet>,
     asked: Vec<ValidatorIndex>,
+    created_at: Duration,
     asked_at: Duration,
     retry_at: Duration,
+    expected_bytes: usize,
     attempt_count: u32,
 }
 
 /// Outstanding requests by key. The caller bounds their number.
 pub(crate) struct Fetcher<K> {
     requests: BTreeMap<K, Request>,
+    /// A moving average, which stretches the timeout when the network is congested.
+    response_time: Duration,
 }
 
 impl<K: Copy + Ord> Fetcher<K> {
     pub fn new() -> Self {
         Self {
             requests: BTreeMap::new(),
+            response_time: Duration::ZERO,
         }
     }
 
@@ -72,8 +81,10 @@ impl<K: Copy + Ord> Fetcher<K> {
         let request = self.requests.entry(key).or_insert_with(|| Request {
             holders,
             asked: Vec::new(),
+            created_at: context.now,
             asked_at: context.now,
             retry_at,
+            expected_bytes: 0,
             attempt_count: 0,
         });
         request.holders = holders.or(request.holders);
@@ -96,9 +107,9 @@ impl<K: Copy + Ord> Fetcher<K> {
         if let Some(request) = self.requests.remove(key)
             && request.asked.contains(&source)
         {
-            context
-                .peers
-                .record_response_time(source, context.now - request.asked_at);
+            let elapsed = context.now - request.asked_at;
+            context.peers.record_response_time(source, elapsed);
+            self.response_time = (self.response_time * 7 + elapsed) / 8;
         }
     }
 
@@ -106,42 +117,65 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.requests.retain(|key, _| is_needed(key));
     }
 
-    /// Sends the attempts that are due. Each asks more peers and waits longer than the last.
+    /// Sends the attempts that are due, for small answers.
     pub fn poll(&mut self, context: &mut Context, to_message: impl Fn(K) -> Message) {
-        self.poll_unless(context, |_| false, to_message);
+        self.poll_sized(context, |_, _| Some(0), to_message);
     }
 
-    /// Like `poll`, but postpones keys for which a copy has arrived and is being verified.
-    pub fn poll_unless(
+    /// Sends the attempts that are due and fit the budget. `estimate_bytes` takes a key and the
+    /// request's age, and gives the answer's size, or `None` to postpone the request.
+    pub fn poll_sized(
         &mut self,
         context: &mut Context,
-        is_pending: impl Fn(&K) -> bool,
+        estimate_bytes: impl Fn(&K, Duration) -> Option<usize>,
         to_message: impl Fn(K) -> Message,
     ) {
+        let mut expected_bytes: usize = self
+            .requests
+            .values()
+            .map(|request| request.expected_bytes)
+            .sum();
+        let timeout =
+            (self.response_time * 3).clamp(context.get_delay(150), context.get_delay(1000));
         for (key, request) in &mut self.requests {
-            if context.now >= request.retry_at && is_pending(key) {
-                request.retry_at = context.now + context.get_delay(50);
-            }
             if !context.is_due(request.retry_at) {
                 continue;
             }
-            for peer in &request.asked {
-                context
-                    .peers
-                    .record_response_time(*peer, context.get_delay(2000));
-            }
-            let fan_out = (2 << request.attempt_count.min(4)).min(MAX_FAN_OUT);
-            // Whoever fetched the data also serves it, so later attempts go beyond known holders.
-            let holders = request.holders.filter(|_| request.attempt_count % 3 != 2);
-            request.asked = choose_peers(context, holders, fan_out);
-            for peer in &request.asked {
-                context.send(*peer, to_message(*key));
-            }
-            request.attempt_count = request.attempt_count.saturating_add(1);
-            request.asked_at = context.now;
-            request.retry_at =
-                context.now + context.get_delay(100 + 50 * request.attempt_count.min(8));
+            // A timeout frees the budget, so that requests take turns.
+            expected_bytes -= std::mem::take(&mut request.expected_bytes);
+            let estimate = estimate_bytes(key, context.now - request.created_at);
+            request.retry_at = match estimate.filter(|_| expected_bytes < MAX_EXPECTED_BYTES) {
+                None => context.now + context.get_delay(25),
+                Some(byte_count) => {
+                    request.send(context, byte_count.max(MIN_ANSWER_BYTES), &to_message(*key));
+                    context.now + timeout * (1 + request.attempt_count.min(5)) / 2
+                }
+            };
+            expected_bytes += request.expected_bytes;
             context.is_due(request.retry_at);
         }
+    }
+}
+
+impl Request {
+    /// Each attempt asks more peers than the last, as far as the size of the answer allows.
+    fn send(&mut self, context: &mut Context, byte_count: usize, message: &Message) {
+        for peer in &self.asked {
+            context
+                .peers
+                .record_response_time(*peer, context.get_delay(2000));
+        }
+        let fan_out = (2 << self.attempt_count.min(2))
+            .min(MAX_ATTEMPT_BYTES / byte_count)
+            .max(1);
+        // Whoever fetched the data also serves it, so later attempts go beyond known holders.
+        let holders = self.holders.filter(|_| self.attempt_count % 3 != 2);
+        self.asked = choose_peers(context, holders, fan_out);
+        for peer in &self.asked {
+            context.send(*peer, message.clone());
+        }
+        self.attempt_count = self.attempt_count.saturating_add(1);
+        self.asked_at = context.now;
+        self.expected_bytes = byte_count * self.asked.len();
     }
 }

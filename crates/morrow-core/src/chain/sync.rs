@@ -18,8 +18,9 @@ use crate::Event;
 use crate::context::Context;
 use crate::lanes::Lanes;
 
-/// Up to this many blocks behind the target, lanes and consensus usually close the gap themselves.
-const MAX_LIVE_LAG: u64 = 2;
+/// Up to this far behind the target, lanes and consensus usually close the gap themselves, and
+/// fetching whole blocks would only add load. At least two blocks, and at most half the pending limit.
+const MAX_LIVE_LAG_MS: u64 = 2000;
 /// The memory that parallel downloads aim at, and the bounds on their number.
 const DOWNLOAD_BYTES: u64 = 192 << 20;
 const DOWNLOAD_COUNT: RangeInclusive<u64> = 2..=16;
@@ -32,6 +33,7 @@ pub(crate) struct Sync {
     /// The highest height with a verified durability certificate.
     pub network_height: Height,
     pub downloads: Downloads,
+    max_live_lag: u64,
     /// Since when the durable height has been below `network_height` without rising.
     waiting_since: Duration,
     jump_height: Option<Height>,
@@ -56,6 +58,8 @@ impl Sync {
         Self {
             network_height: height,
             downloads: Downloads::default(),
+            max_live_lag: (MAX_LIVE_LAG_MS / context.network.parameters.block_interval_ms)
+                .clamp(2, MAX_PENDING_BLOCKS / 2),
             waiting_since: context.now,
             jump_height: None,
             window_height: height,
@@ -171,7 +175,7 @@ impl Sync {
 impl Chain {
     /// Returns whether the validator depends on fetching whole blocks.
     pub fn is_behind(&self) -> bool {
-        self.sync.network_height > self.tip.height.plus(MAX_LIVE_LAG)
+        self.sync.network_height > self.tip.height.plus(self.sync.max_live_lag)
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -213,14 +217,16 @@ impl Chain {
         {}
         let count = (DOWNLOAD_BYTES / sync.recent_block_bytes.max(1))
             .clamp(*DOWNLOAD_COUNT.start(), *DOWNLOAD_COUNT.end());
+        // A block that is sequenced here lacks only its certificate, which is cheap to fetch.
+        let period_count = if self.pending.is_empty() { 3 } else { 1 };
         let mut heights = Vec::new();
         if let Some(height) = sync.jump_height {
             heights.push(height);
         } else if sync.network_height > durable_height
-            && (sync.network_height > self.tip.height.plus(MAX_LIVE_LAG)
+            && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
                 || !sync.is_window_complete()
                 || sync.downloads.has_above(durable_height)
-                || context.is_due(sync.waiting_since + context.get_resend_period()))
+                || context.is_due(sync.waiting_since + context.get_resend_period() * period_count))
         {
             heights.extend(
                 (durable_height.0 + 1..=sync.network_height.0)

@@ -107,6 +107,7 @@ impl Lanes {
                 continue;
             };
             is_complete = false;
+            self.intake.expedite();
             if !self.is_behind {
                 let holders = Some(lane.get_reporters(tip)).filter(|holders| !holders.is_empty());
                 self.fetcher

@@ -103,6 +103,10 @@ impl Dispersal {
         }
     }
 
+    pub fn is_assembling(&self, lane: ValidatorIndex) -> bool {
+        self.usage[lane.as_usize()].count > 0
+    }
+
     /// Moves an assembly to `phase`, and refunds what its previous phase was charged.
     fn set_phase(&mut self, key: &AssemblyKey, phase: Phase) {
         let Some(assembly) = self.assemblies.get_mut(key) else {

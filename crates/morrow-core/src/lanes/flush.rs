@@ -2,7 +2,7 @@
 //!
 //! A batch is flushed one *lead* before the proposal, and another one two leads before, so that a
 //! miss delays few transfers. The lead follows the network: it grows after each miss and shrinks
-//! after each hit, which settles at about one miss in 25 blocks.
+//! after each hit, which settles at about one miss in 40 blocks.
 
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ use crate::context::Context;
 const MIN_LEAD: u32 = 30;
 const INITIAL_LEAD: u32 = 130;
 const MAX_LEAD: u32 = 400;
+/// What a first miss adds, in percent of Δ. It doubles while misses continue.
+const MISS_STEP: u32 = 10;
+const HITS_PER_MISS: u32 = 40;
 
 /// The last batch that was flushed with a full lead.
 #[derive(Clone, Copy)]
@@ -24,7 +27,8 @@ struct Probe {
 }
 
 pub(super) struct FlushTimer {
-    lead: Duration,
+    pub lead: Duration,
+    consecutive_miss_count: u32,
     flushed_at: Duration,
     probe: Option<Probe>,
 }
@@ -33,16 +37,28 @@ impl FlushTimer {
     pub fn new(context: &Context) -> Self {
         Self {
             lead: context.get_delay(INITIAL_LEAD),
+            consecutive_miss_count: 0,
             flushed_at: Duration::ZERO,
             probe: None,
         }
     }
 
     /// Returns the first flush time after the previous flush. While the proposal is overdue, that
-    /// is once per Δ.
-    pub fn get_flush_time(&self, context: &Context, proposal_at: Option<Duration>) -> Duration {
+    /// is once per Δ. A busy lane flushes once more, so that its last batch is quick to verify.
+    pub fn get_flush_time(
+        &self,
+        context: &Context,
+        proposal_at: Option<Duration>,
+        is_busy: bool,
+    ) -> Duration {
         let proposal_at = proposal_at.unwrap_or_default();
-        let timely = [2 * self.lead, self.lead].map(|lead| proposal_at.saturating_sub(lead));
+        let middle = if is_busy {
+            self.lead * 4 / 3
+        } else {
+            self.lead
+        };
+        let timely =
+            [2 * self.lead, middle, self.lead].map(|lead| proposal_at.saturating_sub(lead));
         let overdue = proposal_at.max(self.flushed_at) + context.get_delay(100);
         timely
             .into_iter()
@@ -77,10 +93,15 @@ impl FlushTimer {
             return;
         };
         let is_hit = own_tip.is_some_and(|tip| tip.index >= probe.index);
-        let lead = if is_hit {
-            self.lead - self.lead / 128
+        let step = context.get_delay(MISS_STEP);
+        let lead = match is_hit {
+            true => self.lead - step / HITS_PER_MISS,
+            false => self.lead + step * (1 << self.consecutive_miss_count),
+        };
+        self.consecutive_miss_count = if is_hit {
+            0
         } else {
-            self.lead + self.lead / 5
+            (self.consecutive_miss_count + 1).min(2)
         };
         self.lead = lead.clamp(context.get_delay(MIN_LEAD), context.get_delay(MAX_LEAD));
     }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::Verifier;
 use morrow_types::{Batch, BatchId, HashedBatch, Network, ValidatorIndex};
 
+use super::Schedule;
 use super::admission::verify_transfers;
 use super::lane::{Lane, Usage};
 use crate::Work;
@@ -16,6 +18,10 @@ use crate::job::Task;
 const JOB_BYTES: usize = 256 << 10;
 /// The limit on running jobs. Beyond the first, a job starts only when it would be full.
 const MAX_JOB_COUNT: usize = 8;
+/// The longest wait for a fuller pool, in percent of Δ.
+const POOLING_DELAY: u32 = 100;
+/// From this long before a proposal, in percent of Δ, no batch waits.
+const POOLING_MARGIN: u32 = 180;
 
 /// Who supplied a batch.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +40,8 @@ pub(super) struct Intake {
     /// Pending batches from each lane's owner.
     usage: Vec<Usage>,
     queued_bytes: usize,
+    /// When the queued batches stop waiting for a fuller pool.
+    start_at: Duration,
     job_count: usize,
 }
 
@@ -45,6 +53,7 @@ impl Intake {
             pending: BTreeSet::new(),
             usage: vec![Usage::default(); validator_count],
             queued_bytes: 0,
+            start_at: Duration::ZERO,
             job_count: 0,
         }
     }
@@ -60,11 +69,19 @@ impl Intake {
             .is_some_and(|(other, _)| other == id)
     }
 
-    pub fn push(&mut self, batch: Arc<Batch>, source: Source) {
+    /// Ends the wait for a fuller pool, because a block may need a queued batch.
+    pub fn expedite(&mut self) {
+        self.start_at = Duration::ZERO;
+    }
+
+    pub fn push(&mut self, context: &Context, batch: Arc<Batch>, source: Source) {
         if !self.pending.insert((batch.id, source)) {
             return;
         }
         let (lane, byte_count) = (batch.id.lane, batch.transfers.as_bytes().len());
+        if self.turns.is_empty() {
+            self.start_at = context.now + context.get_delay(POOLING_DELAY);
+        }
         if source == Source::Owner {
             self.usage[lane.as_usize()].count += 1;
             self.usage[lane.as_usize()].bytes += byte_count;
@@ -76,11 +93,22 @@ impl Intake {
         self.queues[lane.as_usize()].push_back((batch, source));
     }
 
-    pub fn start_jobs(&mut self, context: &mut Context, lanes: &[Lane]) {
-        while !self.turns.is_empty()
-            && (self.job_count == 0
-                || (self.job_count < MAX_JOB_COUNT && self.queued_bytes >= JOB_BYTES))
-        {
+    /// A signature costs a third less in a full pool, so batches wait for others while that
+    /// cannot make them miss the next proposal.
+    fn is_job_due(&self, context: &mut Context, schedule: &Schedule) -> bool {
+        if self.queued_bytes >= JOB_BYTES {
+            return self.job_count < MAX_JOB_COUNT;
+        }
+        let proposal_at = schedule
+            .proposal_at
+            .filter(|_| !schedule.is_urgent)
+            .unwrap_or_default();
+        let latest = proposal_at.saturating_sub(context.get_delay(POOLING_MARGIN));
+        self.job_count == 0 && context.is_due(self.start_at.min(latest))
+    }
+
+    pub fn start_jobs(&mut self, context: &mut Context, lanes: &[Lane], schedule: &Schedule) {
+        while !self.turns.is_empty() && self.is_job_due(context, schedule) {
             let (mut entries, mut byte_count) = (Vec::new(), 0);
             while byte_count < JOB_BYTES
                 && let Some((batch, source)) = self.pop_next()

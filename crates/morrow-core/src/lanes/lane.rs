@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_crypto::Digest;
-use morrow_types::{Batch, BatchId, HashedBatch, ValidatorIndex, ValidatorSet};
+use morrow_types::{Batch, BatchId, HashedBatch, MAX_BATCH_BYTES, ValidatorIndex, ValidatorSet};
 
 use crate::context::Context;
 
@@ -278,6 +278,15 @@ impl Lane {
             && batch.parent == Digest::ZERO
             && batch.id.index - 1 == self.ordered_index;
         (is_filler && queued.count == 0) || self.is_within_window(batch.id.index, queued, 2)
+    }
+
+    /// Returns the likely size of a batch that has not arrived.
+    pub fn estimate_batch_bytes(&self) -> usize {
+        let newest = self
+            .held
+            .last_key_value()
+            .map_or(0, |(_, held)| held.hashed.batch.transfers.as_bytes().len());
+        newest.max(self.recent_bytes / 4).min(MAX_BATCH_BYTES)
     }
 
     pub fn has_room_for_vouched(&self) -> bool {

@@ -145,8 +145,12 @@ impl Lanes {
                 .peers
                 .is_penalized(owner, Offense::InvalidBatch, context.now)
         {
-            self.intake.push(batch, Source::Owner);
-            self.intake.start_jobs(context, &self.lanes);
+            let is_requested = self.fetcher.contains(&batch.id);
+            self.intake.push(context, batch, Source::Owner);
+            if is_requested {
+                self.intake.expedite();
+            }
+            self.intake.start_jobs(context, &self.lanes, &self.schedule);
         }
     }
 
@@ -166,8 +170,9 @@ impl Lanes {
                 .peers
                 .is_penalized(from, Offense::InvalidBatch, context.now)
         {
-            self.intake.push(batch, Source::Peer(from));
-            self.intake.start_jobs(context, &self.lanes);
+            self.intake.push(context, batch, Source::Peer(from));
+            self.intake.expedite();
+            self.intake.start_jobs(context, &self.lanes, &self.schedule);
         }
     }
 
@@ -185,7 +190,7 @@ impl Lanes {
                 None => context.blame(source, Offense::InvalidBatch),
             }
         }
-        self.intake.start_jobs(context, &self.lanes);
+        self.intake.start_jobs(context, &self.lanes, &self.schedule);
     }
 
     fn store_batch(&mut self, context: &mut Context, hashed: HashedBatch) {
@@ -278,13 +283,21 @@ impl Lanes {
     pub fn advance(&mut self, context: &mut Context, schedule: Schedule) {
         self.schedule = schedule;
         self.advance_owner(context);
+        self.intake.start_jobs(context, &self.lanes, &schedule);
         self.reporter.poll(context, &schedule);
     }
 
     pub fn poll_fetcher(&mut self, context: &mut Context) {
-        let intake = &self.intake;
+        let (intake, dispersal, lanes) = (&self.intake, &self.dispersal, &self.lanes);
+        let dispersal_wait = context.get_delay(150);
+        // A copy that is being verified or assembled makes the request unnecessary.
+        let estimate_bytes = |id: &BatchId, age: Duration| {
+            let is_arriving =
+                intake.contains(id) || (age < dispersal_wait && dispersal.is_assembling(id.lane));
+            (!is_arriving).then(|| lanes[id.lane.as_usize()].estimate_batch_bytes())
+        };
         self.fetcher
-            .poll_unless(context, |id| intake.contains(id), Message::GetBatch);
+            .poll_sized(context, estimate_bytes, Message::GetBatch);
     }
 
     /// A voter that lacks a proposed tip needs these reports now.

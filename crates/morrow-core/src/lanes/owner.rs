@@ -96,14 +96,19 @@ impl Owner {
         *current += byte_count;
     }
 
-    /// Returns the size at which a batch is full.
-    fn get_batch_limit(&self, context: &Context) -> usize {
+    /// Returns whether the lane is too busy for direct broadcast.
+    fn is_busy(&self, context: &Context) -> bool {
         let count = context.network.validator_count;
         let upload_rate = self.rate.1.max(self.rate.2).max(self.queued_bytes) * (count - 1);
-        if count >= MIN_DISPERSAL_VALIDATORS && upload_rate > DIRECT_BYTES_PER_SECOND {
+        count >= MIN_DISPERSAL_VALIDATORS && upload_rate > DIRECT_BYTES_PER_SECOND
+    }
+
+    /// Returns the size at which a batch is full.
+    fn get_batch_limit(&self, context: &Context) -> usize {
+        if self.is_busy(context) {
             return MAX_BATCH_BYTES;
         }
-        (DIRECT_BURST_BYTES / (count - 1)).min(MAX_BATCH_BYTES)
+        (DIRECT_BURST_BYTES / (context.network.validator_count - 1)).min(MAX_BATCH_BYTES)
     }
 
     fn start_job(&mut self, context: &mut Context, limit: usize) {
@@ -138,6 +143,10 @@ impl Lanes {
                 .sum::<usize>()
     }
 
+    pub fn get_flush_lead(&self) -> Duration {
+        self.owner.flush.lead
+    }
+
     pub fn submit(&mut self, context: &mut Context, ticket: Ticket, transfer: Transfer) {
         if self.owner.queued_bytes >= MAX_QUEUED_BYTES {
             return context.outputs.push_back(Output::Refuse {
@@ -155,9 +164,11 @@ impl Lanes {
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
         let limit = owner.get_batch_limit(context);
         while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
-            let flush_at = owner
-                .flush
-                .get_flush_time(context, self.schedule.proposal_at);
+            let flush_at = owner.flush.get_flush_time(
+                context,
+                self.schedule.proposal_at,
+                owner.is_busy(context),
+            );
             let is_flush_due = context.is_due(flush_at);
             if !is_flush_due && owner.queued_bytes < limit {
                 return;

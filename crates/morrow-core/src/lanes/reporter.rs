@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use morrow_types::{BatchId, Message};
+use morrow_types::{BatchId, Message, ValidatorIndex};
 
 use super::Schedule;
 use crate::context::Context;
@@ -19,7 +19,8 @@ pub(super) struct Reporter {
     pending: Vec<BatchId>,
     pending_bytes: usize,
     pending_since: Duration,
-    /// How many of `pending` the leader has received.
+    leader: ValidatorIndex,
+    /// How many of `pending` that leader has received.
     leader_count: usize,
     leader_sent_at: Duration,
     broadcast_at: Duration,
@@ -37,6 +38,9 @@ impl Reporter {
     pub fn poll(&mut self, context: &mut Context, schedule: &Schedule) {
         if self.pending.is_empty() {
             return;
+        }
+        if std::mem::replace(&mut self.leader, schedule.leader) != schedule.leader {
+            self.leader_count = 0;
         }
         // While a timeout may be running, no report reaches the leader before the voters.
         let broadcast_at = if schedule.is_urgent && self.leader_count > 0 {
