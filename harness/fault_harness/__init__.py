@@ -1,0 +1,1 @@
+"""A fault harness and history checker that use only the public interfaces of `morrow`."""

@@ -1,0 +1,185 @@
+"""Injects faults into Morrow validators, and checks what clients saw against the logs."""
+
+import json
+import logging
+import os
+import random
+import signal
+import subprocess
+import sys
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+from threading import Event
+
+from .check import GROUPS, CheckOptions, check_records, read_samples
+from .collect import collect_evidence, collect_logs
+from .faults import FAULT_KINDS
+from .measure import format_timeline
+from .monitor import monitor_network
+from .network import Network
+from .probe import probe_network
+from .records import HarnessError
+from .run import RunOptions, run_network
+
+logger = logging.getLogger(__name__)
+
+
+def handle_run(arguments: Namespace) -> int:
+    """Start a network on this machine, inject faults under load, collect and check."""
+    arguments.records.mkdir(parents=True, exist_ok=True)
+    if any(arguments.records.iterdir()):
+        raise HarnessError(f"the record directory {arguments.records} is not empty")
+    logger.info("the fault seed is %d", arguments.seed)
+    # SIGTERM then unwinds the stack as SIGINT does, which kills the validators.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    options = RunOptions(
+        binary=arguments.binary,
+        validator_count=arguments.validators,
+        byzantine=arguments.byzantine,
+        behavior=arguments.behavior,
+        transfer_lifetime_ms=arguments.transfer_lifetime_ms,
+        rate=arguments.rate,
+        duration_seconds=arguments.duration,
+        retry_fraction=arguments.retry_fraction,
+        fault_names=arguments.faults,
+        fault_seconds=arguments.fault_duration,
+        gap_seconds=arguments.gap,
+        sample_interval_seconds=arguments.sample_interval,
+        seed=arguments.seed,
+    )
+    run_network(arguments.records, options)
+    return handle_check(arguments)
+
+
+def handle_observe(arguments: Namespace) -> int:
+    """Sample and probe a running network until SIGTERM or SIGINT."""
+    network, records = open_network(arguments), arguments.records
+    stop = Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: stop.set())
+    with ThreadPoolExecutor(2) as pool:
+        tasks = [
+            pool.submit(monitor_network, network, records, arguments.sample_interval, stop),
+            pool.submit(probe_network, network, records, arguments.byzantine, stop),
+        ]
+        for task in tasks:
+            task.add_done_callback(lambda _: stop.set())
+        for task in tasks:
+            task.result()
+    return 0
+
+
+def handle_collect(arguments: Namespace) -> int:
+    """Read the log of every honest validator of a running network."""
+    collect_logs(open_network(arguments), arguments.records, arguments.byzantine)
+    return 0
+
+
+def handle_evidence(arguments: Namespace) -> int:
+    """Export the evidence that one validator on this machine has stored."""
+    collect_evidence(open_network(arguments), arguments.records, arguments.validator)
+    return 0
+
+
+def handle_check(arguments: Namespace) -> int:
+    """Check a record directory, print the report as JSON, and exit 1 on any violation."""
+    options = CheckOptions(
+        groups=(arguments.only,) if arguments.only else GROUPS,
+        byzantine=arguments.byzantine,
+        stall_limit_seconds=arguments.stall_limit,
+        allows_unacknowledged=arguments.allow_unacknowledged,
+        steady_after_seconds=arguments.steady_after,
+    )
+    report = check_records(arguments.records, options)
+    print(json.dumps(asdict(report), indent=1))
+    return 1 if report.violations else 0
+
+
+def handle_timeline(arguments: Namespace) -> int:
+    """Print the pace, memory and descriptors over time."""
+    print(format_timeline(read_samples(arguments.records, arguments.byzantine), arguments.window))
+    return 0
+
+
+def open_network(arguments: Namespace) -> Network:
+    network = Network(arguments.binary, arguments.directory)
+    network.prepare_records(arguments.records)
+    return network
+
+
+def parse_indexes(text: str) -> frozenset[int]:
+    return frozenset(map(int, text.split(",")))
+
+
+def add_run_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--validators", type=int, default=4)
+    add("--behavior", default="mixed", help="the attack that the --byzantine validators run")
+    add("--transfer-lifetime-ms", type=int, default=300_000)
+    add("--rate", type=int, default=1_000, help="transfers per second")
+    add("--duration", type=int, default=60, help="seconds of load; repeated while faults remain")
+    add("--retry-fraction", type=float, default=0.05)
+    add("--faults", nargs="*", choices=FAULT_KINDS, default=list(FAULT_KINDS), help="in order")
+    add("--fault-duration", type=float, default=4, help="seconds until a fault is undone")
+    add("--gap", type=float, default=4, help="seconds from a recovery to the next fault")
+    add("--seed", type=int, default=random.getrandbits(32), help="selects the faulty validators")
+
+
+def add_check_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--only", choices=GROUPS, help="run one group of checks")
+    add("--stall-limit", type=float, default=5, help="allowed seconds with a quorum and no block")
+    add("--allow-unacknowledged", action="store_true", help="for runs above the sustainable load")
+    add("--steady-after", type=float, help="check for resource growth after this many seconds")
+
+
+def create_parser() -> ArgumentParser:
+    parser = ArgumentParser(prog="fault_harness", description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+
+    def add_command(name: str, handler: Callable[[Namespace], int]) -> ArgumentParser:
+        command = subparsers.add_parser(name, help=handler.__doc__, description=handler.__doc__)
+        command.set_defaults(handler=handler)
+        command.add_argument("--records", type=Path, required=True, help="the record directory")
+        command.add_argument(
+            "--byzantine", type=parse_indexes, default=frozenset(), metavar="I,J,..."
+        )
+        return command
+
+    run = add_command("run", handle_run)
+    observe = add_command("observe", handle_observe)
+    collect = add_command("collect", handle_collect)
+    evidence = add_command("evidence", handle_evidence)
+    check = add_command("check", handle_check)
+    timeline = add_command("timeline", handle_timeline)
+    default_binary = os.environ.get("MORROW_BINARY", "morrow")
+    for command in (run, observe, collect, evidence):
+        command.add_argument("--binary", type=Path, default=default_binary, help="or MORROW_BINARY")
+    for command in (observe, collect, evidence):
+        command.add_argument("--directory", type=Path, required=True, help="the network directory")
+    for command in (run, observe):
+        command.add_argument("--sample-interval", type=float, default=0.2, help="in seconds")
+    add_run_flags(run)
+    add_check_flags(run)
+    add_check_flags(check)
+    evidence.add_argument("--validator", type=int, required=True)
+    timeline.add_argument("--window", type=float, default=10, help="seconds per row")
+    return parser
+
+
+def main() -> int:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    arguments = create_parser().parse_args()
+    handler: Callable[[Namespace], int] = arguments.handler
+    try:
+        return handler(arguments)
+    except (HarnessError, OSError, subprocess.CalledProcessError) as error:
+        logger.error("error: %s", error)
+        return 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

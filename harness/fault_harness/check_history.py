@@ -1,0 +1,119 @@
+"""Checks the reference log by itself, and every client result against it."""
+
+import json
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from .records import MAX_ID_LEAD_MS, Block, Genesis, Report, Result, read_json_lines
+
+SENDER_BYTES = 32
+
+
+class Entry(NamedTuple):
+    height: int
+    sequence: int
+    amount: int
+
+
+def create_key(sender: str, transfer_id: str) -> bytes:
+    return bytes.fromhex(sender + transfer_id.replace("-", ""))
+
+
+def format_key(key: bytes) -> str:
+    return f"sender {key[:SENDER_BYTES].hex()} id {key[SENDER_BYTES:].hex()}"
+
+
+def index_log(blocks: Iterable[Block], lifetime_ms: int, report: Report) -> dict[bytes, Entry]:
+    """Returns each transfer's first entry, and reports gaps, duplicates and out-of-range ids."""
+    entries: dict[bytes, Entry] = {}
+    last_height = last_view = last_timestamp_ms = last_sequence = 0
+    for block in blocks:
+        height, timestamp_ms = block["height"], block["timestamp_ms"]
+        if height != last_height + 1:
+            report.add_violation("gap", f"height {height} follows {last_height}")
+        if block["view"] <= last_view or timestamp_ms <= last_timestamp_ms:
+            report.add_violation("block-order", f"view or timestamp regresses at height {height}")
+        last_height, last_view, last_timestamp_ms = height, block["view"], timestamp_ms
+        for sequence, sender, transfer_id, amount in block["transfers"]:
+            if sequence != last_sequence + 1:
+                report.add_violation("gap", f"sequence {sequence} follows {last_sequence}")
+            last_sequence = sequence
+            key = create_key(sender, transfer_id)
+            entry = Entry(height, sequence, amount)
+            if (first := entries.setdefault(key, entry)) is not entry:
+                report.add_violation("duplicate", f"{format_key(key)} at {first} and {entry}")
+            age_ms = timestamp_ms - int.from_bytes(key[SENDER_BYTES : SENDER_BYTES + 6])
+            if not -MAX_ID_LEAD_MS <= age_ms <= lifetime_ms:
+                report.add_violation("out-of-range", f"{format_key(key)} has age {age_ms} ms")
+    report.figures.update(block_count=last_height, transfer_count=last_sequence)
+    return entries
+
+
+def find_broken_rule(result: Result, entry: Entry | None) -> str | None:
+    """Returns the rule that `result` breaks, given the log's `entry` for its sender and id."""
+    status = result["status"]
+    if status in ("acknowledged", "conflict"):
+        if entry is None:
+            return "lost"
+        if (entry.height, entry.sequence) != (result["height"], result["sequence"]):
+            return "moved"
+        if status == "acknowledged":
+            return "altered" if entry.amount != result["amount"] else None
+        return "false-conflict" if entry.amount == result["amount"] else None
+    if status == "expired":
+        return "false-expired" if entry is not None else None
+    # The harness submits only valid transfers, and any other status leaves the result open.
+    return "false-invalid" if status == "invalid" else None
+
+
+def check_results(
+    results: Iterable[Result], entries: dict[bytes, Entry], has_byzantine: bool, report: Report
+) -> None:
+    unsubmitted = set(entries)
+    senders: set[bytes] = set()
+    statuses: Counter[str] = Counter()
+    for result in results:
+        key = create_key(result["sender"], result["id"])
+        entry = entries.get(key)
+        statuses[result["status"]] += 1
+        if rule := find_broken_rule(result, entry):
+            report.add_violation(rule, f"the client has {result} and the log has {entry}")
+        if entry is not None and entry.amount == result["amount"]:
+            unsubmitted.discard(key)
+        if has_byzantine:
+            senders.add(key[:SENDER_BYTES])
+    for key in unsubmitted:
+        # A hostile validator may order transfers from accounts of its own.
+        if not has_byzantine or key[:SENDER_BYTES] in senders:
+            report.add_violation("forged", f"no client sent {format_key(key)} at {entries[key]}")
+    if not statuses["acknowledged"]:
+        report.add_violation("incomplete-record", "the history has no acknowledged transfer")
+    report.figures["results"] = dict(statuses)
+
+
+def read_results(records: Path) -> Iterator[Result]:
+    for path in sorted(records.glob("history-*.jsonl")):
+        yield from read_json_lines(path)
+
+
+def check_history(records: Path, has_byzantine: bool, report: Report) -> None:
+    lifetime_ms = Genesis.load(records).transfer_lifetime_ms
+    entries = index_log(read_json_lines(records / "blocks.jsonl"), lifetime_ms, report)
+    check_results(read_results(records), entries, has_byzantine, report)
+
+
+def check_loads(records: Path, allows_unacknowledged: bool, report: Report) -> None:
+    """Checks each `load-NAME.json` from `bench load` against the length of its history."""
+    for path in sorted(records.glob("load-*.json")):
+        load = json.loads(path.read_text())
+        names = ("submitted", "acknowledged", "scheduled_retries", "latency_ms")
+        report.figures[path.stem] = {name: load[name] for name in names}
+        with (records / f"history-{path.stem.removeprefix('load-')}.jsonl").open() as history:
+            line_count = sum(1 for _ in history)
+        if line_count != load["submitted"]:
+            detail = f"{path.name} has {load['submitted']} transfers, its history {line_count}"
+            report.add_violation("incomplete-record", detail)
+        if load["acknowledged"] != load["submitted"] and not allows_unacknowledged:
+            report.add_violation("unacknowledged", f"{path.name} has {load['statuses']}")

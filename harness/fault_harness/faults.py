@@ -1,0 +1,116 @@
+"""The faults that can be injected into processes on one machine."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from .processes import Processes
+from .records import Fault, HarnessError
+
+BACKUP_AGE_SECONDS = 4
+FLIPPED_BITS_PER_FILE = 3
+
+
+@contextmanager
+def kill_processes(processes: Processes, victims: list[int], _: random.Random) -> Iterator[None]:
+    processes.kill_validators(victims)
+    yield
+    processes.start_validators(victims)
+
+
+@contextmanager
+def pause_processes(processes: Processes, victims: list[int], _: random.Random) -> Iterator[None]:
+    processes.signal_validators(victims, signal.SIGSTOP)
+    yield
+    processes.signal_validators(victims, signal.SIGCONT)
+
+
+@contextmanager
+def wipe_disks(processes: Processes, victims: list[int], rng: random.Random) -> Iterator[None]:
+    with kill_processes(processes, victims, rng):
+        for index in victims:
+            shutil.rmtree(processes.get_data_directory(index))
+        yield
+
+
+@contextmanager
+def corrupt_disks(processes: Processes, victims: list[int], rng: random.Random) -> Iterator[None]:
+    with kill_processes(processes, victims, rng):
+        for index in victims:
+            for path in sorted(processes.get_data_directory(index).iterdir()):
+                flip_bits(path, rng)
+        yield
+
+
+def flip_bits(path: Path, rng: random.Random) -> None:
+    size = path.stat().st_size
+    with path.open("r+b") as file:
+        for offset in rng.sample(range(size), min(size, FLIPPED_BITS_PER_FILE)):
+            file.seek(offset)
+            value = file.read(1)[0] ^ (1 << rng.randrange(8))
+            file.seek(offset)
+            file.write(bytes([value]))
+
+
+def create_backup_fault(*restart_flags: str) -> "Injector":
+    @contextmanager
+    def restore_backups(
+        processes: Processes, victims: list[int], rng: random.Random
+    ) -> Iterator[None]:
+        directories = [processes.get_data_directory(index) for index in victims]
+        with pause_processes(processes, victims, rng):
+            for directory in directories:
+                shutil.copytree(directory, directory.with_name("backup"))
+        time.sleep(BACKUP_AGE_SECONDS)
+        processes.kill_validators(victims)
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.with_name("backup").rename(directory)
+        yield
+        processes.start_validators(victims, *restart_flags)
+
+    return restore_backups
+
+
+Injector = Callable[[Processes, list[int], random.Random], AbstractContextManager[None]]
+
+
+class FaultKind(NamedTuple):
+    injector: Injector
+    # "tolerated" leaves exactly a quorum, and "blocking" one validator fewer.
+    scope: Literal["tolerated", "blocking", "all"]
+
+
+FAULT_KINDS = {
+    "kill": FaultKind(kill_processes, "tolerated"),
+    "kill-quorum": FaultKind(kill_processes, "blocking"),
+    "kill-all": FaultKind(kill_processes, "all"),
+    "pause": FaultKind(pause_processes, "tolerated"),
+    "pause-quorum": FaultKind(pause_processes, "blocking"),
+    "wipe": FaultKind(wipe_disks, "tolerated"),
+    "restore": FaultKind(create_backup_fault("--recover"), "tolerated"),
+    "rollback": FaultKind(create_backup_fault(), "tolerated"),
+    "corrupt": FaultKind(corrupt_disks, "tolerated"),
+}
+
+
+def inject_fault(
+    name: str, processes: Processes, honest: list[int], seconds: float, rng: random.Random
+) -> Fault:
+    """Applies the fault `name` to random `honest` validators, and undoes it after `seconds`."""
+    kind, genesis = FAULT_KINDS[name], processes.network.genesis
+    tolerated = genesis.max_faulty - (genesis.validator_count - len(honest))
+    victim_count = {"tolerated": tolerated, "blocking": tolerated + 1, "all": len(honest)}
+    if victim_count[kind.scope] < 1:
+        raise HarnessError(f"the fault {name} needs fewer than {genesis.max_faulty} byzantine")
+    victims = sorted(rng.sample(honest, victim_count[kind.scope]))
+    start = time.time()
+    with kind.injector(processes, victims, rng):
+        time.sleep(seconds)
+        end = time.time()
+    return Fault(name=name, validators=victims, start=start, end=end)

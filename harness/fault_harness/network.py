@@ -1,0 +1,102 @@
+"""Access to a running network through the command line and the HTTP endpoints."""
+
+import http.client
+import json
+import shutil
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from .records import Genesis, HarnessError, Sample
+
+HTTP_TIMEOUT_SECONDS = 2.0
+POLL_INTERVAL_SECONDS = 0.25
+
+
+class Network:
+    """A network directory as `morrow init` writes it, and the binary that talks to it."""
+
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.genesis = Genesis.load(directory)
+        nodes = json.loads((directory / "nodes.json").read_text())["nodes"]
+        self._nodes = {node["index"]: node for node in nodes}
+
+    def prepare_records(self, records: Path) -> None:
+        records.mkdir(parents=True, exist_ok=True)
+        shutil.copy(self.directory / "genesis.json", records)
+
+    def list_validators(self, excluded: frozenset[int] = frozenset()) -> list[int]:
+        return sorted(self._nodes.keys() - excluded)
+
+    def get_validator_directory(self, index: int) -> Path:
+        return self.directory / f"validator-{index}"
+
+    def get_connection_flags(self, index: int) -> list[str]:
+        """Returns flags that name only validator `index`, so that a client cannot fail over."""
+        node = self._nodes[index]
+        flags = ["--node", node["url"], "--genesis", str(self.directory / "genesis.json")]
+        for name, value in node.get("tls", {}).items():
+            argument = value if name == "server_name" else str(self.directory / value)
+            flags += [f"--tls-{name.replace('_', '-')}", argument]
+        return flags
+
+    def fetch_sample(self, index: int) -> Sample | None:
+        """Returns the state of validator `index`, or None if it does not answer."""
+        url = urlsplit(self._nodes[index]["url"])
+        if url.hostname is None or url.port is None:
+            raise HarnessError(f"the URL of validator {index} lacks a host or a port")
+        # The HTTP port follows the gRPC port.
+        connection = http.client.HTTPConnection(url.hostname, url.port + 1, HTTP_TIMEOUT_SECONDS)
+        try:
+            metrics = parse_metrics(fetch_text(connection, "/metrics"))
+            status = json.loads(fetch_text(connection, "/status.json"))["status"]
+        except (OSError, http.client.HTTPException):
+            return None
+        finally:
+            connection.close()
+        return Sample(
+            time=round(time.time(), 3),
+            view=status["view"],
+            finalized_height=status["finalized_height"],
+            durable_height=status["durable_height"],
+            missing_block_count=status["missing_block_count"],
+            is_voting=metrics["morrow_voting"] == "1",
+            is_ready=metrics["morrow_ready"] == "1",
+            offenders=status["offenders"],
+            resident_bytes=int(metrics["process_resident_memory_bytes"]),
+            descriptor_count=int(metrics["process_open_fds"]),
+        )
+
+    def wait_until_recovered(self, validators: list[int], timeout_seconds: float) -> list[Sample]:
+        """Waits until each of `validators` is ready, votes and holds its whole history."""
+        deadline = time.monotonic() + timeout_seconds
+        samples = []
+        for index in validators:
+            while not ((sample := self.fetch_sample(index)) and is_recovered(sample)):
+                if time.monotonic() > deadline:
+                    raise HarnessError(
+                        f"validator {index} did not recover within {timeout_seconds} s: {sample}"
+                    )
+                time.sleep(POLL_INTERVAL_SECONDS)
+            samples.append(sample)
+        return samples
+
+
+def is_recovered(sample: Sample) -> bool:
+    return sample["is_ready"] and sample["is_voting"] and sample["missing_block_count"] == 0
+
+
+def fetch_text(connection: http.client.HTTPConnection, path: str) -> str:
+    connection.request("GET", path)
+    response = connection.getresponse()
+    body = response.read().decode()
+    if response.status != http.client.OK:
+        raise http.client.HTTPException(f"{path} returned status {response.status}")
+    return body
+
+
+def parse_metrics(text: str) -> dict[str, str]:
+    pairs = (line.rpartition(" ") for line in text.splitlines() if not line.startswith("#"))
+    return {name: value for name, _, value in pairs}

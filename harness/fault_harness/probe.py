@@ -1,0 +1,92 @@
+"""A client that sends what `bench load` does not: conflicts, old ids and late retries."""
+
+import json
+import random
+import subprocess
+import tempfile
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event, Lock
+from typing import TextIO
+
+from .network import Network
+from .records import MAX_ID_LEAD_MS, HarnessError, Result, write_json_line
+
+SUBMIT_TIMEOUT_SECONDS = 8
+ROUND_INTERVAL_SECONDS = 0.5
+
+
+def create_id(created_ms: int) -> str:
+    """Returns a version 7 UUID whose creation time is `created_ms`."""
+    version, variant = 7 << 76, 2 << 62
+    return str(uuid.UUID(int=created_ms << 80 | version | variant | random.getrandbits(62)))
+
+
+class Probe:
+    """Submits through `morrow submit` and records every answer."""
+
+    def __init__(self, network: Network, trusted: list[int], key: Path, history: TextIO) -> None:
+        self._network = network
+        self._trusted = trusted
+        self._key = key
+        self._history = history
+        self._lock = Lock()
+        self._sent: list[tuple[str, int]] = []
+        command = [str(network.binary), "keygen", "--output", str(key), "--json"]
+        self._account = json.loads(subprocess.check_output(command))["public_key"]
+
+    def plan_round(self) -> list[tuple[str, int]]:
+        """Returns the (id, amount) pairs to submit concurrently."""
+        now_ms = int(time.time() * 1000)
+        oldest_ms = now_ms - self._network.genesis.transfer_lifetime_ms
+        contested_id = create_id(now_ms)
+        submissions = [
+            (contested_id, 1),
+            (contested_id, 2),
+            (create_id(oldest_ms - 60_000), 3),
+            # These two race with the ends of the id's range.
+            (create_id(oldest_ms + random.randrange(-1_000, 2_000)), 4),
+            (create_id(now_ms + MAX_ID_LEAD_MS + random.randrange(-1_000, 2_000)), 5),
+        ]
+        retries = random.sample(self._sent, min(3, len(self._sent)))
+        self._sent += submissions
+        return submissions + retries
+
+    def submit_transfer(self, submission: tuple[str, int]) -> None:
+        """Trusts one honest validator, so that a single false `expired` reaches the history."""
+        transfer_id, amount = submission
+        validator = random.choice(self._trusted)
+        command = [
+            *(str(self._network.binary), "submit", "--json", "--trust-validator"),
+            *("--directory", str(self._network.directory), "--validator", str(validator)),
+            *("--key", str(self._key), "--receiver", self._account, "--currency", "EUR"),
+            *("--id", transfer_id, "--amount", str(amount)),
+            *("--timeout", str(SUBMIT_TIMEOUT_SECONDS)),
+        ]
+        process = subprocess.run(command, capture_output=True, text=True, check=False)
+        if not process.stdout:
+            raise HarnessError(f"submit printed no result for {transfer_id}: {process.stderr}")
+        answer = json.loads(process.stdout)
+        # A conflict prints the other transfer's amount; the history holds the submitted one.
+        result = Result(
+            sender=self._account, id=transfer_id, amount=amount, status=answer["status"]
+        )
+        if "height" in answer:
+            result["height"], result["sequence"] = answer["height"], answer["sequence"]
+        with self._lock:
+            write_json_line(self._history, {**result, "validator": validator, "time": time.time()})
+
+
+def probe_network(network: Network, records: Path, byzantine: frozenset[int], stop: Event) -> None:
+    """Appends to `history-probe.jsonl` until `stop` is set."""
+    with (
+        tempfile.TemporaryDirectory() as key_directory,
+        (records / "history-probe.jsonl").open("a") as history,
+        ThreadPoolExecutor(8) as pool,
+    ):
+        key = Path(key_directory) / "account.key"
+        probe = Probe(network, network.list_validators(byzantine), key, history)
+        while not stop.wait(ROUND_INTERVAL_SECONDS):
+            list(pool.map(probe.submit_transfer, probe.plan_round()))

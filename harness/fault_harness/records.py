@@ -1,0 +1,113 @@
+"""The files of a record directory. Each has one writer, so directories merge by copying."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NotRequired, TextIO, TypedDict
+
+MAX_EXAMPLES_PER_RULE = 5
+# How far an id's creation time may be ahead of the block that orders it.
+MAX_ID_LEAD_MS = 30_000
+
+
+class HarnessError(Exception):
+    """A step could not run, so the record proves nothing."""
+
+
+class Result(TypedDict):
+    """What a client sent and got back: one line of `history-NAME.jsonl`."""
+
+    sender: str
+    id: str
+    amount: int
+    status: str
+    height: NotRequired[int]
+    sequence: NotRequired[int]
+
+
+class Header(TypedDict):
+    """One block of the reference log, without its transfers: one line of `headers.jsonl`."""
+
+    height: int
+    view: int
+    timestamp_ms: int
+    transfer_count: int
+
+
+class Block(TypedDict):
+    """One line of `blocks.jsonl`. A transfer is (sequence, sender, id, amount)."""
+
+    height: int
+    view: int
+    timestamp_ms: int
+    transfers: list[tuple[int, str, str, int]]
+
+
+class Sample(TypedDict):
+    """One line of `samples-I.jsonl`. `time` is in Unix seconds on the monitor's clock."""
+
+    time: float
+    view: int
+    finalized_height: int
+    durable_height: int
+    missing_block_count: int
+    is_voting: bool
+    is_ready: bool
+    offenders: list[int]
+    resident_bytes: int
+    descriptor_count: int
+
+
+class Fault(TypedDict):
+    """One line of `faults.jsonl`: `validators` were unavailable from `start` to `end`.
+
+    For a partition, `validators` are those outside the largest fully connected group.
+    """
+
+    name: str
+    validators: list[int]
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Genesis:
+    """The network parameters that the checks depend on."""
+
+    validator_count: int
+    transfer_lifetime_ms: int
+
+    @classmethod
+    def load(cls, directory: Path) -> "Genesis":
+        content = json.loads((directory / "genesis.json").read_text())
+        return cls(len(content["validators"]), content["parameters"]["transfer_lifetime_ms"])
+
+    @property
+    def max_faulty(self) -> int:
+        return (self.validator_count - 1) // 3
+
+
+@dataclass
+class Report:
+    """The violations by rule, a few examples of each, and the measured figures."""
+
+    violations: dict[str, int] = field(default_factory=dict)
+    examples: list[str] = field(default_factory=list)
+    figures: dict[str, object] = field(default_factory=dict)
+
+    def add_violation(self, rule: str, detail: str) -> None:
+        self.violations[rule] = self.violations.get(rule, 0) + 1
+        if self.violations[rule] <= MAX_EXAMPLES_PER_RULE:
+            self.examples.append(f"{rule}: {detail}")
+
+
+def read_json_lines(path: Path) -> Iterator[Any]:
+    with path.open() as file:
+        for line in file:
+            yield json.loads(line)
+
+
+def write_json_line(file: TextIO, value: object) -> None:
+    file.write(json.dumps(value, separators=(",", ":")) + "\n")
+    file.flush()
