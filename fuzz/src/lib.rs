@@ -51,3 +51,17 @@ pub fn apply_edits(valid: &[u8], edits: &[u8]) -> Vec<u8> {
     }
     bytes
 }
+
+/// The block builder of the storage tests.
+#[path = "../../crates/morrow-storage/tests/storage/chain.rs"]
+pub mod chain;
+
+/// Returns three certified blocks of the fixture's network, and the records that store them.
+pub fn create_chain() -> (chain::Chain, Vec<morrow_types::DataRecord>) {
+    let mut chain = chain::Chain::new(FIXTURE.network);
+    chain.dealing = Some(FIXTURE.dealing.clone());
+    let mut records = vec![chain.add_block(1_000)];
+    records.extend(chain.add_blocks(1, 2, 1_000));
+    records.extend(chain.add_blocks(1, 19, 400_000));
+    (chain, records)
+}

@@ -109,3 +109,33 @@ fn an_interrupted_initialization_is_whole_or_can_be_repeated() {
         assert_eq!(log, [LogRecord::VoteFloor(Some(View(0)))]);
     }
 }
+
+/// The first index file is created once, so this needs many more seeds than the long workload.
+#[test]
+fn a_manifest_never_becomes_durable_before_its_index_file() {
+    let options = Options {
+        manifest_interval_blocks: 1,
+        ..Options::default()
+    };
+    let mut chain = Chain::new(create_network());
+    let block = chain.add_block(1_000);
+    for (first_count, second_count) in (0..8).flat_map(|a| (0..24).map(move |b| (a, b))) {
+        let disk = create_disk();
+        let mut data_log = open_disk(&disk, options).unwrap().data_log;
+        data_log.append(&block).unwrap();
+        // The write, sync and watermark of the segment succeed.
+        disk.fail_operation(3 + first_count, DiskFault::Io);
+        assert!(data_log.sync().is_err());
+        disk.fail_operation(second_count, DiskFault::PowerCut);
+        drop(open_disk(&disk, options));
+        for seed in 0..32 {
+            let disk = disk.take_snapshot();
+            disk.lose_power(seed);
+            check_block(
+                &open_disk(&disk, options).unwrap().reader,
+                chain.get_block(1),
+            )
+            .unwrap();
+        }
+    }
+}

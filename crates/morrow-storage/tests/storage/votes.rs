@@ -1,7 +1,7 @@
 //! The vote log: torn tails, damage, pruning and failed syncs.
 
 use morrow_storage::{Disk, DiskFault, MemoryDisk, Options, StorageError};
-use morrow_types::{LogRecord, Subject, View};
+use morrow_types::{LogRecord, Subject, View, encode};
 
 use crate::chain::*;
 
@@ -31,12 +31,13 @@ fn write_log() -> (MemoryDisk, Vec<LogRecord>, Vec<u8>, Vec<u8>) {
     let disk = create_disk();
     let mut vote_log = open_disk(&disk, Options::default()).unwrap().vote_log;
     let mut files = Vec::new();
+    let get_frame_bytes = |record: &LogRecord| 13 + encode(record).len();
+    let mut used_bytes = WATERMARK.end + get_frame_bytes(&INITIAL_FLOOR);
     for record in create_view_records(1) {
         vote_log.append(&record).unwrap();
         vote_log.sync().unwrap();
-        let mut file = read_file(&disk, NAME);
-        file.truncate(u32::from_le_bytes(file[WATERMARK][..4].try_into().unwrap()) as usize);
-        files.push(file);
+        used_bytes += get_frame_bytes(&record);
+        files.push(read_file(&disk, NAME)[..used_bytes].to_vec());
     }
     let records = [&[INITIAL_FLOOR][..], &create_view_records(1)].concat();
     (disk, records, files.swap_remove(1), files.swap_remove(1))
