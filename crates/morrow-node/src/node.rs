@@ -139,6 +139,7 @@ impl Starter<'_> {
             blocks: opened.reader,
             inputs: inputs.clone(),
             metrics: metrics.clone(),
+            logged_damage: Arc::default(),
         };
         let (height_sender, stored_height) = watch::channel(reader.blocks.get_height());
         let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
@@ -185,11 +186,7 @@ impl Starter<'_> {
 
     fn create_mesh(&self, channel: Channel) -> Result<(Mesh, MeshHandle)> {
         let metrics = self.metrics.get_traffic_metrics(channel);
-        Ok(Mesh::new(
-            channel,
-            self.setup.network.validator_count,
-            metrics,
-        )?)
+        Ok(Mesh::new(channel, &self.setup.network, metrics)?)
     }
 
     fn spawn_connector(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use morrow_core::Status;
+use morrow_core::{PeerStatus, Status, VotingState};
 use morrow_types::Parameters;
 use parking_lot::Mutex;
 
@@ -31,6 +31,56 @@ impl Snapshot {
             _ if !self.status.is_caught_up => Some("the validator is catching up"),
             _ => None,
         }
+    }
+
+    /// Says which round lacks votes, and whose.
+    pub fn describe_missing_votes(&self, quorum: usize) -> String {
+        let status = &self.status;
+        let is_storing = status.finalized_height > status.durable_height;
+        let has_vote = |peer: &PeerStatus| {
+            if is_storing {
+                peer.has_stored
+            } else {
+                peer.has_voted
+            }
+        };
+        let peers = status.peers.iter().enumerate();
+        let missing: Vec<usize> = peers
+            .filter(|(_, peer)| !has_vote(peer))
+            .map(|(index, _)| index)
+            .collect();
+        let round = match is_storing {
+            true => format!("block {}", status.durable_height.plus(1)),
+            false => format!("view {}", status.view),
+        };
+        let vote_count = status.peers.len() - missing.len();
+        format!(
+            "{round} has {vote_count} of {quorum} required votes; missing validators: {missing:?}"
+        )
+    }
+
+    /// Says what a validator that does not vote is waiting for.
+    pub fn describe_abstention(&self) -> Option<String> {
+        Some(match self.status.voting {
+            VotingState::Voting => return None,
+            VotingState::Starting {
+                answer_count,
+                required_count,
+            } => format!(
+                "{answer_count} of {required_count} required peers have confirmed that the vote log is current"
+            ),
+            VotingState::Recovering {
+                answer_count,
+                required_count,
+            } => format!(
+                "the vote log was lost, and {answer_count} of {required_count} required peers with an intact one have answered"
+            ),
+            VotingState::Abstaining { floor } => {
+                format!(
+                    "an earlier run may have voted up to view {floor}, which the network has yet to pass"
+                )
+            }
+        })
     }
 
     pub fn is_ready(&self) -> bool {

@@ -25,6 +25,8 @@ const MAX_REQUEST_BYTES: usize = 16 * 1024;
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:";
 
 pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
+    let reporter = Arc::new(reporter);
+    tokio::spawn(reporter.clone().log_problems());
     let metrics = reporter.metrics.get_listener_metrics("http");
     let page = (
         [(CONTENT_SECURITY_POLICY, PAGE_POLICY)],
@@ -41,7 +43,7 @@ pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
         .route("/healthz", get(get_health))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
-        .with_state(Arc::new(reporter));
+        .with_state(reporter);
     let serve = move |socket| {
         let connection = http1::Builder::new()
             .keep_alive(false)

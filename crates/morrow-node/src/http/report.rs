@@ -1,6 +1,7 @@
 //! The validator's state, as JSON for the status page and as Prometheus gauges.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_core::{Status, VotingState};
 use morrow_types::{Genesis, Network};
@@ -13,6 +14,7 @@ use crate::peer::Registry;
 use crate::snapshot::{Snapshot, SnapshotCell};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+const PROBLEM_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Reporter {
     pub genesis: Genesis,
@@ -23,6 +25,23 @@ pub struct Reporter {
 }
 
 impl Reporter {
+    /// Logs what the validator is waiting for, while it is not ready or does not vote.
+    pub async fn log_problems(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(PROBLEM_LOG_INTERVAL).await;
+            let snapshot = self.snapshot.get();
+            if let Some(reason) = snapshot.describe_abstention() {
+                tracing::warn!(reason, "not voting");
+            }
+            if let Some(reason) = snapshot.get_unready_reason() {
+                let votes = self.describe_stall(&snapshot);
+                let status = &snapshot.status;
+                let (height, network_height) = (status.durable_height.0, status.network_height.0);
+                tracing::warn!(reason, height, network_height, votes, "not ready");
+            }
+        }
+    }
+
     pub fn create_report(&self) -> Value {
         let snapshot = self.snapshot.get();
         let members = self.network.iter_validators().zip(&self.genesis.validators);
@@ -43,6 +62,8 @@ impl Reporter {
             "key_origin": self.genesis.key_origin,
             "quorum": self.network.quorum,
             "unready_reason": snapshot.get_unready_reason(),
+            "stall": self.describe_stall(&snapshot),
+            "abstention": snapshot.describe_abstention(),
             "block_age_ms": snapshot.get_block_age().map(|age| age.as_millis() as u64),
             "transfer_count": self.metrics.transfers.get(),
             "receipt_count": histogram.get_sample_count(),
@@ -73,6 +94,13 @@ impl Reporter {
         registry.register(Box::new(info))?;
         let families = [registry.gather(), self.metrics.registry.gather()].concat();
         TextEncoder::new().encode_to_string(&families)
+    }
+
+    /// Votes say nothing about a validator that is ready or that the network is ahead of.
+    fn describe_stall(&self, snapshot: &Snapshot) -> Option<String> {
+        let is_behind = snapshot.status.network_height > snapshot.status.finalized_height;
+        (!snapshot.is_ready() && !is_behind)
+            .then(|| snapshot.describe_missing_votes(self.network.quorum))
     }
 
     /// Returns the name, help text and value of each gauge.

@@ -45,31 +45,14 @@ function findIndexes(items, predicate) {
   return items.flatMap((item, index) => (predicate(item, index) ? [index] : []));
 }
 
-function describeVoting(voting) {
-  const answers = `${voting.answer_count} of ${voting.required_count} required peers have answered`;
-  return {
-    starting: `Not voting yet: checking that the vote log is current. ${answers}.`,
-    recovering: `Not voting: the vote log was lost. ${answers}.`,
-    abstaining: `Not voting until the network passes view ${voting.floor}.`,
-  }[voting.state];
-}
-
-function describeMissingVotes({ status, quorum }) {
-  const isStoring = status.finalized_height > status.durable_height;
-  const missing = findIndexes(status.peers, (peer) => !(isStoring ? peer.has_stored : peer.has_voted));
-  const round = isStoring ? `Block ${status.durable_height + 1}` : `View ${status.view}`;
-  const votes = `${status.peers.length - missing.length} of ${quorum} required ${isStoring ? "stored " : ""}votes`;
-  return `${round} has ${votes}. Missing: ${missing.join(", ") || "none"}.`;
-}
-
 function getNotices(report) {
   const { status } = report;
   const twins = findIndexes(report.members, (member) => member.has_twin);
   return [
     report.unready_reason ? [`Not ready: ${report.unready_reason}.`, "bad"] : ["Ready.", "good"],
-    [report.unready_reason && status.network_height <= status.finalized_height && describeMissingVotes(report), "bad"],
+    [report.stall && `Stalled: ${report.stall}.`, "bad"],
     [status.has_twin && "Another process votes with this validator's key. Stop one of them.", "bad"],
-    [describeVoting(status.voting), "warning"],
+    [report.abstention && `Not voting: ${report.abstention}.`, "warning"],
     [status.network_height > status.durable_height + 1 && `The network is at height ${formatNumber(status.network_height)}.`, "warning"],
     [status.missing_block_count && `Older blocks to fetch or repair: ${formatNumber(status.missing_block_count)}.`, "warning"],
     [twins.length && `Validators whose key two processes use: ${twins.join(", ")}.`, "warning"],

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 
 use bytes::{Buf, Bytes};
 use morrow_types::Channel;
+use socket2::SockRef;
 use tokio_rustls::TlsStream;
 
 use super::frame::{FrameDecoder, FrameTooLong};
@@ -114,7 +115,7 @@ impl Link {
         if !self.tls.wants_write() {
             self.encrypt_queued_frames()?;
         }
-        match self.tls.write_tls(&mut self.socket) {
+        match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.is_write_blocked = true;
                 return Ok(false);
@@ -152,6 +153,26 @@ impl Link {
             byte_count -= frame.len();
             self.queue.pop_front();
         }
+        Ok(())
+    }
+}
+
+/// Writes with `send` and `sendmsg`, which skip the file layer that `writev` passes through.
+struct SocketWriter<'a>(&'a mio::net::TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match slices {
+            [slice] => self.write(slice),
+            _ => SockRef::from(self.0).send_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

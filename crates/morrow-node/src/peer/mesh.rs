@@ -11,53 +11,20 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use mio::{Events, Interest, Poll, Token};
 use morrow_core::Input;
-use morrow_types::{Channel, Message, ValidatorIndex, ValidatorSet};
+use morrow_types::{Channel, Message, Network, ValidatorIndex, ValidatorSet};
 
 use super::frame::{HEADER_BYTES, encode_frame};
 use super::handle::{Destination, MeshHandle};
+use super::limits::{MAX_TURN_BYTES, MESSAGE_COST, MeshLimits};
 use super::link::{Link, LinkError};
 use super::wakeup::Wakeup;
-use crate::MIB;
 use crate::metrics::TrafficMetrics;
 use crate::rate::RateLimiter;
 
 const WAKEUP_TOKEN: Token = Token(usize::MAX);
 
-/// A turn stops reading once it has read this much from all peers.
-const MAX_TURN_BYTES: usize = MIB;
 /// Messages from other threads that are not yet encoded. Every turn empties this queue.
 const MAX_HANDLE_MESSAGES: usize = 4096;
-/// The cost of handling one message, in bytes of the rate limit.
-const MESSAGE_COST: usize = 256;
-/// After input, the thread pauses this long per validator before it polls again. A vote round
-/// then costs a few wake-ups instead of one per vote.
-const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(10);
-/// A shorter pause costs a wake-up and saves none.
-const MIN_PAUSE: Duration = Duration::from_micros(200);
-
-/// The limits of one peer on one channel.
-struct PeerLimits {
-    read_bytes: usize,
-    queue_bytes: usize,
-    cost_per_second: usize,
-}
-
-impl PeerLimits {
-    fn new(channel: Channel, validator_count: usize) -> Self {
-        match channel {
-            Channel::Control => Self {
-                read_bytes: 8 * 1024,
-                queue_bytes: MIB,
-                cost_per_second: (128 * MIB / validator_count).min(8 * MIB),
-            },
-            Channel::Bulk => Self {
-                read_bytes: 128 * 1024,
-                queue_bytes: (256 * MIB / validator_count).clamp(4 * MIB, 32 * MIB),
-                cost_per_second: (4096 * MIB / validator_count).max(128 * MIB),
-            },
-        }
-    }
-}
 
 /// Peer indexes in first-in first-out order, each at most once.
 struct PeerQueue {
@@ -88,7 +55,7 @@ impl PeerQueue {
 
 pub struct Mesh {
     channel: Channel,
-    limits: PeerLimits,
+    limits: MeshLimits,
     poll: Poll,
     events: Events,
     wakeup: Arc<Wakeup>,
@@ -102,7 +69,6 @@ pub struct Mesh {
     /// Peers whose first malformed message was logged.
     logged_peers: ValidatorSet,
     read_buffer: Vec<u8>,
-    pause: Duration,
     pause_deadline: Option<Instant>,
     metrics: TrafficMetrics,
 }
@@ -110,9 +76,10 @@ pub struct Mesh {
 impl Mesh {
     pub fn new(
         channel: Channel,
-        validator_count: usize,
+        network: &Network,
         metrics: TrafficMetrics,
     ) -> io::Result<(Self, MeshHandle)> {
+        let validator_count = network.validator_count;
         let poll = Poll::new()?;
         let wakeup = Arc::new(Wakeup::new(poll.registry(), WAKEUP_TOKEN)?);
         let (links, new_links) = crossbeam_channel::bounded(2 * validator_count);
@@ -123,7 +90,7 @@ impl Mesh {
             wakeup: wakeup.clone(),
             dropped_messages: metrics.dropped_messages.clone(),
         };
-        let limits = PeerLimits::new(channel, validator_count);
+        let limits = MeshLimits::new(channel, network);
         let mesh = Self {
             channel,
             poll,
@@ -137,7 +104,6 @@ impl Mesh {
             writable: PeerQueue::new(validator_count),
             logged_peers: ValidatorSet::default(),
             read_buffer: vec![0; limits.read_bytes],
-            pause: PAUSE_PER_VALIDATOR * validator_count as u32,
             pause_deadline: None,
             limits,
             metrics,
@@ -187,8 +153,8 @@ impl Mesh {
                 break;
             }
         }
-        if turn_bytes > 0 && self.pause >= MIN_PAUSE {
-            self.pause_deadline = Some(now + self.pause);
+        if turn_bytes > 0 {
+            self.pause_deadline = self.limits.pause.map(|pause| now + pause);
         }
     }
 

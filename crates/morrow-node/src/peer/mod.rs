@@ -9,6 +9,7 @@ mod connector;
 mod frame;
 mod handle;
 mod handshake;
+mod limits;
 mod link;
 mod mesh;
 mod registry;

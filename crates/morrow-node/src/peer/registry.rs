@@ -26,6 +26,7 @@ struct PeerState {
     incarnation: Option<u64>,
     previous_incarnation: Option<u64>,
     has_twin: bool,
+    is_twin_logged: bool,
 }
 
 pub struct Registry {
@@ -128,9 +129,8 @@ impl PeerState {
         }
         let has_returned = self.previous_incarnation == Some(incarnation);
         self.previous_incarnation = self.incarnation.replace(incarnation);
-        let is_first_detection = has_returned && !self.has_twin;
         self.has_twin = has_returned;
-        is_first_detection
+        has_returned && !std::mem::replace(&mut self.is_twin_logged, true)
     }
 }
 

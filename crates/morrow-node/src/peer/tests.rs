@@ -49,9 +49,9 @@ impl TestNetwork {
 
     /// Starts validator `index`, which dials the validators in `addresses`.
     async fn start_endpoint(&self, index: u16, channel: Channel, addresses: &[String]) -> Endpoint {
-        let metrics = Metrics::new().unwrap();
+        let (metrics, network) = (Metrics::new().unwrap(), self.genesis.to_network());
         let [(control, control_handle), (bulk, bulk_handle)] = [Channel::Control, Channel::Bulk]
-            .map(|c| Mesh::new(c, VALIDATOR_COUNT, metrics.get_traffic_metrics(c)).unwrap());
+            .map(|c| Mesh::new(c, &network, metrics.get_traffic_metrics(c)).unwrap());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let connector = Connector {

@@ -50,6 +50,7 @@ pub fn spawn_data_log(
         blocks,
         inputs,
         metrics,
+        ..
     }: Reader,
     stored_height: watch::Sender<Height>,
 ) -> Result<LogThread<DataRecord>> {

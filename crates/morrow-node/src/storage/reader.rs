@@ -1,6 +1,7 @@
 //! Reads of stored blocks that report damage to the machine, and the periodic checks of the disk.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -22,6 +23,8 @@ pub struct Reader {
     pub blocks: BlockReader,
     pub inputs: InputSender,
     pub metrics: Arc<Metrics>,
+    /// Every read of a damaged block fails until its repair, but only the first is logged.
+    pub logged_damage: Arc<AtomicU64>,
 }
 
 impl Reader {
@@ -33,10 +36,12 @@ impl Reader {
         match operation(&self.blocks) {
             Ok(value) => return Some(value),
             Err(StorageError::Damaged(height)) => {
-                tracing::warn!(
-                    height = height.0,
-                    "stored block is damaged; fetching it again"
-                );
+                if self.logged_damage.swap(height.0, Ordering::Relaxed) != height.0 {
+                    tracing::warn!(
+                        height = height.0,
+                        "stored block is damaged; fetching it again"
+                    );
+                }
                 self.metrics.damaged_reads.inc();
                 self.inputs.send(Input::BlockDamaged(height));
             }

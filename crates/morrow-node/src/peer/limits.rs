@@ -1,0 +1,52 @@
+//! The sizes, rates and delays of a mesh, which depend on the number of validators.
+
+use std::time::Duration;
+
+use morrow_types::{Channel, Network};
+
+use crate::MIB;
+
+/// A turn stops reading once it has read this much from all peers.
+pub const MAX_TURN_BYTES: usize = MIB;
+/// The cost of handling one message, in bytes of the rate limit.
+pub const MESSAGE_COST: usize = 256;
+
+const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(20);
+/// A pause adds to each message delay, so it takes at most this fraction of Δ.
+const PAUSES_PER_DELAY_BOUND: u32 = 32;
+/// A shorter pause costs a wake-up and saves none.
+const MIN_PAUSE: Duration = Duration::from_micros(200);
+
+pub struct MeshLimits {
+    /// The size of one read from one peer.
+    pub read_bytes: usize,
+    /// The frames that await one peer.
+    pub queue_bytes: usize,
+    /// One peer's bytes plus [`MESSAGE_COST`] for each message. Above it, the peer is not read.
+    pub cost_per_second: usize,
+    /// The time between polls while messages arrive, so that one wake-up handles several.
+    pub pause: Option<Duration>,
+}
+
+impl MeshLimits {
+    pub fn new(channel: Channel, network: &Network) -> Self {
+        let count = network.validator_count;
+        let delay_bound = Duration::from_millis(network.parameters.delay_bound_ms);
+        let pause = (PAUSE_PER_VALIDATOR * count as u32).min(delay_bound / PAUSES_PER_DELAY_BOUND);
+        let pause = (pause >= MIN_PAUSE).then_some(pause);
+        match channel {
+            Channel::Control => Self {
+                read_bytes: 8 * 1024,
+                queue_bytes: MIB,
+                cost_per_second: (128 * MIB / count).min(8 * MIB),
+                pause,
+            },
+            Channel::Bulk => Self {
+                read_bytes: 128 * 1024,
+                queue_bytes: (256 * MIB / count).clamp(4 * MIB, 32 * MIB),
+                cost_per_second: (4096 * MIB / count).max(128 * MIB),
+                pause,
+            },
+        }
+    }
+}
