@@ -11,6 +11,7 @@ pub(crate) struct DuplicateWindow {
     groups: BTreeMap<u32, HashSet<[u8; 12], FixedState>>,
     /// Secret, so that a sender cannot choose keys that collide in a table.
     hash_seed: u64,
+    key_count: usize,
 }
 
 impl DuplicateWindow {
@@ -18,16 +19,17 @@ impl DuplicateWindow {
         Self {
             groups: BTreeMap::new(),
             hash_seed,
+            key_count: 0,
         }
     }
 
     /// Adds `key` and returns whether it was absent.
     pub fn insert(&mut self, key: &TransferKey) -> bool {
         let create_group = || HashSet::with_hasher(FixedState::with_seed(self.hash_seed));
-        self.groups
-            .entry(key.second)
-            .or_insert_with(create_group)
-            .insert(key.hash)
+        let group = self.groups.entry(key.second).or_insert_with(create_group);
+        let is_new = group.insert(key.hash);
+        self.key_count += usize::from(is_new);
+        is_new
     }
 
     pub fn extend(&mut self, keys: &[TransferKey]) {
@@ -45,11 +47,11 @@ impl DuplicateWindow {
             .first_entry()
             .filter(|entry| *entry.key() < oldest_second)
         {
-            entry.remove();
+            self.key_count -= entry.remove().len();
         }
     }
 
     pub fn get_key_count(&self) -> usize {
-        self.groups.values().map(HashSet::len).sum()
+        self.key_count
     }
 }
