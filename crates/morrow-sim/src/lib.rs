@@ -23,6 +23,7 @@ mod shrink;
 mod sweep;
 mod time;
 mod trace;
+mod twin;
 mod weakening;
 mod workload;
 

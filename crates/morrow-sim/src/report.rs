@@ -125,7 +125,6 @@ pub struct Counters {
     pub restarts: u64,
     /// Starts at which a validator found that it had lost state.
     pub state_losses: u64,
-    pub twin_detections: u64,
     pub invalid_shares: u64,
     /// By kind, the hostile actions that the adversary took.
     pub attacks: BTreeMap<&'static str, u64>,
@@ -147,7 +146,6 @@ impl Counters {
         self.unsynced_records += other.unsynced_records;
         self.restarts += other.restarts;
         self.state_losses += other.state_losses;
-        self.twin_detections += other.twin_detections;
         self.invalid_shares += other.invalid_shares;
         self.guarded_views += other.guarded_views;
         self.submissions += other.submissions;

@@ -118,8 +118,12 @@ impl Search {
             *duration_ms = (*duration_ms / 2).max(MIN_DURATION_MS).min(*duration_ms);
         }) {}
         self.try_change(|scenario| {
-            if let FaultKind::PowerLoss { after_steps } = &mut scenario.faults[index].kind {
-                *after_steps = None;
+            if let FaultKind::PowerLoss {
+                after_steps,
+                after_message,
+            } = &mut scenario.faults[index].kind
+            {
+                (*after_steps, *after_message) = (None, None);
             }
         });
     }

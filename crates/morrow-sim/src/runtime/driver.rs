@@ -11,7 +11,9 @@ use crate::check::find_missing_part;
 use crate::report::Promise;
 use crate::scenario::Role;
 use crate::time::{Micros, to_micros};
-use crate::trace::{Entry, SubjectText, describe_message, get_certificate_label};
+use crate::trace::{
+    Entry, SubjectText, describe_message, get_certificate_label, get_message_label,
+};
 
 impl World<'_, '_> {
     #[inline]
@@ -126,6 +128,7 @@ impl World<'_, '_> {
                     });
             }
         }
+        let awaited_label = (!self.message_cuts.is_empty()).then(|| get_message_label(&message));
         if copy_count > 0 {
             self.packets.insert(Packet {
                 message,
@@ -133,6 +136,9 @@ impl World<'_, '_> {
                 copy_count,
                 hash,
             });
+        }
+        if let Some(label) = awaited_label {
+            self.fire_message_cuts(process, label);
         }
     }
 
@@ -211,7 +217,6 @@ impl World<'_, '_> {
             .record(self.now, Some(process), Entry::Event, content, || {
                 describe_event(event)
             });
-        self.counters.twin_detections += u64::from(matches!(event, Event::TwinDetected { .. }));
         let state = &mut self.processes[usize::from(process)];
         match event {
             Event::EnteredView { view, .. } => state.view = *view,

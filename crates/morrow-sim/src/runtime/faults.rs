@@ -41,7 +41,12 @@ impl<'a> World<'a, '_> {
         let fault = self.get_fault(index);
         match fault.kind {
             FaultKind::PowerLoss {
+                after_message: Some(_),
+                ..
+            } => self.message_cuts.push(index),
+            FaultKind::PowerLoss {
                 after_steps: Some(step_count),
+                ..
             } => {
                 self.get_process(fault.validators[0]).armed_cut = Some((index, step_count));
             }
@@ -63,6 +68,22 @@ impl<'a> World<'a, '_> {
             Some((_, step_count)) => *step_count -= 1,
         }
         self.running[usize::from(process)].is_some()
+    }
+
+    /// Fires the power losses that wait for `process` to send a message of kind `label`.
+    #[cold]
+    pub(super) fn fire_message_cuts(&mut self, process: u16, label: &str) {
+        let faults = &self.scenario.faults;
+        let is_due = |index: &mut u32| {
+            let Fault {
+                kind, validators, ..
+            } = &faults[*index as usize];
+            matches!(kind, FaultKind::PowerLoss { after_message: Some(awaited), .. } if awaited == label)
+                && validators.contains(&process)
+        };
+        for index in self.message_cuts.extract_if(.., is_due).collect::<Vec<_>>() {
+            self.fire_fault(index);
+        }
     }
 
     fn fire_fault(&mut self, index: u32) {
@@ -138,7 +159,9 @@ impl<'a> World<'a, '_> {
         if !self.fired_faults[index as usize] {
             let armed_cut = &mut self.get_process(fault.validators[0]).armed_cut;
             armed_cut.take_if(|(armed_index, _)| *armed_index == index);
-            return;
+            return self
+                .message_cuts
+                .retain(|armed_index| *armed_index != index);
         }
         self.trace
             .record(self.now, None, Entry::Fault, index.into(), || {

@@ -12,6 +12,7 @@ use crate::random::derive_seed;
 use crate::scenario::Role;
 use crate::time::Micros;
 use crate::trace::Entry;
+use crate::twin::Twin;
 
 impl World<'_, '_> {
     /// Every process exists before any of them sends, so that no first message is lost.
@@ -109,9 +110,10 @@ impl World<'_, '_> {
         }
         let signer = self.keys.signers[state.validator.as_usize()].clone();
         let validator = Validator::new(config, signer, restored, now);
-        Box::new(match self.scenario.timing {
-            Some(timing) => validator.with_timing(timing),
-            None => validator,
-        })
+        let validator = validator.with_timing(self.scenario.timing.unwrap_or_default());
+        match state.role {
+            Role::Twin => Box::new(Twin(validator)),
+            _ => Box::new(validator),
+        }
     }
 }

@@ -130,6 +130,8 @@ struct World<'a, 'sink> {
     running: Vec<Option<ValidatorIndex>>,
     /// By fault index, whether the fault has stopped its processes.
     fired_faults: Vec<bool>,
+    /// The power losses that wait for a message, by fault index.
+    message_cuts: Vec<u32>,
     /// By fault index, one backup per validator of the fault.
     backups: BTreeMap<u32, Vec<MemoryDisk>>,
     clients: Clients<'a>,
@@ -172,6 +174,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             processes: processes.collect(),
             running: vec![None; scenario.count_processes()],
             fired_faults: vec![false; scenario.faults.len()],
+            message_cuts: Vec::new(),
             backups: BTreeMap::new(),
             clients: Clients::new(scenario, keys),
             checkers: Checkers::new(scenario, keys, keeps_timeline),

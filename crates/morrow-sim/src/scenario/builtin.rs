@@ -116,6 +116,9 @@ fn generate_twins(builder: &mut ScheduleBuilder) {
 
 fn generate_power_loss(builder: &mut ScheduleBuilder) {
     builder.enable_retries();
+    for kind in ["notarize", "notarize", "finalize"] {
+        builder.add_power_loss_after_vote(kind);
+    }
     builder.add_repeatedly(3_000, ScheduleBuilder::add_power_loss);
     builder.add_repeatedly(7_000, ScheduleBuilder::add_cluster_power_loss);
     builder.add_repeatedly(7_000, ScheduleBuilder::add_slow_disk);

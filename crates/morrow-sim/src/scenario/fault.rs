@@ -36,6 +36,9 @@ pub enum FaultKind {
         /// syncs and sends.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         after_steps: Option<u32>,
+        /// Delays the cut until any listed validator has sent a message of this kind.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        after_message: Option<String>,
     },
     /// The next write or sync fails, which stops the process.
     DiskError {},

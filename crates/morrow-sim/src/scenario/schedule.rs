@@ -15,6 +15,8 @@ const MAX_FAULT_PHASE_MS: u64 = 3_600_000;
 pub(super) struct ScheduleBuilder {
     pub scenario: Scenario,
     pub random: Rng,
+    /// The earliest start of a further fault.
+    start_ms: u64,
     fault_phase_ms: u64,
 }
 
@@ -24,6 +26,7 @@ impl ScheduleBuilder {
         Self {
             random: create_stream(scenario.seed, "schedule"),
             fault_phase_ms: (nominal_ms * FAULT_PHASE_PERCENT / 100).min(MAX_FAULT_PHASE_MS),
+            start_ms: 0,
             scenario,
         }
     }
@@ -97,14 +100,42 @@ impl ScheduleBuilder {
 
     pub fn add_power_loss(&mut self) {
         let after_steps = Some(self.random.u32(..30));
-        self.add_fault(FaultKind::PowerLoss { after_steps });
+        self.add_fault(FaultKind::PowerLoss {
+            after_steps,
+            after_message: None,
+        });
     }
 
     pub fn add_cluster_power_loss(&mut self) {
         let mut validators = self.scenario.list_honest();
         self.random.shuffle(&mut validators);
         let after_steps = Some(self.random.u32(..30));
-        self.push_fault(validators, FaultKind::PowerLoss { after_steps });
+        self.push_fault(
+            validators,
+            FaultKind::PowerLoss {
+                after_steps,
+                after_message: None,
+            },
+        );
+    }
+
+    /// Cuts the whole cluster's power just after the next vote of `kind`, before any peer has it.
+    /// Faults that are drawn later start after this one.
+    pub fn add_power_loss_after_vote(&mut self, kind: &str) {
+        // Longer than a block interval, so that such a vote is sent.
+        let (at_ms, duration_ms) = (self.start_ms + self.random.u64(500..900), 1_300);
+        let kind = FaultKind::PowerLoss {
+            after_steps: None,
+            after_message: Some(kind.to_owned()),
+        };
+        let validators = self.scenario.list_honest();
+        self.scenario.faults.push(Fault {
+            at_ms,
+            duration_ms,
+            validators,
+            kind,
+        });
+        self.start_ms = at_ms + duration_ms;
     }
 
     pub fn add_slow_disk(&mut self) {
@@ -182,7 +213,8 @@ impl ScheduleBuilder {
     fn draw_interval(&mut self) -> (u64, u64) {
         let max_duration_ms = [300, 2_000, 2_000, 7_000][self.random.usize(..4)];
         (
-            self.random.u64(..=self.fault_phase_ms),
+            self.random
+                .u64(self.start_ms..=self.fault_phase_ms.max(self.start_ms)),
             self.random.u64(20..max_duration_ms),
         )
     }

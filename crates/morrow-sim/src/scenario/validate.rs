@@ -178,6 +178,10 @@ impl Scenario {
                 let check_label = |label: &String| check_name("messages", label, &MESSAGE_LABELS);
                 link.messages.iter().try_for_each(check_label)
             }
+            FaultKind::PowerLoss {
+                after_message: Some(label),
+                ..
+            } => check_name("after_message", label, &MESSAGE_LABELS),
             FaultKind::Rollback { backup_age_ms, .. } => {
                 check_range("backup_age_ms", *backup_age_ms, 0..=fault.at_ms)
             }
