@@ -69,8 +69,13 @@ impl Adversary {
                 strategy.intercept_send(member, member.coalition.everyone, message);
             }
             Output::Event(event) => {
-                if let Event::EnteredView { view, leader, .. } = event {
-                    (member.view, member.leader) = (view, leader);
+                if let Event::EnteredView {
+                    view,
+                    leader,
+                    is_guarded,
+                } = event
+                {
+                    (member.view, member.leader, member.is_guarded) = (view, leader, is_guarded);
                 }
                 strategy.observe_event(member, &event);
                 member.outputs.push_back(Output::Event(event));

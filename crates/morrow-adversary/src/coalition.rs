@@ -13,6 +13,8 @@ type Counts = BTreeMap<&'static str, u64>;
 pub struct Coalition {
     pub(crate) behavior: Behavior,
     pub(crate) members: ValidatorSet,
+    /// Combines the members' private votes.
+    pub(crate) coordinator: ValidatorIndex,
     pub(crate) honest: ValidatorSet,
     pub(crate) everyone: ValidatorSet,
     counts: Mutex<Counts>,
@@ -30,6 +32,7 @@ impl Coalition {
         Self {
             behavior,
             members: select(true),
+            coordinator: members.iter().copied().min().unwrap_or_default(),
             honest: select(false),
             everyone: network.iter_validators().collect(),
             counts: Mutex::default(),

@@ -4,8 +4,8 @@
 //! it. A [`Behavior`] drops, delays, replaces and adds that validator's messages.
 //!
 //! Members of a [`Coalition`] coordinate in two ways. They derive each plan from public values, so
-//! that all pick the same one. And they send each other the votes that they withhold from everyone
-//! else, so that they hold certificates that no honest validator has. In the simulator that
+//! that all pick the same one. And they send one member the votes that they withhold from everyone
+//! else, so that it holds certificates that no honest validator has. In the simulator that
 //! exchange takes no time, which is equivalent to one party holding every member's key.
 //!
 //! An adversary is deterministic, and sees nothing but the messages that are sent to it.
@@ -13,8 +13,12 @@
 mod adversary;
 mod behaviors;
 mod coalition;
-#[expect(dead_code, reason = "the timing attacks use the delayed queue")]
+mod combiner;
+mod false_answers;
+mod lane;
 mod member;
+mod observers;
+mod withholding;
 
 pub use adversary::{MemberSetup, create_adversary};
 pub use behaviors::Behavior;

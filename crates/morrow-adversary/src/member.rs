@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use morrow_core::{Input, Now, Output, Timing};
-use morrow_crypto::{Forger, Verifier, hash_parts};
+use morrow_crypto::{Digest, Forger, Verifier, hash_parts};
 use morrow_types::{Message, Network, Subject, ValidatorIndex, ValidatorSet, View, Vote};
 
 use crate::{Coalition, MemberSetup};
@@ -22,9 +22,10 @@ pub(crate) struct Member {
     pub forger: Arc<dyn Forger>,
     pub verifier: Arc<dyn Verifier>,
     pub now: Now,
-    /// The wrapped validator's view. It can be ahead of the honest validators.
+    /// The wrapped validator's view.
     pub view: View,
     pub leader: ValidatorIndex,
+    pub is_guarded: bool,
     /// Private to this member.
     pub random: Rng,
     /// For the wrapped validator.
@@ -48,6 +49,7 @@ impl Member {
             now,
             view: View(0),
             leader: ValidatorIndex(0),
+            is_guarded: false,
             random: create_random(&[b"member", &setup.config.seed]),
             inputs: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -86,25 +88,60 @@ impl Member {
         honest.into_iter().take(count).collect()
     }
 
-    /// Returns the number of honest votes with which the coalition's votes make a quorum.
-    pub fn get_completing_count(&self) -> usize {
-        self.network
-            .quorum
-            .saturating_sub(self.coalition.members.len())
+    /// Picks one of `choices`, the same at every member.
+    pub fn draw_shared<T: Copy>(&self, purpose: &str, number: u64, choices: &[T]) -> T {
+        choices[self
+            .create_shared_random(purpose, number)
+            .usize(..choices.len())]
     }
 
-    pub fn sign_vote(&self, subject: Subject) -> Message {
+    /// Returns the colluders, and just enough honest validators to make a quorum with them.
+    /// None of the others can see a certificate unless the coalition releases it.
+    pub fn draw_minimal_quorum(&self, view: View) -> ValidatorSet {
+        let count = self
+            .network
+            .quorum
+            .saturating_sub(self.coalition.members.len());
+        let honest = self.draw_honest(view.0, count);
+        honest.iter().chain(self.coalition.members.iter()).collect()
+    }
+
+    pub fn draw_digest(&mut self) -> Digest {
+        Digest(std::array::from_fn(|_| self.random.u8(..)))
+    }
+
+    /// Returns the next multiple of the block interval, as a Unix time and as a monotonic time.
+    pub fn get_next_pace_time(&self) -> (u64, Duration) {
+        let interval_ms = self.network.parameters.block_interval_ms;
+        let unix_ms = (self.now.unix_ms + 1).next_multiple_of(interval_ms);
+        let wait = Duration::from_millis(unix_ms - self.now.unix_ms);
+        (unix_ms, self.now.monotonic + wait)
+    }
+
+    /// Makes the wrapped validator propose now, if it leads the current view.
+    pub fn force_proposal(&mut self) {
+        for from in self.coalition.honest.iter() {
+            let message = Message::Ready(self.view);
+            self.inputs.push_back(Input::Message { from, message });
+        }
+    }
+
+    pub fn sign_vote(&self, subject: Subject) -> Vote {
         let shares = Arc::new(self.forger.sign(&subject.to_vote_statement(&self.network)));
-        Message::Vote(Vote { subject, shares })
+        Vote { subject, shares }
+    }
+
+    pub fn send_to(&mut self, to: ValidatorIndex, message: Message) {
+        self.outputs.push_back(Output::Send { to, message });
     }
 
     pub fn send(&mut self, recipients: ValidatorSet, message: Message) {
         if recipients.len() == self.network.validator_count {
             return self.broadcast(message);
         }
-        for to in recipients.iter().filter(|to| *to != self.index) {
-            let message = message.clone();
-            self.outputs.push_back(Output::Send { to, message });
+        let index = self.index;
+        for to in recipients.iter().filter(|to| *to != index) {
+            self.send_to(to, message.clone());
         }
     }
 

@@ -1,5 +1,16 @@
 //! Protocol timings. `docs/protocol.md` derives each one.
 
+/// A view is guarded from this age, which is its distance to the highest finalized view.
+pub const GUARD_AGE: u64 = 4;
+
+/// Doubles `timeout` for each view of `age` above 5 and for every third rank, so that blocks still
+/// finalize when real delays exceed Δ. Ages 4 and 5 agree, because a late finalization can move a
+/// validator between them.
+pub fn scale_timeout(timeout: u32, age: u64, rank: u8) -> u32 {
+    let doubling_count = age.saturating_sub(GUARD_AGE + 1) + u64::from(rank / 3);
+    timeout.saturating_mul(1 << doubling_count.min(4))
+}
+
 /// The timings of consensus. Durations are in percent of Δ, the delay bound in genesis.
 ///
 /// A validator always uses the default. The simulator replaces single values to show what each

@@ -75,7 +75,7 @@ impl Strategy for Equivocate {
                 let Some((other, is_proposed)) = self.swap_digest(vote.subject) else {
                     return member.send(to, message);
                 };
-                let (subject, conflicting) = (vote.subject, member.sign_vote(other));
+                let (subject, conflicting) = (vote.subject, Message::Vote(member.sign_vote(other)));
                 member.count_action("conflicting-vote");
                 // Only a signer's first vote counts, so each half gets its own variant first.
                 if let Some(view) = subject.get_view().filter(|_| is_proposed) {
@@ -85,7 +85,10 @@ impl Strategy for Equivocate {
                 member.send(to, conflicting);
                 if let Subject::Finalize { view, .. } = subject {
                     member.count_action("nullify-after-finalize");
-                    member.send(to, member.sign_vote(Subject::Nullify { view }));
+                    member.send(
+                        to,
+                        Message::Vote(member.sign_vote(Subject::Nullify { view })),
+                    );
                 }
             }
             _ => member.send(to, message),

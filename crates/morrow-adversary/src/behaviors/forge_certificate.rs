@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use morrow_core::Event;
-use morrow_crypto::{CombinedSignature, Digest, ThresholdSignature};
+use morrow_crypto::{CombinedSignature, ThresholdSignature};
 use morrow_types::{Certificate, Height, Message, Subject, View};
 
 use super::Strategy;
@@ -45,7 +45,7 @@ fn forge_certificate(
         vote: identity,
         seed: Some(identity),
     };
-    let proposal = Digest(std::array::from_fn(|_| member.random.u8(..)));
+    let proposal = member.draw_digest();
     let (last_view, height, header) = (View(u64::MAX), Height(u64::MAX), proposal);
     let (action, subject, signature) = match member.random.u8(..8) {
         0 => (

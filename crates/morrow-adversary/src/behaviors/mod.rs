@@ -1,11 +1,19 @@
 //! The named behaviors, and the interface that each one implements.
 
+mod censor;
 mod equivocate;
+mod flood;
 mod forge_certificate;
 mod invalid_shares;
+mod mixed;
 mod offset_seed;
 mod offset_shares;
+mod overtake;
+mod replay_transfers;
 mod silent;
+mod split_guard;
+mod split_vote;
+mod withhold_batches;
 
 use std::time::Duration;
 
@@ -13,9 +21,15 @@ use morrow_core::Event;
 use morrow_types::{DurableBlock, Message, ValidatorIndex, ValidatorSet};
 use strum::{Display, EnumString, IntoStaticStr, VariantArray, VariantNames};
 
+use self::censor::Censor;
+use self::split_vote::SplitVote;
+use self::withhold_batches::WithholdBatches;
 use crate::member::Member;
 
 /// What the members of a coalition do.
+///
+/// `SplitVote`, `Censor` and `WithholdBatches` draw a tactic for each view. The variants that
+/// extend their names keep to one tactic, so that its cost can be measured alone.
 #[derive(
     Clone,
     Copy,
@@ -37,6 +51,24 @@ pub enum Behavior {
     OffsetSeed,
     ForgeCertificate,
     Equivocate,
+    SplitVote,
+    WithholdBatches,
+    Censor,
+    ReplayTransfers,
+    Flood,
+    Mixed,
+    Overtake,
+    SplitVoteSilent,
+    SplitVoteUnfinalized,
+    SplitVoteGuard,
+    CensorEmpty,
+    CensorBank,
+    CensorStale,
+    CensorLate,
+    CensorEarly,
+    CensorStall,
+    WithholdPartial,
+    WithholdScarce,
 }
 
 impl Behavior {
@@ -59,7 +91,43 @@ impl Behavior {
             Self::OffsetSeed => "f validators shift each certificate's seed until it elects them",
             Self::ForgeCertificate => "f validators send certificates that no quorum signed",
             Self::Equivocate => "f validators propose two blocks and cast conflicting votes",
+            Self::SplitVote => "f validators fail each of their views slowly, and attack the guard",
+            Self::WithholdBatches => {
+                "f validators withhold, fork and corrupt batches, and lie in reports"
+            }
+            Self::Censor => "f validators finalize blocks that leave transfers out",
+            Self::ReplayTransfers => "f validators repeat and alter other banks' transfers",
+            Self::Flood => "f validators send useless messages and false answers",
+            Self::Mixed => "f validators behave, then change their attack every 8 views",
+            Self::Overtake => "hostile leaders run views so fast that some validators skip them",
+            Self::SplitVoteSilent => "split-vote: leaders stay connected and propose nothing",
+            Self::SplitVoteUnfinalized => "split-vote: blocks are notarized and never finalized",
+            Self::SplitVoteGuard => "split-vote: every guarded view is attacked at its deadlines",
+            Self::CensorEmpty => "censor: empty blocks",
+            Self::CensorBank => "censor: blocks without the busiest bank",
+            Self::CensorStale => "censor: blocks with only the overdue batches",
+            Self::CensorLate => "censor: such blocks, just before the timeout",
+            Self::CensorEarly => "censor: such blocks, before the lanes flush",
+            Self::CensorStall => "censor: one such block, then silent leaders",
+            Self::WithholdPartial => "withhold-batches: long chains that a minimal quorum holds",
+            Self::WithholdScarce => "withhold-batches: long chains that one honest validator holds",
         }
+    }
+
+    /// Returns whether the attack aims at deadlines, and so is strongest if its links have no delay.
+    pub fn is_timed(self) -> bool {
+        use Behavior::*;
+        !matches!(
+            self,
+            Silent
+                | InvalidShares
+                | OffsetShares
+                | OffsetSeed
+                | ForgeCertificate
+                | Equivocate
+                | ReplayTransfers
+                | Flood
+        )
     }
 
     pub(crate) fn create_strategy(self) -> Box<dyn Strategy> {
@@ -70,6 +138,30 @@ impl Behavior {
             Self::OffsetSeed => Box::<offset_seed::OffsetSeed>::default(),
             Self::ForgeCertificate => Box::new(forge_certificate::ForgeCertificate),
             Self::Equivocate => Box::<equivocate::Equivocate>::default(),
+            Self::SplitVote => Box::new(SplitVote::new(split_vote::Tactic::ALL, 50)),
+            Self::WithholdBatches => Box::new(WithholdBatches::new(withhold_batches::Tactic::ALL)),
+            Self::Censor => Box::new(Censor::new(censor::Tactic::ALL)),
+            Self::ReplayTransfers => Box::<replay_transfers::ReplayTransfers>::default(),
+            Self::Flood => Box::<flood::Flood>::default(),
+            Self::Mixed => Box::<mixed::Mixed>::default(),
+            Self::Overtake => Box::<overtake::Overtake>::default(),
+            Self::SplitVoteSilent => Box::new(SplitVote::new(&[split_vote::Tactic::Silent], 0)),
+            Self::SplitVoteUnfinalized => {
+                Box::new(SplitVote::new(&[split_vote::Tactic::Unfinalized], 0))
+            }
+            Self::SplitVoteGuard => Box::new(SplitVote::new(split_vote::Tactic::ALL, 100)),
+            Self::CensorEmpty => Box::new(Censor::new(&[censor::Tactic::Empty])),
+            Self::CensorBank => Box::new(Censor::new(&[censor::Tactic::Bank])),
+            Self::CensorStale => Box::new(Censor::new(&[censor::Tactic::Stale])),
+            Self::CensorLate => Box::new(Censor::new(&[censor::Tactic::Late])),
+            Self::CensorEarly => Box::new(Censor::new(&[censor::Tactic::Early])),
+            Self::CensorStall => Box::new(Censor::new(&[censor::Tactic::Stall])),
+            Self::WithholdPartial => {
+                Box::new(WithholdBatches::new(&[withhold_batches::Tactic::Partial]))
+            }
+            Self::WithholdScarce => {
+                Box::new(WithholdBatches::new(&[withhold_batches::Tactic::Scarce]))
+            }
         }
     }
 }

@@ -8,51 +8,27 @@
 use std::sync::Arc;
 
 use morrow_core::{Input, elect_committee};
-use morrow_crypto::{CombinedSignature, ShareCollector};
+use morrow_crypto::CombinedSignature;
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, Vote};
 
 use super::Strategy;
-use crate::member::{Member, subtract_set};
+use crate::combiner::Combiner;
+use crate::member::Member;
 
 /// One member among 300 fails this many attempts with probability 1e-6.
 const MAX_OFFSET: i64 = 4_096;
 
 #[derive(Default)]
 pub(super) struct OffsetSeed {
-    round: Option<Round>,
-}
-
-/// The notarize votes of the latest view. The wrapped validator never sees them, because it must
-/// elect the same leader as the honest validators do.
-struct Round {
-    subject: Subject,
-    voters: ValidatorSet,
-    collector: ShareCollector,
+    /// Takes the notarize votes. The wrapped validator never sees them, because it must elect the
+    /// same leader as the honest validators do.
+    combiner: Combiner,
 }
 
 impl OffsetSeed {
     fn collect_vote(&mut self, member: &mut Member, signer: ValidatorIndex, vote: &Vote) {
-        let subject = vote.subject;
-        self.round
-            .take_if(|round| round.subject.get_view() < subject.get_view());
-        let round = self.round.get_or_insert_with(|| Round {
-            subject,
-            voters: ValidatorSet::default(),
-            collector: ShareCollector::new(
-                subject.to_vote_statement(&member.network),
-                member.network.quorum,
-            ),
-        });
-        if round.subject != subject || !round.voters.insert(signer) {
-            return;
-        }
-        round.collector.add(signer.0, vote.shares.clone(), false);
-        let entropy = std::array::from_fn(|_| member.random.u8(..));
-        if let Some(job) = round.collector.take_job(entropy)
-            && let outcome = member.verifier.check_shares(job)
-            && let Some(signature) = round.collector.complete(outcome).combined
-        {
-            release_notarization(member, Certificate { subject, signature });
+        if let Some(certificate) = self.combiner.collect_vote(member, signer, vote) {
+            release_notarization(member, certificate);
         }
     }
 }
@@ -82,9 +58,7 @@ impl Strategy for OffsetSeed {
                 self.collect_vote(member, member.index, vote);
             }
             Message::Propose { proposal, .. } => {
-                let voters = member.draw_honest(proposal.view.0, member.get_completing_count());
-                let excluded = subtract_set(member.coalition.honest, voters);
-                member.send(subtract_set(to, excluded), message);
+                member.send(member.draw_minimal_quorum(proposal.view), message);
             }
             _ => member.send(to, message),
         }
@@ -106,7 +80,7 @@ fn release_notarization(member: &mut Member, mut certificate: Certificate) {
     }
     if !is_steered {
         // Nothing is gained by keeping the view from ending.
-        member.broadcast(member.sign_vote(subject));
+        member.broadcast(Message::Vote(member.sign_vote(subject)));
     }
     if let Some(from) = member.coalition.honest.iter().next() {
         let message = Message::Certificate(Arc::new(certificate));

@@ -36,9 +36,7 @@ use crate::context::Context;
 use crate::election::elect_committee;
 use crate::fetch::Fetcher;
 use crate::lanes::{Lanes, Schedule};
-
-/// A view is guarded from this distance to the highest finalized view.
-const GUARD_AGE: u64 = 4;
+use crate::timing::{GUARD_AGE, scale_timeout};
 
 /// What is reset on entering a view.
 struct CurrentView {
@@ -273,12 +271,8 @@ impl Consensus {
         }
     }
 
-    /// Returns `percent` of Δ, doubled for each view of age above 5 and for every third rank, so
-    /// that blocks still finalize when real delays exceed Δ. Ages 4 and 5 agree, because a late
-    /// finalization can move a validator between them.
     fn scale_delay(&self, context: &Context, percent: u32, rank: u8) -> Duration {
-        let doubling_count = self.get_age().saturating_sub(GUARD_AGE + 1) + u64::from(rank / 3);
-        context.get_delay(percent) * (1 << doubling_count.min(4))
+        context.get_delay(scale_timeout(percent, self.get_age(), rank))
     }
 }
 

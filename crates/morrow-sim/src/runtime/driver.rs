@@ -92,7 +92,10 @@ impl World<'_, '_> {
     }
 
     fn send_message(&mut self, process: u16, to: Option<ValidatorIndex>, message: Message) {
-        if !self.take_step(process) {
+        let mut disabled = self.scenario.network.disabled_messages.iter();
+        let is_disabled = disabled.any(|label| label == get_message_label(&message))
+            && self.get_process(process).role == Role::Honest;
+        if is_disabled || !self.take_step(process) {
             return;
         }
         let (now, from) = (self.now, self.get_process(process).validator);

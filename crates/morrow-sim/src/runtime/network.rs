@@ -58,14 +58,29 @@ impl Links {
     pub fn new(scenario: &Scenario) -> Self {
         let network = &scenario.network;
         let process_count = scenario.count_processes();
-        let endpoints = (0..process_count as u16).map(|process| Endpoint {
-            site: (usize::from(process) % network.round_trip_ms.len()) as u8,
-            is_colluder: scenario.byzantine.contains(&process),
+        // One more site, with no delay to any other, is for an adversary that is everywhere.
+        let site_count = network.round_trip_ms.len();
+        let endpoints = (0..process_count as u16).map(|process| {
+            let is_colluder = scenario.byzantine.contains(&process);
+            let site = match is_colluder && network.is_adversary_everywhere {
+                true => site_count,
+                false => usize::from(process) % site_count,
+            };
+            Endpoint {
+                site: site as u8,
+                is_colluder,
+            }
         });
-        let to_delays = |row: &Vec<u64>| row.iter().map(|ms| ms * MILLISECOND / 2).collect();
+        let to_delays = |row: &Vec<u64>| {
+            row.iter()
+                .map(|ms| ms * MILLISECOND / 2)
+                .chain([0])
+                .collect()
+        };
+        let delays = network.round_trip_ms.iter().map(to_delays);
         Self {
             endpoints: endpoints.collect(),
-            delays: network.round_trip_ms.iter().map(to_delays).collect(),
+            delays: delays.chain([vec![0; site_count + 1]]).collect(),
             jitter_us: network.jitter_us,
             bandwidth_mbit_s: network.bandwidth_mbit_s,
             egress_free_ns: vec![[0; 2]; process_count],

@@ -1,5 +1,6 @@
 //! The named scenarios. The seed picks the faulty validators and the fault schedule.
 
+use morrow_adversary::Behavior;
 use morrow_types::{MAX_MEMO_BYTES, get_fault_count};
 use serde::Serialize;
 
@@ -92,6 +93,8 @@ impl Scenario {
             Some((_, _, generate)) => generate(&mut builder),
             None => {
                 builder.scenario.behavior = Some(name.to_owned());
+                builder.scenario.network.is_adversary_everywhere =
+                    name.parse().is_ok_and(Behavior::is_timed);
                 builder.scenario.byzantine = builder.draw_honest(get_fault_count(validators));
             }
         }

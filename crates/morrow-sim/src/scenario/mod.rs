@@ -110,6 +110,11 @@ pub struct NetworkSettings {
     pub jitter_us: u64,
     /// Each validator's egress rate, per channel.
     pub bandwidth_mbit_s: u64,
+    /// Gives the Byzantine validators a presence at every site: their links have no delay.
+    pub is_adversary_everywhere: bool,
+    /// The message kinds that no honest validator ever sends, to show that each one is needed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub disabled_messages: Vec<String>,
 }
 
 /// The hardware of an honest validator.
@@ -188,6 +193,8 @@ impl Default for NetworkSettings {
             round_trip_ms: vec![vec![1, 30, 60], vec![30, 1, 80], vec![60, 80, 1]],
             jitter_us: 1_000,
             bandwidth_mbit_s: 1_000,
+            is_adversary_everywhere: false,
+            disabled_messages: Vec::new(),
         }
     }
 }

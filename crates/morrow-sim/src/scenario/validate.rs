@@ -112,6 +112,9 @@ impl Scenario {
             row.iter()
                 .try_for_each(|ms| check_range("round_trip_ms", *ms, 0..=60_000))?;
         }
+        for label in &self.network.disabled_messages {
+            check_name("disabled_messages", label, &MESSAGE_LABELS)?;
+        }
         check_range("jitter_us", self.network.jitter_us, 0..=10_000_000)?;
         check_range(
             "bandwidth_mbit_s",

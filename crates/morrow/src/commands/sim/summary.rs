@@ -71,6 +71,7 @@ pub fn print_counters(counters: &Counters) -> anyhow::Result<()> {
     print_row("messages", messages)?;
     print_row("outcomes", format_counts(&counters.answers))?;
     print_row("faults", format_counts(&counters.faults))?;
+    print_row("attacks", format_counts(&counters.attacks))?;
     print_row("offenses", format_counts(&counters.offenses))?;
     print_row("guarded views", counters.guarded_views)
 }

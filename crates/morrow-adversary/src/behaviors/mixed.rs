@@ -1,0 +1,80 @@
+//! `mixed`: the members behave until they strike, and change their attack every few views. In some
+//! phases each member runs another one.
+
+use std::time::Duration;
+
+use morrow_core::Event;
+use morrow_types::{DurableBlock, Message, ValidatorIndex, ValidatorSet};
+
+use super::{Behavior, Strategy};
+use crate::member::Member;
+
+/// Long enough for a muted validator to take the members to be inactive.
+const PHASE_VIEW_COUNT: u64 = 8;
+
+struct Honest;
+
+impl Strategy for Honest {}
+
+pub(super) struct Mixed {
+    phase: u64,
+    strategy: Box<dyn Strategy>,
+}
+
+impl Default for Mixed {
+    fn default() -> Self {
+        Self {
+            phase: 0,
+            strategy: Box::new(Honest),
+        }
+    }
+}
+
+fn draw_behavior(member: &mut Member, phase: u64) -> Option<Behavior> {
+    // A silent member's validator would never enter the next phase.
+    let is_usable = |behavior: &Behavior| !matches!(behavior, Behavior::Mixed | Behavior::Silent);
+    let behaviors: Vec<_> = Behavior::ALL.iter().copied().filter(is_usable).collect();
+    let mut random = member.create_shared_random("mixed", phase);
+    match random.u8(..8) {
+        0 if phase > 1 => None,
+        1 | 2 => member.random.choice(behaviors),
+        _ => random.choice(behaviors),
+    }
+}
+
+impl Strategy for Mixed {
+    fn intercept_receive(
+        &mut self,
+        member: &mut Member,
+        from: ValidatorIndex,
+        message: &Message,
+    ) -> bool {
+        self.strategy.intercept_receive(member, from, message)
+    }
+
+    fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        self.strategy.intercept_send(member, to, message);
+    }
+
+    fn observe_event(&mut self, member: &mut Member, event: &Event) {
+        let phase = member.view.0 / PHASE_VIEW_COUNT;
+        if std::mem::replace(&mut self.phase, phase) != phase {
+            member.count_action("changed-behavior");
+            let behavior = draw_behavior(member, phase);
+            self.strategy = behavior.map_or(Box::new(Honest), Behavior::create_strategy);
+        }
+        self.strategy.observe_event(member, event);
+    }
+
+    fn observe_block(&mut self, member: &mut Member, block: &DurableBlock) {
+        self.strategy.observe_block(member, block);
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.strategy.get_deadline()
+    }
+
+    fn handle_deadline(&mut self, member: &mut Member) {
+        self.strategy.handle_deadline(member);
+    }
+}

@@ -1,0 +1,233 @@
+//! `withhold-batches`: hostile lanes get data ordered that many validators lack, and the members
+//! claim to hold it and never serve it. No receipt is issued until every honest validator has it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_core::{Event, encode_fragments};
+use morrow_types::{
+    Batch, BatchId, DurableBlock, MerkleTree, Message, Proposal, ValidatorIndex, ValidatorSet,
+    hash_leaf,
+};
+
+use super::Strategy;
+use crate::false_answers::FalseAnswers;
+use crate::lane::{HostileLane, alter_amount};
+use crate::member::{Member, subtract_set};
+use crate::withholding::Withholding;
+
+/// Just below what a validator accepts of a lane before a quorum reports it. Each batch names only
+/// its parent, so a naive fetch takes one round trip for each.
+const CHAIN_LENGTH: usize = 60;
+/// How long before the pace time a chain is sent, in percent of Δ: just in time for the leader.
+const CHAIN_LEAD: u32 = 70;
+/// How long a leader waits for the reports of its scarce chain, in percent of Δ.
+const REPORT_WAIT: u32 = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tactic {
+    /// A long chain goes to a minimal quorum, so that an honest leader orders it.
+    Partial,
+    /// A hostile leader orders a long chain that one honest validator holds.
+    Scarce,
+    /// Each half of the validators gets another batch for the same index.
+    Fork,
+    /// A hostile leader proposes a batch that every member reports and nobody holds.
+    Missing,
+    /// A batch has an invalid signature.
+    Invalid,
+    /// The fragments under one root are not the encoding of one batch.
+    Fragments,
+}
+
+impl Tactic {
+    pub const ALL: &[Self] = &[
+        Self::Partial,
+        Self::Scarce,
+        Self::Fork,
+        Self::Missing,
+        Self::Invalid,
+        Self::Fragments,
+    ];
+}
+
+pub(super) struct WithholdBatches {
+    tactics: &'static [Tactic],
+    withholding: Withholding,
+    lane: HostileLane,
+    answers: FalseAnswers,
+    deadline: Duration,
+}
+
+impl WithholdBatches {
+    pub fn new(tactics: &'static [Tactic]) -> Self {
+        Self {
+            tactics,
+            withholding: Withholding::default(),
+            lane: HostileLane::default(),
+            answers: FalseAnswers::default(),
+            deadline: Duration::MAX,
+        }
+    }
+
+    fn draw_tactic(&self, member: &Member) -> Tactic {
+        member.draw_shared("withhold-batches", member.view.0, self.tactics)
+    }
+
+    /// Sends a new chain to the honest validators among `holders`, and has every member report it.
+    fn send_chain(&self, member: &mut Member, holders: ValidatorSet, length: usize) -> BatchId {
+        let contents: Vec<_> = (0..length)
+            .map(|_| self.lane.draw_transfers(member, 1))
+            .collect();
+        let chain = self.lane.create_chain(member, contents);
+        let (holders, tip) = (
+            subtract_set(holders, member.coalition.members),
+            chain[length - 1].id,
+        );
+        for batch in chain {
+            member.send(holders, Message::Batch(batch));
+        }
+        report_falsely(member, tip);
+        tip
+    }
+
+    fn send_proposal(&self, member: &mut Member, rank: u8, mut proposal: Arc<Proposal>) {
+        let tip = match self.draw_tactic(member) {
+            Tactic::Scarce => {
+                member.count_action("scarce-chain");
+                self.send_chain(member, member.draw_honest(member.view.0, 1), CHAIN_LENGTH)
+            }
+            Tactic::Missing => {
+                let digest = member.draw_digest();
+                let tip = self.lane.get_missing_tip(member, digest);
+                member.count_action("missing-batch");
+                report_falsely(member, tip);
+                tip
+            }
+            _ => return member.broadcast(Message::Propose { rank, proposal }),
+        };
+        let cut = &mut Arc::make_mut(&mut proposal).cut;
+        cut.retain(|other| other.lane != tip.lane);
+        cut.insert(cut.partition_point(|other| other.lane < tip.lane), tip);
+        let time = member.now.monotonic + member.get_delay(REPORT_WAIT);
+        member.send_at(
+            time,
+            member.coalition.everyone,
+            Message::Propose { rank, proposal },
+        );
+    }
+}
+
+/// Each member that gets this report repeats it.
+fn report_falsely(member: &mut Member, tip: BatchId) {
+    member.count_action("false-report");
+    member.broadcast(Message::Report([tip].into()));
+}
+
+/// Half of the shards come from each of two batches, so a validator decodes either or neither.
+fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()> {
+    let [first, second] = batches.map(|batch| encode_fragments(&member.network, batch));
+    let mut fragments = first?;
+    for (fragment, other) in fragments
+        .iter_mut()
+        .zip(second?)
+        .skip(member.network.quorum)
+    {
+        fragment.data = other.data;
+    }
+    let tree = MerkleTree::new(
+        fragments
+            .iter()
+            .map(|fragment| hash_leaf(&fragment.data))
+            .collect(),
+    );
+    for mut fragment in fragments {
+        let to = fragment.index;
+        (fragment.root, fragment.path) = (tree.get_root(), tree.get_path(to.as_usize()));
+        match to == member.index {
+            true => member.broadcast(Message::Fragment(Arc::new(fragment))),
+            false => member.send_to(to, Message::Fragment(Arc::new(fragment))),
+        }
+    }
+    Some(())
+}
+
+impl Strategy for WithholdBatches {
+    fn intercept_receive(
+        &mut self,
+        member: &mut Member,
+        from: ValidatorIndex,
+        message: &Message,
+    ) -> bool {
+        if let Message::Report(ids) = message
+            && member.is_colluder(from)
+        {
+            if ids.iter().all(|id| id.lane == from) {
+                member.broadcast(message.clone());
+            }
+            return false;
+        }
+        // A false answer exposes its sender, whereas silence costs the peer a timeout.
+        let is_answered = self.tactics.len() > 1
+            && member.index == member.coalition.coordinator
+            && self.answers.answer_request(member, from, message);
+        !is_answered && Withholding::is_passed(member, from, message)
+    }
+
+    fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        match message {
+            Message::Propose { rank, proposal } => self.send_proposal(member, rank, proposal),
+            _ => self.withholding.filter_send(member, to, message),
+        }
+    }
+
+    fn observe_event(&mut self, member: &mut Member, event: &Event) {
+        if let Event::EnteredView { view, .. } = event {
+            let members: Vec<_> = member.coalition.members.iter().collect();
+            if member.draw_shared("lane", view.0, &members) == member.index {
+                self.deadline = member
+                    .get_next_pace_time()
+                    .1
+                    .saturating_sub(member.get_delay(CHAIN_LEAD));
+            }
+        }
+    }
+
+    fn observe_block(&mut self, member: &mut Member, block: &DurableBlock) {
+        self.lane.observe_block(member, block);
+        self.answers.observe_block(block);
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    fn handle_deadline(&mut self, member: &mut Member) {
+        self.deadline = Duration::MAX;
+        let quorum = member.draw_minimal_quorum(member.view);
+        let transfers = self.lane.draw_transfers(member, 3);
+        match self.draw_tactic(member) {
+            Tactic::Partial => {
+                member.count_action("partial-chain");
+                self.send_chain(member, quorum, CHAIN_LENGTH);
+            }
+            Tactic::Fork => {
+                member.count_action("forked-lane");
+                self.send_chain(member, quorum, 2);
+                self.send_chain(member, subtract_set(member.coalition.honest, quorum), 3);
+            }
+            Tactic::Invalid => {
+                let batch = self.lane.create_batch(member, alter_amount(&transfers));
+                member.count_action("invalid-batch");
+                report_falsely(member, batch.id);
+                member.send(member.coalition.honest, Message::Batch(batch));
+            }
+            Tactic::Fragments => {
+                let batches = [(); 2].map(|()| self.lane.create_batch(member, transfers.clone()));
+                member.count_action("inconsistent-fragments");
+                send_mixed_fragments(member, [&batches[0], &batches[1]]);
+            }
+            Tactic::Scarce | Tactic::Missing => {}
+        }
+    }
+}

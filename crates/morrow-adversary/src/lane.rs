@@ -1,0 +1,83 @@
+//! A member's own lane, filled with copies of other banks' validly signed transfers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use morrow_crypto::Digest;
+use morrow_types::{Batch, BatchId, DurableBlock, HashedBatch, Transfer, TransferList};
+
+use crate::member::Member;
+
+/// How many transfers are kept of the oldest ones, and how many of the latest.
+const KEPT_TRANSFER_COUNT: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct HostileLane {
+    /// The oldest transfers stay, so that some are past their lifetime.
+    transfers: VecDeque<Transfer>,
+    ordered_index: u64,
+}
+
+impl HostileLane {
+    pub fn observe_block(&mut self, member: &Member, block: &DurableBlock) {
+        self.ordered_index = block.lane_indexes[member.index.as_usize()];
+        for transfer in block.body.iter().take(KEPT_TRANSFER_COUNT / 4) {
+            if self.transfers.len() == 2 * KEPT_TRANSFER_COUNT {
+                self.transfers.remove(KEPT_TRANSFER_COUNT);
+            }
+            // A copy of the bytes, which frees the block's buffer.
+            let bytes = transfer.as_bytes().to_vec();
+            self.transfers.extend(Transfer::decode(bytes.into()));
+        }
+    }
+
+    /// Draws `count` ordered transfers, with repetition. It is empty before the first one is seen.
+    pub fn draw_transfers(&self, member: &mut Member, count: usize) -> TransferList {
+        let draws = (0..count).filter_map(|_| member.random.choice(&self.transfers));
+        draws.map(Transfer::to_ref).collect()
+    }
+
+    /// Returns a chain with one batch per entry of `contents`, from the lane's ordered index on.
+    /// Its first parent is random, so each call forks the lane.
+    pub fn create_chain(
+        &self,
+        member: &mut Member,
+        contents: impl IntoIterator<Item = TransferList>,
+    ) -> Vec<Arc<Batch>> {
+        let mut parent = BatchId {
+            lane: member.index,
+            index: self.ordered_index,
+            digest: member.draw_digest(),
+        };
+        let append = |transfers| {
+            let batch = HashedBatch::new(parent.lane, parent.index + 1, parent.digest, transfers);
+            parent = batch.batch.id;
+            batch.batch
+        };
+        contents.into_iter().map(append).collect()
+    }
+
+    pub fn create_batch(&self, member: &mut Member, transfers: TransferList) -> Arc<Batch> {
+        self.create_chain(member, [transfers]).remove(0)
+    }
+
+    /// Returns the id of a batch that nobody holds.
+    pub fn get_missing_tip(&self, member: &Member, digest: Digest) -> BatchId {
+        BatchId {
+            lane: member.index,
+            index: self.ordered_index + 1,
+            digest,
+        }
+    }
+}
+
+/// Changes the amount of the first transfer, which invalidates its signature.
+pub(crate) fn alter_amount(transfers: &TransferList) -> TransferList {
+    /// After the id, the sender and the receiver.
+    const AMOUNT_OFFSET: usize = 16 + 32 + 32;
+    let mut bytes = transfers.as_bytes().to_vec();
+    if let Some(byte) = bytes.get_mut(AMOUNT_OFFSET + 1) {
+        *byte ^= 1;
+    }
+    TransferList::decode(bytes.into()).unwrap_or_default()
+}

@@ -1,0 +1,91 @@
+//! Estimates of the honest validators' timers, from the messages that they broadcast.
+//!
+//! They assume that the adversary's own links are fast. An honest validator sees the same messages
+//! later, so an attack that aims at an estimated deadline arrives just before the real one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet, View};
+
+use crate::member::Member;
+
+/// Finds the start of the view timeout.
+#[derive(Default)]
+pub(crate) struct TimeoutObserver {
+    /// The latest view that each honest validator has announced.
+    announced: BTreeMap<ValidatorIndex, View>,
+    started: (View, Duration),
+}
+
+impl TimeoutObserver {
+    pub fn observe_message(&mut self, member: &Member, from: ValidatorIndex, message: &Message) {
+        if let Message::Ready(view) = message
+            && !member.is_colluder(from)
+        {
+            self.announced.insert(from, *view);
+            self.update_start(member);
+        }
+    }
+
+    /// Call on entering a view too, because `Ready` can precede it.
+    pub fn update_start(&mut self, member: &Member) {
+        let ready = self.announced.values().filter(|view| **view >= member.view);
+        if self.started.0 < member.view && ready.count() >= member.network.quorum {
+            self.started = (member.view, member.now.monotonic);
+        }
+    }
+
+    /// Returns when the timeout of `view` started, if it is the latest one that has.
+    pub fn get_start(&self, view: View) -> Option<Duration> {
+        (self.started.0 == view).then_some(self.started.1)
+    }
+}
+
+/// Finds when honest validators see each unordered batch as available.
+#[derive(Default)]
+pub(crate) struct TipObserver {
+    tips: BTreeMap<BatchId, Reports>,
+}
+
+#[derive(Default)]
+struct Reports {
+    reporters: ValidatorSet,
+    /// When the latest reporter was added.
+    added_at: Duration,
+    /// A leader gets a report ahead of the broadcast, so the second copy is the one that counts.
+    broadcast_at: Duration,
+}
+
+impl TipObserver {
+    pub fn observe_message(&mut self, member: &Member, from: ValidatorIndex, message: &Message) {
+        let Message::Report(ids) = message else {
+            return;
+        };
+        let now = member.now.monotonic;
+        for id in ids.iter().filter(|_| !member.is_colluder(from)) {
+            let reports = self.tips.entry(*id).or_default();
+            if reports.reporters.len() < member.network.quorum && reports.reporters.insert(from) {
+                reports.added_at = now;
+            }
+            if now <= reports.added_at + member.get_delay(300) {
+                reports.broadcast_at = now;
+            }
+        }
+    }
+
+    pub fn remove_ordered(&mut self, lane_indexes: &[u64]) {
+        let get_ordered = |id: &BatchId| lane_indexes.get(id.lane.as_usize()).copied();
+        self.tips
+            .retain(|id, _| get_ordered(id).is_some_and(|index| id.index > index));
+    }
+
+    /// Returns the cut of the tips that were available at `time`.
+    pub fn build_cut(&self, member: &Member, time: Duration) -> Vec<BatchId> {
+        let available = self.tips.iter().filter(|(_, reports)| {
+            reports.reporters.len() >= member.network.quorum && reports.broadcast_at <= time
+        });
+        let highest: BTreeMap<_, _> = available.map(|(id, _)| (id.lane, *id)).collect();
+        highest.into_values().collect()
+    }
+}

@@ -1,0 +1,63 @@
+//! The base of the timing and lane attacks: a member that looks alive and helps nobody.
+//!
+//! It sends no vote, certificate, `Ready`, report, batch or answer. Every quorum then needs every
+//! honest validator, so the slowest one sets the pace and one early nullify blocks a finalization.
+
+use std::time::Duration;
+
+use morrow_types::{Height, Message, Progress, ValidatorIndex, ValidatorSet, View};
+
+use crate::member::{Member, subtract_set};
+
+/// The wrapped validator broadcasts at least once per heartbeat period, and a validator counts as
+/// inactive after two periods.
+const HEARTBEAT_GAP: Duration = Duration::from_millis(700);
+
+#[derive(Default)]
+pub(crate) struct Withholding {
+    /// The honest validators that hear nothing at all, and so take the member to be inactive.
+    pub muted: ValidatorSet,
+    heartbeat_at: Duration,
+}
+
+impl Withholding {
+    /// Returns whether the wrapped validator gets `message`. It follows the certificates that
+    /// honest validators forward, so that it never knows more than they do.
+    pub fn is_passed(member: &Member, from: ValidatorIndex, message: &Message) -> bool {
+        match message {
+            Message::Vote(_) => false,
+            Message::GetBlock { .. } => member.is_colluder(from),
+            _ => true,
+        }
+    }
+
+    /// Sends only the wrapped validator's requests, and its answers to colluders.
+    pub fn filter_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        match message {
+            Message::GetCertificates { .. }
+            | Message::GetProposal { .. }
+            | Message::GetBatch(_)
+            | Message::GetBlock { .. }
+            | Message::RestartQuery { .. } => return member.send(self.exclude_muted(to), message),
+            _ if to.len() == 1 => return member.send_privately(to, message),
+            Message::Vote(_) => member.count_action("withheld-vote"),
+            Message::Ready(_) => member.count_action("withheld-ready"),
+            Message::Report(_) => member.count_action("withheld-report"),
+            _ => {}
+        }
+        if member.now.monotonic >= self.heartbeat_at {
+            self.heartbeat_at = member.now.monotonic + HEARTBEAT_GAP;
+            // Only a certificate may move a peer's target, whatever a heartbeat claims.
+            let progress = Progress {
+                view: View(u64::MAX),
+                finalized_view: View(u64::MAX),
+                durable_height: Height(u64::MAX),
+            };
+            member.send(self.exclude_muted(to), Message::Heartbeat(progress));
+        }
+    }
+
+    pub fn exclude_muted(&self, recipients: ValidatorSet) -> ValidatorSet {
+        subtract_set(recipients, self.muted)
+    }
+}
