@@ -31,6 +31,8 @@ pub struct Timing {
     pub strict_interval_count: u32,
     /// A block restarts the pace only if it orders every tip that was available for this long.
     pub overdue_age: u32,
+    /// From entering a view of age 5 or more to its rank 0: entry skew and the finalize votes.
+    pub guard_start_delay: u32,
     /// From entering a rank of a guarded view to the last moment to vote for its candidate.
     pub guard_vote_window: u32,
     /// From entering a rank to closing it: the vote window, plus entry skew, plus one delay.
@@ -39,6 +41,8 @@ pub struct Timing {
     pub guard_final_timeout: u32,
     /// Whether the ordinary timeout starts again when a late finalization ends the guard.
     pub restarts_timer_after_guard: bool,
+    /// Whether a proposal that passes over an earlier rank needs that rank's closure.
+    pub requires_closures: bool,
 }
 
 impl Default for Timing {
@@ -50,10 +54,12 @@ impl Default for Timing {
             strict_finalization_wait: 150,
             strict_interval_count: 30,
             overdue_age: 200,
+            guard_start_delay: 200,
             guard_vote_window: 300,
             guard_close_timeout: 500,
             guard_final_timeout: 300,
             restarts_timer_after_guard: true,
+            requires_closures: true,
         }
     }
 }

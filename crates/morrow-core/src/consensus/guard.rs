@@ -11,6 +11,7 @@
 //!    after 3Δ, or at once for an inactive member, and then never endorses. A quorum is a closure.
 //! 5. A candidate or a closure is forwarded, and opens the next rank.
 //! 6. A validator votes nullify only 3Δ after the last rank.
+//! 7. From age 5, rank 0 starts 2Δ after the view, so that views cannot outrun a finalization.
 //!
 //! If one honest validator votes at 3Δ, all others hold the candidate by their own 5Δ, so the rank
 //! gets no closure and every later candidate names the same block. Honest votes never split.
@@ -23,23 +24,16 @@ use morrow_types::{Message, Subject};
 use super::{Consensus, Offer};
 use crate::context::Context;
 use crate::lanes::Lanes;
+use crate::timing::GUARD_AGE;
 
 /// What a rank can take beyond its close timeout, in percent of Δ: entry skew and one delay.
 const RANK_SLACK: u32 = 200;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Guard {
+    is_started: bool,
     rank: u8,
     entered_at: Duration,
-}
-
-impl Guard {
-    pub fn new(now: Duration) -> Self {
-        Self {
-            rank: 0,
-            entered_at: now,
-        }
-    }
 }
 
 impl Consensus {
@@ -48,11 +42,16 @@ impl Consensus {
         let Some(mut guard) = self.current.guard else {
             return;
         };
+        let latest_start =
+            self.current.entered_at + context.get_delay(context.timing.guard_start_delay);
+        if !guard.is_started {
+            if self.get_age() > GUARD_AGE && !context.is_due(latest_start) {
+                return;
+            }
+            (guard.is_started, guard.entered_at) = (true, context.now);
+        }
         while guard.rank < rank_count && self.finish_rank(context, guard) {
-            guard = Guard {
-                rank: guard.rank + 1,
-                entered_at: context.now,
-            };
+            (guard.rank, guard.entered_at) = (guard.rank + 1, context.now);
         }
         self.current.guard = Some(guard);
         let final_timeout =
@@ -64,7 +63,7 @@ impl Consensus {
             let total: Duration = (0..rank_count)
                 .map(|rank| self.scale_delay(context, rank_timeout, rank))
                 .sum();
-            self.current.entered_at + total + final_timeout
+            latest_start + total + final_timeout
         } else {
             guard.entered_at + final_timeout
         };
@@ -161,7 +160,8 @@ impl Consensus {
             if !self.store.is_certified(Subject::Close {
                 view,
                 rank: earlier,
-            }) {
+            }) && context.timing.requires_closures
+            {
                 return false;
             }
         }

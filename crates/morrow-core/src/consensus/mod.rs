@@ -150,6 +150,13 @@ impl Consensus {
         {
             self.fetch_proposal(context, view, proposal);
         }
+        // A later view's certificate can overtake this one, and a quorum may need this vote.
+        if let Subject::Notarize { proposal, .. } = certificate.subject
+            && view.plus(1) < self.current.view
+        {
+            self.voter
+                .cast(context, Subject::Finalize { view, proposal });
+        }
         if !certificate.subject.ends_view() || view < self.current.view {
             return;
         }
@@ -183,9 +190,7 @@ impl Consensus {
     fn update_guard(&mut self, context: &Context) {
         let is_guarded = self.get_age() >= GUARD_AGE && Self::get_rank_count(context) > 0;
         if is_guarded {
-            self.current
-                .guard
-                .get_or_insert_with(|| Guard::new(context.now));
+            self.current.guard.get_or_insert_default();
         } else if self.current.guard.take().is_some() && !context.timing.restarts_timer_after_guard
         {
             self.current.started_at = Some(self.current.entered_at);

@@ -295,3 +295,27 @@ fn conflicting_votes_leave_evidence_that_survives_a_restart() {
         Ok(())
     );
 }
+
+#[test]
+fn notarization_that_was_overtaken_still_gets_a_finalize_vote() {
+    let (mut cluster, hostile, honest) = start_without_leader(4, 1);
+    cluster.set_filter(|_, _, _| false);
+    let (view, proposal) = (View(1), Digest([1; 32]));
+    for subject in [
+        Subject::Nullify { view: View(2) },
+        Subject::Notarize { view, proposal },
+    ] {
+        cluster.inject(
+            hostile[0],
+            honest[0],
+            Message::Certificate(cluster.certify(subject)),
+        );
+        cluster.run_for(10);
+    }
+    assert_eq!(cluster.get_status(honest[0]).view, View(3));
+    assert!(
+        cluster
+            .list_votes(honest[0])
+            .contains(&Subject::Finalize { view, proposal })
+    );
+}

@@ -7,7 +7,7 @@ mod shares;
 mod views;
 
 use morrow_core::Event;
-use morrow_types::{Message, ValidatorIndex, ValidatorSet};
+use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet};
 
 pub(crate) use durability::{SyncedRecords, find_missing_part};
 pub(crate) use log::LogChecker;
@@ -100,6 +100,11 @@ impl<'a> Checkers<'a> {
                 if let Some(message) = conflict.filter(|_| self.is_blameless(sender)) {
                     self.violations
                         .add(now, Promise::P1, "conflicting-votes", message);
+                }
+                if let Subject::Nullify { view } = vote.subject
+                    && self.roles[sender.as_usize()] == Role::Honest
+                {
+                    self.views.observe_honest_nullify(view);
                 }
                 if self.roles[sender.as_usize()] == Role::Byzantine {
                     let stable_view = self.views.get_stable_view();

@@ -27,6 +27,7 @@ pub(crate) struct ViewRecord {
     pub is_guarded: bool,
     /// Whether the leader was honest and allowed to vote when the view opened.
     has_honest_leader: bool,
+    has_honest_nullify: bool,
     /// The distinct certificates that honest validators accepted.
     pub certificates: Vec<Arc<Certificate>>,
     /// The senders of each distinct vote.
@@ -94,6 +95,12 @@ impl<'a> ViewChecker<'a> {
     pub fn observe_proposal(&mut self, now: Micros, view: View) {
         if let Some(record) = self.get_record(view) {
             record.proposed.get_or_insert(now);
+        }
+    }
+
+    pub fn observe_honest_nullify(&mut self, view: View) {
+        if let Some(record) = self.get_record(view) {
+            record.has_honest_nullify = true;
         }
     }
 
@@ -270,7 +277,13 @@ impl<'a> ViewChecker<'a> {
         }
         self.failed_view_count += 1;
         let (view, time) = (record.view, record.entered.unwrap_or(self.stabilization));
-        if let Some(leader) = record.leader.filter(|_| record.has_honest_leader) {
+        // With no honest nullify the view cannot be skipped, so a later finalization covers its
+        // block. The adversary can deliver that one first, and the view's own is then never formed.
+        let is_overtaken = !record.has_honest_nullify && view < self.highest_finalized_view;
+        if let Some(leader) = record
+            .leader
+            .filter(|_| record.has_honest_leader && !is_overtaken)
+        {
             let message = format!(
                 "view {view} opened after stabilization with honest leader {leader}, and was not finalized"
             );
