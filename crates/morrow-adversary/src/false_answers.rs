@@ -56,7 +56,7 @@ impl FalseAnswers {
                     ..old.clone()
                 }))
             }),
-            Message::GetBatch(id) => Some(Message::FetchedBatch(Arc::new(Batch {
+            Message::GetBatch { id, .. } => Some(Message::FetchedBatch(Arc::new(Batch {
                 id,
                 parent: member.draw_digest(),
                 transfers: TransferList::default(),

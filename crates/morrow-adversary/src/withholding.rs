@@ -36,7 +36,7 @@ impl Withholding {
         match message {
             Message::GetCertificates { .. }
             | Message::GetProposal { .. }
-            | Message::GetBatch(_)
+            | Message::GetBatch { .. }
             | Message::GetBlock { .. }
             | Message::RestartQuery { .. } => return member.send(self.exclude_muted(to), message),
             _ if to.len() == 1 => return member.send_privately(to, message),

@@ -52,6 +52,10 @@ struct Request {
     retry_at: Duration,
     expected_bytes: usize,
     attempt_count: u32,
+    /// Whether receipts are waiting for it.
+    is_urgent: bool,
+    /// A peer that has just supplied related data. The first attempt asks it alone.
+    supplier: Option<ValidatorIndex>,
 }
 
 /// Outstanding requests by key. The caller bounds their number.
@@ -86,12 +90,29 @@ impl<K: Copy + Ord> Fetcher<K> {
             retry_at,
             expected_bytes: 0,
             attempt_count: 0,
+            is_urgent: false,
+            supplier: None,
         });
         request.holders = holders.or(request.holders);
         if request.attempt_count == 0 {
             request.retry_at = request.retry_at.min(retry_at);
         }
         context.deadline = context.deadline.min(request.retry_at);
+    }
+
+    /// Requests `key` at once, because a finalized block needs it.
+    pub fn request_urgently(
+        &mut self,
+        context: &mut Context,
+        key: K,
+        holders: Option<ValidatorSet>,
+        supplier: Option<ValidatorIndex>,
+    ) {
+        self.request(context, key, holders, Duration::ZERO);
+        if let Some(request) = self.requests.get_mut(&key) {
+            request.is_urgent = true;
+            request.supplier = supplier.or(request.supplier);
+        }
     }
 
     pub fn contains(&self, key: &K) -> bool {
@@ -102,15 +123,17 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.requests.keys()
     }
 
-    /// Ends the request for `key`, which `source` has supplied.
-    pub fn complete(&mut self, context: &mut Context, key: &K, source: ValidatorIndex) {
-        if let Some(request) = self.requests.remove(key)
-            && request.asked.contains(&source)
-        {
+    /// Ends the request for `key`, which `source` has supplied, and returns whether it was urgent.
+    pub fn complete(&mut self, context: &mut Context, key: &K, source: ValidatorIndex) -> bool {
+        let Some(request) = self.requests.remove(key) else {
+            return false;
+        };
+        if request.asked.contains(&source) {
             let elapsed = context.now - request.asked_at;
             context.peers.record_response_time(source, elapsed);
             self.response_time = (self.response_time * 7 + elapsed) / 8;
         }
+        request.is_urgent
     }
 
     pub fn retain(&mut self, mut is_needed: impl FnMut(&K) -> bool) {
@@ -119,16 +142,17 @@ impl<K: Copy + Ord> Fetcher<K> {
 
     /// Sends the attempts that are due, for small answers.
     pub fn poll(&mut self, context: &mut Context, to_message: impl Fn(K) -> Message) {
-        self.poll_sized(context, |_, _| Some(0), to_message);
+        self.poll_sized(context, |_, _| Some(0), |key, _| to_message(key));
     }
 
     /// Sends the attempts that are due and fit the budget. `estimate_bytes` takes a key and the
     /// request's age, and gives the answer's size, or `None` to postpone the request.
+    /// `to_message` is also told whether the request has a supplier.
     pub fn poll_sized(
         &mut self,
         context: &mut Context,
         estimate_bytes: impl Fn(&K, Duration) -> Option<usize>,
-        to_message: impl Fn(K) -> Message,
+        to_message: impl Fn(K, bool) -> Message,
     ) {
         let mut expected_bytes: usize = self
             .requests
@@ -147,7 +171,8 @@ impl<K: Copy + Ord> Fetcher<K> {
             request.retry_at = match estimate.filter(|_| expected_bytes < MAX_EXPECTED_BYTES) {
                 None => context.now + context.get_delay(25),
                 Some(byte_count) => {
-                    request.send(context, byte_count.max(MIN_ANSWER_BYTES), &to_message(*key));
+                    let message = to_message(*key, request.supplier.is_some());
+                    request.send(context, byte_count.max(MIN_ANSWER_BYTES), &message);
                     context.now + timeout * (1 + request.attempt_count.min(5)) / 2
                 }
             };
@@ -170,12 +195,35 @@ impl Request {
             .max(1);
         // Whoever fetched the data also serves it, so later attempts go beyond known holders.
         let holders = self.holders.filter(|_| self.attempt_count % 3 != 2);
-        self.asked = choose_peers(context, holders, fan_out);
+        self.asked = match self.supplier.filter(|_| self.attempt_count == 0) {
+            Some(supplier) => vec![supplier],
+            None => choose_peers(
+                context,
+                holders,
+                fan_out.max(self.get_scarce_fan_out(context)),
+            ),
+        };
         for peer in &self.asked {
             context.send(*peer, message.clone());
         }
         self.attempt_count = self.attempt_count.saturating_add(1);
         self.asked_at = context.now;
-        self.expected_bytes = byte_count * self.asked.len();
+        self.expected_bytes = byte_count * self.asked.len().min(fan_out);
+    }
+
+    /// An honest leader orders what a quorum holds. Of fewer holders nearly all may be lying, so
+    /// an urgent retry asks enough of them to expect two honest ones, or else f + 1.
+    fn get_scarce_fan_out(&self, context: &Context) -> usize {
+        let holder_count = self.holders.map_or(0, |holders| holders.len());
+        if !self.is_urgent
+            || self.attempt_count % 3 == 2
+            || self.attempt_count == 0
+            || holder_count >= context.network.quorum
+        {
+            return 0;
+        }
+        let threshold = context.network.get_honest_threshold();
+        let honest_count = holder_count.saturating_sub(threshold) + 1;
+        (2 * holder_count).div_ceil(honest_count).min(threshold)
     }
 }

@@ -255,7 +255,7 @@ pub(crate) fn describe_message(message: &Message) -> String {
         }
         Message::Fragment(fragment) => format!("lane={} index={}", fragment.lane, fragment.index),
         Message::Report(ids) => ids.iter().map(describe_id).collect::<Vec<_>>().join(" "),
-        Message::GetBatch(id) => describe_id(id),
+        Message::GetBatch { id, .. } => describe_id(id),
         Message::GetBlock { height, position } => format!("height={height} position={position}"),
         Message::BlockChunk(chunk) => {
             format!(

@@ -88,9 +88,9 @@ pub enum Message {
     Fragment(Arc<Fragment>),
     /// The sender has synced these batches and their unordered ancestors, and will keep them.
     Report(Arc<[BatchId]>),
-    /// Asks for a reported or finalized batch.
-    GetBatch(BatchId),
-    /// Answers `GetBatch`.
+    /// Asks for a reported or finalized batch, and for up to `ancestor_count` batches before it.
+    GetBatch { id: BatchId, ancestor_count: u8 },
+    /// Answers `GetBatch`, once for each batch, newest first.
     FetchedBatch(Arc<Batch>),
     /// Asks for the transfers of a durable block, from `position` on.
     GetBlock { height: Height, position: u32 },
@@ -130,7 +130,7 @@ impl Message {
             Self::Batch(_) => "batch",
             Self::Fragment(_) => "fragment",
             Self::Report(_) => "report",
-            Self::GetBatch(_) => "get-batch",
+            Self::GetBatch { .. } => "get-batch",
             Self::FetchedBatch(_) => "fetched-batch",
             Self::GetBlock { .. } => "get-block",
             Self::BlockChunk(_) => "block-chunk",

@@ -63,7 +63,10 @@ impl Flood {
                 height,
                 position: 0,
             },
-            9 => Message::GetBatch(draw_tip(member)),
+            9 => Message::GetBatch {
+                id: draw_tip(member),
+                ancestor_count: u8::MAX,
+            },
             10 => Message::RestartQuery { nonce: [rank; 16] },
             11 => Message::Report((0..TIPS_PER_REPORT).map(|_| draw_tip(member)).collect()),
             12 => Message::Fragment(Arc::new(create_echo(member))),

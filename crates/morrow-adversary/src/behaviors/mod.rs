@@ -69,6 +69,7 @@ pub enum Behavior {
     CensorStall,
     WithholdPartial,
     WithholdScarce,
+    WithholdLarge,
 }
 
 impl Behavior {
@@ -110,6 +111,7 @@ impl Behavior {
             Self::CensorEarly => "censor: such blocks, before the lanes flush",
             Self::CensorStall => "censor: one such block, then silent leaders",
             Self::WithholdPartial => "withhold-batches: long chains that a minimal quorum holds",
+            Self::WithholdLarge => "withhold-batches: 2 MB that one honest validator holds",
             Self::WithholdScarce => "withhold-batches: long chains that one honest validator holds",
         }
     }
@@ -158,6 +160,9 @@ impl Behavior {
             Self::CensorStall => Box::new(Censor::new(&[censor::Tactic::Stall])),
             Self::WithholdPartial => {
                 Box::new(WithholdBatches::new(&[withhold_batches::Tactic::Partial]))
+            }
+            Self::WithholdLarge => {
+                Box::new(WithholdBatches::new(&[withhold_batches::Tactic::Large]))
             }
             Self::WithholdScarce => {
                 Box::new(WithholdBatches::new(&[withhold_batches::Tactic::Scarce]))

@@ -19,10 +19,13 @@ use crate::withholding::Withholding;
 /// Just below what a validator accepts of a lane before a quorum reports it. Each batch names only
 /// its parent, so a naive fetch takes one round trip for each.
 const CHAIN_LENGTH: usize = 60;
+/// With this many transfers in each batch, a chain is near the 2 MiB that a lane may have pending.
+const LARGE_BATCH_TRANSFERS: usize = 180;
 /// How long before the pace time a chain is sent, in percent of Δ: just in time for the leader.
 const CHAIN_LEAD: u32 = 70;
 /// How long a leader waits for the reports of its scarce chain, in percent of Δ.
 const REPORT_WAIT: u32 = 10;
+const LARGE_REPORT_WAIT: u32 = 120;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Tactic {
@@ -30,6 +33,8 @@ pub(super) enum Tactic {
     Partial,
     /// A hostile leader orders a long chain that one honest validator holds.
     Scarce,
+    /// `Scarce`, with as much data as that validator accepts.
+    Large,
     /// Each half of the validators gets another batch for the same index.
     Fork,
     /// A hostile leader proposes a batch that every member reports and nobody holds.
@@ -44,6 +49,7 @@ impl Tactic {
     pub const ALL: &[Self] = &[
         Self::Partial,
         Self::Scarce,
+        Self::Large,
         Self::Fork,
         Self::Missing,
         Self::Invalid,
@@ -76,8 +82,10 @@ impl WithholdBatches {
 
     /// Sends a new chain to the honest validators among `holders`, and has every member report it.
     fn send_chain(&self, member: &mut Member, holders: ValidatorSet, length: usize) -> BatchId {
+        let is_large = self.draw_tactic(member) == Tactic::Large;
+        let transfer_count = if is_large { LARGE_BATCH_TRANSFERS } else { 1 };
         let contents: Vec<_> = (0..length)
-            .map(|_| self.lane.draw_transfers(member, 1))
+            .map(|_| self.lane.draw_transfers(member, transfer_count))
             .collect();
         let chain = self.lane.create_chain(member, contents);
         let (holders, tip) = (
@@ -93,7 +101,7 @@ impl WithholdBatches {
 
     fn send_proposal(&self, member: &mut Member, rank: u8, mut proposal: Arc<Proposal>) {
         let tip = match self.draw_tactic(member) {
-            Tactic::Scarce => {
+            Tactic::Scarce | Tactic::Large => {
                 member.count_action("scarce-chain");
                 self.send_chain(member, member.draw_honest(member.view.0, 1), CHAIN_LENGTH)
             }
@@ -109,7 +117,13 @@ impl WithholdBatches {
         let cut = &mut Arc::make_mut(&mut proposal).cut;
         cut.retain(|other| other.lane != tip.lane);
         cut.insert(cut.partition_point(|other| other.lane < tip.lane), tip);
-        let time = member.now.monotonic + member.get_delay(REPORT_WAIT);
+        let is_large = self.draw_tactic(member) == Tactic::Large;
+        let time = member.now.monotonic
+            + member.get_delay(if is_large {
+                LARGE_REPORT_WAIT
+            } else {
+                REPORT_WAIT
+            });
         member.send_at(
             time,
             member.coalition.everyone,
@@ -227,7 +241,7 @@ impl Strategy for WithholdBatches {
                 member.count_action("inconsistent-fragments");
                 send_mixed_fragments(member, [&batches[0], &batches[1]]);
             }
-            Tactic::Scarce | Tactic::Missing => {}
+            Tactic::Scarce | Tactic::Large | Tactic::Missing => {}
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Cuts: building one, judging one, and expanding a finalized one into batches.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use morrow_types::{BatchId, HashedBatch, Proposal, ValidatorIndex};
 
@@ -111,7 +110,7 @@ impl Lanes {
             if !self.is_behind {
                 let holders = Some(lane.get_reporters(tip)).filter(|holders| !holders.is_empty());
                 self.fetcher
-                    .request(context, missing, holders, Duration::ZERO);
+                    .request_urgently(context, missing, holders, None);
             }
         }
         is_complete

@@ -27,7 +27,7 @@ const POOLING_MARGIN: u32 = 180;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     Owner,
-    /// An answer to a request, which is made only for a digest that an honest validator verified.
+    /// An answer. It is kept only if requested, and so only if an honest validator verified it.
     Peer(ValidatorIndex),
 }
 
@@ -74,9 +74,10 @@ impl Intake {
         self.start_at = Duration::ZERO;
     }
 
-    pub fn push(&mut self, context: &Context, batch: Arc<Batch>, source: Source) {
+    /// Returns whether the batch was not already pending from `source`.
+    pub fn push(&mut self, context: &Context, batch: Arc<Batch>, source: Source) -> bool {
         if !self.pending.insert((batch.id, source)) {
-            return;
+            return false;
         }
         let (lane, byte_count) = (batch.id.lane, batch.transfers.as_bytes().len());
         if self.turns.is_empty() {
@@ -91,6 +92,7 @@ impl Intake {
         }
         self.queued_bytes += byte_count;
         self.queues[lane.as_usize()].push_back((batch, source));
+        true
     }
 
     /// A signature costs a third less in a full pool, so batches wait for others while that
@@ -167,7 +169,7 @@ pub(crate) struct BatchTask {
 
 pub(crate) struct BatchOutcome {
     pub(super) id: BatchId,
-    source: Source,
+    pub(super) source: Source,
     byte_count: usize,
     /// `None` for a wrong digest or an invalid signature.
     pub(super) hashed: Option<HashedBatch>,

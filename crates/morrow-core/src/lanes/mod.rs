@@ -15,6 +15,7 @@ mod intake;
 mod lane;
 mod owner;
 mod reporter;
+mod retrieval;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -39,8 +40,6 @@ use crate::fetch::Fetcher;
 
 /// Above this total of held batches, a lane gets no more than an equal share of it.
 const MAX_HELD_BYTES: usize = 256 << 20;
-/// The limit on outstanding batch requests that no finalized block needs.
-const MAX_FETCH_COUNT: usize = 1024;
 
 /// What consensus expects next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -59,6 +58,8 @@ pub(crate) struct Lanes {
     dispersal: Dispersal,
     reporter: Reporter,
     fetcher: Fetcher<BatchId>,
+    /// By peer, the batch that would continue its answer, and the bytes of that answer so far.
+    answers: Vec<Option<(BatchId, usize)>>,
     /// Written batches with the data log count at which each is synced.
     unsynced: VecDeque<(u64, BatchId)>,
     schedule: Schedule,
@@ -84,6 +85,7 @@ impl Lanes {
             dispersal: Dispersal::new(count),
             reporter: Reporter::default(),
             fetcher: Fetcher::new(),
+            answers: vec![None; count],
             unsynced: VecDeque::new(),
             schedule: Schedule::default(),
             is_behind: false,
@@ -111,17 +113,6 @@ impl Lanes {
 
     pub fn get_held_bytes(&self, lane: ValidatorIndex) -> usize {
         self.lanes[lane.as_usize()].held_bytes
-    }
-
-    pub fn get_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
-        Some(
-            &self
-                .lanes
-                .get(id.lane.as_usize())?
-                .get_held(id)?
-                .hashed
-                .batch,
-        )
     }
 
     /// Takes a batch that `owner` sent, whole or in fragments.
@@ -158,34 +149,20 @@ impl Lanes {
         self.lanes.iter().map(|lane| lane.held_bytes).sum::<usize>() > MAX_HELD_BYTES
     }
 
-    pub fn receive_fetched_batch(
-        &mut self,
-        context: &mut Context,
-        from: ValidatorIndex,
-        batch: Arc<Batch>,
-    ) {
-        if self.fetcher.contains(&batch.id)
-            && batch.transfers.as_bytes().len() <= MAX_BATCH_BYTES
-            && !context
-                .peers
-                .is_penalized(from, Offense::InvalidBatch, context.now)
-        {
-            self.intake.push(context, batch, Source::Peer(from));
-            self.intake.expedite();
-            self.intake.start_jobs(context, &self.lanes, &self.schedule);
-        }
-    }
-
     pub fn complete_batches(&mut self, context: &mut Context, outcomes: Vec<BatchOutcome>) {
         self.intake.complete(&outcomes);
         for outcome in outcomes {
             let source = outcome.get_sender();
             match outcome.hashed {
+                // Its signatures were not checked, and nothing vouches for an ancestor unless the
+                // batch before it in the answer has led to a request.
+                Some(_)
+                    if outcome.source != Source::Owner && !self.fetcher.contains(&outcome.id) => {}
                 Some(hashed) => {
-                    self.fetcher.complete(context, &outcome.id, source);
+                    let was_urgent = self.fetcher.complete(context, &outcome.id, source);
                     let parent = hashed.batch.get_parent_id();
                     self.store_batch(context, hashed);
-                    self.fetch_ancestors(context, parent);
+                    self.fetch_ancestors(context, parent, was_urgent.then_some(source));
                 }
                 None => context.blame(source, Offense::InvalidBatch),
             }
@@ -201,17 +178,6 @@ impl Lanes {
             lane.hold(Arc::new(hashed), count);
             self.unsynced.push_back((count, batch.id));
             self.fetch_vouched(context, batch.id);
-        }
-    }
-
-    /// Continues down the chains that lack `parent`. Its own reports may be lost, so the tips'
-    /// reports vouch for it.
-    fn fetch_ancestors(&mut self, context: &mut Context, parent: BatchId) {
-        let lane = &self.lanes[parent.lane.as_usize()];
-        if lane.needs(&parent) {
-            for tip in lane.list_vouched_tips(parent.lane, context.network.get_honest_threshold()) {
-                self.fetch_vouched(context, tip);
-            }
         }
     }
 
@@ -261,43 +227,12 @@ impl Lanes {
         is_relevant
     }
 
-    /// If f + 1 validators report `tip`, fetches the highest batch of its chain that is not held.
-    fn fetch_vouched(&mut self, context: &mut Context, tip: BatchId) {
-        let lane = &self.lanes[tip.lane.as_usize()];
-        let holders = lane.get_reporters(&tip);
-        if holders.len() < context.network.get_honest_threshold() || self.is_behind {
-            return;
-        }
-        let Err(missing) = lane.collect_chain(tip) else {
-            return;
-        };
-        let has_room = holders.len() >= context.network.quorum || lane.has_room_for_vouched();
-        if has_room && !self.is_full() && self.fetcher.iter_keys().len() < MAX_FETCH_COUNT {
-            // The owner's copy is usually on its way or being verified.
-            self.fetcher
-                .request(context, missing, Some(holders), context.get_delay(50));
-        }
-    }
-
     /// Sends the batches, reports and requests that are due.
     pub fn advance(&mut self, context: &mut Context, schedule: Schedule) {
         self.schedule = schedule;
         self.advance_owner(context);
         self.intake.start_jobs(context, &self.lanes, &schedule);
         self.reporter.poll(context, &schedule);
-    }
-
-    pub fn poll_fetcher(&mut self, context: &mut Context) {
-        let (intake, dispersal, lanes) = (&self.intake, &self.dispersal, &self.lanes);
-        let dispersal_wait = context.get_delay(150);
-        // A copy that is being verified or assembled makes the request unnecessary.
-        let estimate_bytes = |id: &BatchId, age: Duration| {
-            let is_arriving =
-                intake.contains(id) || (age < dispersal_wait && dispersal.is_assembling(id.lane));
-            (!is_arriving).then(|| lanes[id.lane.as_usize()].estimate_batch_bytes())
-        };
-        self.fetcher
-            .poll_sized(context, estimate_bytes, Message::GetBatch);
     }
 
     /// A voter that lacks a proposed tip needs these reports now.

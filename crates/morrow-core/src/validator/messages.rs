@@ -86,13 +86,14 @@ impl Validator {
 
     fn answer_request(&mut self, from: ValidatorIndex, request: Message) {
         let (context, consensus) = (&mut self.context, &self.consensus);
-        let batch = match &request {
-            Message::GetBatch(id) => self.lanes.get_batch(id).cloned(),
-            _ => None,
+        let batches = match request {
+            Message::GetBatch { id, ancestor_count } => self.lanes.list_chain(id, ancestor_count),
+            _ => Vec::new(),
         };
-        let byte_count = batch
-            .as_ref()
-            .map_or(0, |batch| batch.transfers.as_bytes().len());
+        let byte_count = batches
+            .iter()
+            .map(|batch| batch.transfers.as_bytes().len())
+            .sum();
         if !context.peers.charge_request(from, byte_count, context.now) {
             return;
         }
@@ -122,7 +123,12 @@ impl Validator {
                 };
                 Some(Message::RestartAnswer(Arc::new(answer)))
             }
-            _ => batch.map(Message::FetchedBatch),
+            _ => {
+                for batch in batches {
+                    context.send(from, Message::FetchedBatch(batch));
+                }
+                None
+            }
         };
         if let Some(response) = response {
             self.context.send(from, response);

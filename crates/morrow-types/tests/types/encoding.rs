@@ -30,7 +30,10 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
         Message::Proposal(Arc::new(fixture.create_proposal())),
         Message::Vote(fixture.sign_vote(0, subject)),
         Message::Certificate(Arc::new(fixture.certify(subject))),
-        Message::GetBatch(batch.id),
+        Message::GetBatch {
+            id: batch.id,
+            ancestor_count: 3,
+        },
         Message::Batch(batch),
         create_chunk(fixture, 4, transfers),
         Message::BlockUnavailable(Height(3)),
