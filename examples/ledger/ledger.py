@@ -1,0 +1,176 @@
+"""A downstream ledger that applies Morrow's log to SQLite exactly once.
+
+Each block's entries, balances and log position commit in one transaction, so a crash at any
+moment leaves the state after some whole block. docs/ledger-guide.md explains the design.
+"""
+
+import argparse
+import json
+import logging
+import sqlite3
+import sys
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from morrow_client import Block, Client, MorrowError, TransferFields
+
+# In minor units. It decides which transfers apply, so every ledger of a network needs the same.
+DEBIT_LIMIT = 100_000_000_000
+LOCK_TIMEOUT_S = 60
+
+# Amounts are decimal text, because they have 64 unsigned bits and SQLite integers are signed.
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS checkpoint (
+    id INTEGER PRIMARY KEY CHECK (id = 0),
+    network_id BLOB NOT NULL,
+    height INTEGER NOT NULL,
+    digest BLOB NOT NULL
+) STRICT;
+CREATE TABLE IF NOT EXISTS balances (
+    account BLOB NOT NULL,
+    currency TEXT NOT NULL,
+    balance TEXT NOT NULL,
+    PRIMARY KEY (account, currency)
+) STRICT, WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS entries (
+    sequence INTEGER PRIMARY KEY,
+    height INTEGER NOT NULL,
+    transfer_id TEXT NOT NULL,
+    sender BLOB NOT NULL,
+    receiver BLOB NOT NULL,
+    amount TEXT NOT NULL,
+    currency TEXT NOT NULL,
+    is_applied INTEGER NOT NULL
+) STRICT;
+"""
+
+
+class LedgerError(Exception):
+    """The database does not belong to the log that is being applied."""
+
+
+class Ledger:
+    """Net positions per account and currency."""
+
+    def __init__(self, database: sqlite3.Connection, network_id: bytes) -> None:
+        self._database = database
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = FULL")
+        database.executescript(SCHEMA)
+        # The first header names the network id as its predecessor.
+        database.execute("INSERT OR IGNORE INTO checkpoint VALUES (0, ?, 0, ?)", [network_id] * 2)
+        (stored_id,) = database.execute("SELECT network_id FROM checkpoint").fetchone()
+        if stored_id != network_id:
+            raise LedgerError(
+                f"the database is for network {stored_id.hex()}, not for {network_id.hex()}"
+            )
+
+    def get_height(self) -> int:
+        return int(self._database.execute("SELECT height FROM checkpoint").fetchone()[0])
+
+    def apply_block(self, block: Block) -> None:
+        header, database = block.header, self._database
+        with open_transaction(database, "IMMEDIATE"):
+            height, digest = database.execute("SELECT height, digest FROM checkpoint").fetchone()
+            if header.height <= height:
+                # Another process on this database has applied it.
+                return
+            if header.previous != digest:
+                raise LedgerError(f"block {header.height} does not follow stored block {height}")
+            for sequence, transfer in block.iter_transfers():
+                self._record_transfer(sequence, header.height, transfer.fields)
+            position = (header.height, header.compute_digest())
+            database.execute("UPDATE checkpoint SET height = ?, digest = ?", position)
+
+    def _record_transfer(self, sequence: int, height: int, fields: TransferFields) -> None:
+        sender, receiver, currency = fields.sender, fields.receiver, fields.currency
+        is_applied = self._get_balance(sender, currency) - fields.amount >= -DEBIT_LIMIT
+        if is_applied:
+            self._add_to_balance(sender, currency, -fields.amount)
+            self._add_to_balance(receiver, currency, fields.amount)
+        values = (str(fields.id), sender, receiver, str(fields.amount), currency, is_applied)
+        self._database.execute(
+            "INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (sequence, height, *values)
+        )
+
+    def _get_balance(self, account: bytes, currency: str) -> int:
+        query = "SELECT balance FROM balances WHERE account = ? AND currency = ?"
+        row = self._database.execute(query, (account, currency)).fetchone()
+        return int(row[0]) if row else 0
+
+    def _add_to_balance(self, account: bytes, currency: str, amount: int) -> None:
+        row = (account, currency, str(self._get_balance(account, currency) + amount))
+        self._database.execute("INSERT OR REPLACE INTO balances VALUES (?, ?, ?)", row)
+
+
+@contextmanager
+def open_transaction(database: sqlite3.Connection, mode: str) -> Iterator[None]:
+    database.execute(f"BEGIN {mode}")
+    with database:
+        yield
+
+
+def open_database(path: Path) -> closing[sqlite3.Connection]:
+    return closing(sqlite3.connect(path, timeout=LOCK_TIMEOUT_S, isolation_level=None))
+
+
+def follow_log(path: Path, directory: Path, preferred: int | None, to_height: int | None) -> None:
+    with (
+        Client.from_directory(directory, preferred=preferred) as client,
+        open_database(path) as database,
+    ):
+        ledger = Ledger(database, client.network.id)
+        from_height = ledger.get_height() + 1
+        logging.info("following from height %d", from_height)
+        # An outage of every validator is waited out. Only a block that all of them refuse is fatal.
+        for block in client.follow(from_height, to_height, unavailable_timeout_s=float("inf")):
+            ledger.apply_block(block)
+            if block.transfers:
+                logging.info("height %d: %d transfers", block.header.height, len(block.transfers))
+
+
+def print_balances(path: Path) -> None:
+    if not path.is_file():
+        raise LedgerError(f"{path} does not exist")
+    with open_database(path) as database, open_transaction(database, "DEFERRED"):
+        height, digest = database.execute("SELECT height, digest FROM checkpoint").fetchone()
+        print(json.dumps({"height": height, "digest": digest.hex()}))
+        for account, currency, balance in database.execute("SELECT * FROM balances ORDER BY 1, 2"):
+            row = {"account": account.hex(), "currency": currency, "balance": int(balance)}
+            print(json.dumps(row))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description="Apply Morrow's log to SQLite exactly once.")
+    commands = parser.add_subparsers(dest="command", required=True)
+    follow = commands.add_parser("follow", help="apply blocks, resuming where the database ends")
+    balances = commands.add_parser("balances", help="print the height and balances as JSON lines")
+    for command in follow, balances:
+        command.add_argument("--database", type=Path, required=True, help="the SQLite file")
+    follow.add_argument(
+        "--directory", type=Path, required=True, help="holds genesis.json and nodes.json"
+    )
+    follow.add_argument("--validator", type=int, help="the index of the validator to read first")
+    follow.add_argument("--to-height", type=int, help="stop after this block")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    try:
+        if arguments.command == "follow":
+            follow_log(
+                arguments.database, arguments.directory, arguments.validator, arguments.to_height
+            )
+        else:
+            print_balances(arguments.database)
+    except (LedgerError, MorrowError, OSError, sqlite3.Error) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)
+
+
+if __name__ == "__main__":
+    main()

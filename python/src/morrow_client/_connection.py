@@ -1,0 +1,97 @@
+"""The gRPC channel to one validator, and the decoding of what it sends."""
+
+from urllib.parse import urlsplit
+
+import grpc
+
+from ._proto import morrow_pb2 as proto
+from .errors import FormatError
+from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
+from .nodes import Node
+from .receipt import Receipt
+from .transfer import Transfer
+
+_SERVICE = "/morrow.v1.Validator/"
+_MAX_PATH_BYTES = 32 * 32
+_MAX_DETAIL_CHARACTERS = 300
+_CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
+    ("grpc.max_receive_message_length", 2 * 1024 * 1024),
+    # The default backoff grows to two minutes, during which a restarted validator stays unused.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+class Connection:
+    """Connects at its first call. Responses stay bytes, so that the caller sees parse errors."""
+
+    def __init__(self, node: Node) -> None:
+        self.index = node.index
+        self.url = node.url
+        # Monotonic time until which other validators are preferred.
+        self.suspended_until = 0.0
+        self.channel = _open_channel(node)
+        self.submit: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
+            _SERVICE + "Submit"
+        )
+        self.get_receipt: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
+            _SERVICE + "GetReceipt"
+        )
+        self.stream_blocks: grpc.UnaryStreamMultiCallable[bytes, bytes] = self.channel.unary_stream(
+            _SERVICE + "StreamBlocks"
+        )
+
+    def suspend_until(self, time: float) -> None:
+        self.suspended_until = max(self.suspended_until, time)
+
+
+def parse_target(node: Node) -> str:
+    """Returns the node's `HOST:PORT`, in lower case."""
+    try:
+        url = urlsplit(node.url.strip())
+        is_valid = url.hostname and url.port and url.path in ("", "/") and not url.query
+    except ValueError as error:
+        raise FormatError(f"invalid URL {node.url!r}: {error}") from None
+    if not is_valid or url.scheme not in ("http", "https"):
+        raise FormatError(f"invalid URL {node.url!r}: expected http[s]://HOST:PORT")
+    if (url.scheme == "https") != (node.tls is not None):
+        raise FormatError(f"invalid URL {node.url!r}: https and TLS credentials need each other")
+    return url.netloc.lower()
+
+
+def _open_channel(node: Node) -> grpc.Channel:
+    # The scheme keeps a host named `unix` from selecting another resolver.
+    target, options = "dns:///" + parse_target(node), list(_CHANNEL_OPTIONS)
+    if node.tls is None:
+        return grpc.insecure_channel(target, [*options, ("grpc.enable_http_proxy", 0)])
+    if node.tls.server_name is not None:
+        options.append(("grpc.ssl_target_name_override", node.tls.server_name))
+    credentials = grpc.ssl_channel_credentials(
+        root_certificates=node.tls.ca_certificate.read_bytes(),
+        private_key=node.tls.private_key.read_bytes(),
+        certificate_chain=node.tls.certificate.read_bytes(),
+    )
+    return grpc.secure_channel(target, credentials, options)
+
+
+def describe_error(error: grpc.RpcError) -> str:
+    """The validator chooses the details, so they are shortened and quoted."""
+    return f"{error.code().name} {(error.details() or '')[:_MAX_DETAIL_CHARACTERS]!r}"
+
+
+def decode_certified(message: proto.CertifiedHeader) -> CertifiedHeader:
+    header = Header(*(getattr(message, name) for name in HEADER_FIELD_NAMES))
+    return CertifiedHeader(header, message.certificate)
+
+
+def decode_receipt(message: proto.Receipt) -> Receipt:
+    path = message.path
+    if len(path) % 32 or len(path) > _MAX_PATH_BYTES:
+        raise FormatError(f"path has {len(path)} bytes, expected up to 32 digests")
+    return Receipt(
+        decode_certified(message.certified),
+        message.position,
+        tuple(path[offset : offset + 32] for offset in range(0, len(path), 32)),
+        Transfer.decode(message.transfer),
+    )

@@ -1,0 +1,1 @@
+"""Messages generated from the gRPC schema by `python/generate-proto`."""

@@ -1,0 +1,159 @@
+"""Decides what to believe of a validator's answer. It does no IO."""
+
+import time
+from abc import ABC, abstractmethod
+from enum import Enum, auto
+from typing import Generic, TypeVar
+from uuid import UUID
+
+from ._connection import decode_receipt
+from ._proto import morrow_pb2 as proto
+from .errors import ProofError
+from .network import Network
+from .outcome import (
+    Acknowledged,
+    Conflict,
+    Expired,
+    Found,
+    Invalid,
+    Lookup,
+    NotYetKnown,
+    Outcome,
+    Unknown,
+    UnknownCause,
+)
+from .receipt import Receipt
+from .transfer import Transfer
+
+Result = TypeVar("Result")
+
+
+class Verdict(Enum):
+    """What to do with a validator whose answer did not end the request."""
+
+    RETRY_LATER = auto()
+    EXCLUDE = auto()
+    EXCLUDE_AND_SUSPEND = auto()
+
+
+class Request(ABC, Generic[Result]):
+    """One submission or lookup. It has ended once `result` is set."""
+
+    def __init__(self, network: Network, trusted: int | None, message: bytes) -> None:
+        self.message = message
+        self.result: Result | None = None
+        self.obstacle = Unknown(UnknownCause.NO_ANSWER)
+        self._network = network
+        self._trusted = trusted
+        self._expired_by: set[int] = set()
+
+    @abstractmethod
+    def get_concurrency(self) -> int:
+        """Returns how many validators to ask at once."""
+
+    @abstractmethod
+    def handle_answer(self, validator: int, answer: proto.TransferResult) -> Verdict:
+        """Raises `FormatError` or `ProofError` for an answer that no honest validator gives."""
+
+    @abstractmethod
+    def get_fallback_result(self) -> Result:
+        """Returns the result after the timeout, or once no validator is left to ask."""
+
+    def _verify_receipt(self, message: proto.Receipt, sender: bytes, transfer_id: UUID) -> Receipt:
+        receipt = decode_receipt(message)
+        if (receipt.transfer.fields.sender, receipt.transfer.fields.id) != (sender, transfer_id):
+            raise ProofError("the receipt is for another sender or id")
+        receipt.verify(self._network)
+        return receipt
+
+    def _confirm_expiry(self, validator: int) -> bool:
+        self._expired_by.add(validator)
+        self.obstacle = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
+        return validator == self._trusted or len(self._expired_by) >= self._network.honest_threshold
+
+    def _handle_refusal(self, answer: proto.TransferResult) -> Verdict:
+        match kind := answer.WhichOneof("result"):
+            case "busy":
+                names = {number: name for name, number in proto.BusyReason.items()}
+                self.obstacle = Unknown(UnknownCause.BUSY, names.get(answer.busy.reason, ""))
+                return Verdict.RETRY_LATER
+            case "pruned":
+                self.obstacle = Unknown(UnknownCause.PRUNED)
+                return Verdict.EXCLUDE
+        raise ProofError(f"the result {kind} is false for this request")
+
+
+class Submission(Request[Outcome]):
+    def __init__(self, network: Network, trusted: int | None, transfer: Transfer) -> None:
+        message = proto.SubmitRequest(transfer=transfer.encode())
+        super().__init__(network, trusted, message.SerializeToString())
+        self._transfer = transfer
+
+    def get_concurrency(self) -> int:
+        if self._expired_by and self._may_have_expired():
+            return self._network.honest_threshold - len(self._expired_by)
+        return 1
+
+    def handle_answer(self, validator: int, answer: proto.TransferResult) -> Verdict:
+        fields = self._transfer.fields
+        match kind := answer.WhichOneof("result"):
+            case "receipt" | "conflict":
+                # The contents decide between the two, whatever the validator called it.
+                receipt = self._verify_receipt(getattr(answer, kind), fields.sender, fields.id)
+                is_same = receipt.transfer.fields == fields
+                self.result = Acknowledged(receipt) if is_same else Conflict(receipt)
+            case "expired":
+                if self._confirm_expiry(validator):
+                    self.result = Expired()
+                elif not self._may_have_expired():
+                    # The local clock may be wrong, so the claim still counts.
+                    return Verdict.EXCLUDE_AND_SUSPEND
+            case "invalid" if not self._transfer.has_valid_signature(self._network):
+                self.result = Invalid()
+            case "invalid":
+                raise ProofError("it calls a valid transfer invalid; it may run another genesis")
+            case _:
+                return self._handle_refusal(answer)
+        return Verdict.EXCLUDE
+
+    def get_fallback_result(self) -> Outcome:
+        return self.obstacle
+
+    def _may_have_expired(self) -> bool:
+        parameters = self._network.parameters
+        expires_ms = self._transfer.fields.created_ms + parameters.transfer_lifetime_ms
+        return time.time() * 1000 + parameters.clock_skew_ms >= expires_ms
+
+
+class ReceiptLookup(Request[Lookup]):
+    def __init__(
+        self, network: Network, trusted: int | None, sender: bytes, transfer_id: UUID
+    ) -> None:
+        message = proto.GetReceiptRequest(sender=sender, id=transfer_id.bytes)
+        super().__init__(network, trusted, message.SerializeToString())
+        self._sender = sender
+        self._transfer_id = transfer_id
+        self._not_yet_known_count = 0
+
+    def get_concurrency(self) -> int:
+        denial_count = max(len(self._expired_by), self._not_yet_known_count)
+        return self._network.honest_threshold - denial_count if denial_count else 1
+
+    def handle_answer(self, validator: int, answer: proto.TransferResult) -> Verdict:
+        match answer.WhichOneof("result"):
+            case "receipt":
+                receipt = self._verify_receipt(answer.receipt, self._sender, self._transfer_id)
+                self.result = Found(receipt)
+            case "expired":
+                if self._confirm_expiry(validator):
+                    self.result = Expired()
+            case "not_yet_known":
+                self._not_yet_known_count += 1
+                if self._not_yet_known_count >= self._network.honest_threshold:
+                    self.result = NotYetKnown()
+            case _:
+                return self._handle_refusal(answer)
+        return Verdict.EXCLUDE
+
+    def get_fallback_result(self) -> Lookup:
+        return NotYetKnown() if self._not_yet_known_count else self.obstacle

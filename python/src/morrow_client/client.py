@@ -1,0 +1,147 @@
+"""The connection to a network."""
+
+import random
+from collections.abc import Generator, Iterable, Sequence
+from pathlib import Path
+from typing import Self
+from uuid import UUID
+
+from ._connection import Connection, parse_target
+from ._dispatcher import Dispatcher
+from ._encoding import StrPath, check_bytes, check_integer
+from ._follower import Follower
+from ._requests import ReceiptLookup, Submission
+from .chain import Block
+from .errors import FormatError
+from .network import Network
+from .nodes import Node, load_nodes
+from .outcome import Lookup, Outcome
+from .transfer import Transfer, check_transfer_id
+
+_MIN_SUBMIT_TIMEOUT_S = 60.0
+_MIN_LOOKUP_TIMEOUT_S = 10.0
+
+
+class Client:
+    """Talks to several validators and believes none. Threads can share one client."""
+
+    def __init__(
+        self,
+        network: Network,
+        nodes: Sequence[Node],
+        *,
+        preferred: int | None = None,
+        trusted: int | None = None,
+    ) -> None:
+        """Checks the arguments. Connections open at their first use.
+
+        `preferred` is the index of the validator to ask first; the others follow in random order.
+        `trusted` is the index of a validator whose `expired` is believed alone. If that validator
+        lies, the bank may pay twice.
+        """
+        _check_nodes(network, nodes, {"preferred": preferred, "trusted": trusted})
+        self.network = network
+        self._trusted = trusted
+        shuffled = random.SystemRandom().sample(nodes, len(nodes))
+        shuffled.sort(key=lambda node: (node.index != preferred, node.index != trusted))
+        self._connections = [Connection(node) for node in shuffled]
+
+    @classmethod
+    def from_directory(
+        cls, directory: StrPath, *, preferred: int | None = None, trusted: int | None = None
+    ) -> Self:
+        """Reads `genesis.json` and `nodes.json` from `directory`."""
+        network = Network.load(Path(directory, "genesis.json"))
+        nodes = load_nodes(Path(directory, "nodes.json"))
+        return cls(network, nodes, preferred=preferred, trusted=trusted)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes every connection."""
+        for connection in self._connections:
+            connection.channel.close()
+
+    def submit(self, transfer: Transfer, *, timeout_s: float | None = None) -> Outcome:
+        """Submits `transfer`, with retries and failover, and waits for its verified outcome.
+
+        After `timeout_s`, by default at least 60, the outcome is `Unknown`. Submitting the same
+        transfer again is always safe.
+        """
+        return self.submit_all([transfer], timeout_s=timeout_s)[0]
+
+    def submit_all(
+        self, transfers: Iterable[Transfer], *, timeout_s: float | None = None
+    ) -> list[Outcome]:
+        """Submits up to 4,096 transfers at once, and returns one outcome each, in their order.
+
+        The log may order them differently. `timeout_s` applies to each transfer.
+        """
+        parameters = self.network.parameters
+        # The wait for a proposal, six message delays between validators and two to the client.
+        attempt_timeout_s = (parameters.block_interval_ms + 8 * parameters.delay_bound_ms) / 1000
+        if timeout_s is None:
+            timeout_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * attempt_timeout_s)
+        dispatcher = Dispatcher[Outcome](
+            self._connections, lambda c: c.submit, attempt_timeout_s, _check_timeout(timeout_s)
+        )
+        return dispatcher.run_requests(
+            Submission(self.network, self._trusted, transfer) for transfer in transfers
+        )
+
+    def get_receipt(
+        self, sender: bytes, transfer_id: UUID, *, timeout_s: float | None = None
+    ) -> Lookup:
+        """Looks up a transfer without submitting it. No single validator's denial is believed."""
+        check_bytes("sender", sender, 32)
+        attempt_timeout_s = 3 * self.network.parameters.delay_bound_ms / 1000
+        if timeout_s is None:
+            timeout_s = max(_MIN_LOOKUP_TIMEOUT_S, self.network.validator_count * attempt_timeout_s)
+        dispatcher = Dispatcher[Lookup](
+            self._connections, lambda c: c.get_receipt, attempt_timeout_s, _check_timeout(timeout_s)
+        )
+        lookup = ReceiptLookup(self.network, self._trusted, sender, check_transfer_id(transfer_id))
+        return dispatcher.run_requests([lookup])[0]
+
+    def follow(
+        self,
+        from_height: int = 1,
+        to_height: int | None = None,
+        *,
+        unavailable_timeout_s: float = 30.0,
+    ) -> Generator[Block, None, None]:
+        """Yields each durable block once, in order and verified, running on into live ones.
+
+        It raises `UnavailableError` if every validator refuses a block, or if none has offered a
+        stream for `unavailable_timeout_s`. Waiting for a block that does not exist yet is no error.
+        """
+        check_integer("from_height", from_height, 64)
+        if to_height is not None:
+            check_integer("to_height", to_height, 64)
+        return Follower(
+            self.network, self._connections, from_height, to_height, unavailable_timeout_s
+        ).iter_blocks()
+
+
+def _check_timeout(timeout_s: float) -> float:
+    if not timeout_s > 0:
+        raise FormatError(f"timeout_s is {timeout_s}, expected a positive number")
+    return timeout_s
+
+
+def _check_nodes(network: Network, nodes: Sequence[Node], roles: dict[str, int | None]) -> None:
+    """No validator may count twice toward f + 1."""
+    indexes = {node.index for node in nodes}
+    if not nodes:
+        raise FormatError("the node list is empty")
+    if len(indexes) != len(nodes) or len(set(map(parse_target, nodes))) != len(nodes):
+        raise FormatError("the node list has a validator index or an address more than once")
+    if unknown := indexes - set(range(network.validator_count)):
+        raise FormatError(f"genesis has no validators {sorted(unknown)}")
+    for role, index in roles.items():
+        if index is not None and index not in indexes:
+            raise FormatError(f"{role} is {index}, which is not in the node list")

@@ -1,0 +1,56 @@
+"""An account key in process memory."""
+
+import os
+import stat
+from pathlib import Path
+from typing import Self
+from uuid import UUID
+
+from . import _ed25519
+from ._encoding import Record, StrPath, check_bytes, read_text_file
+from .errors import FormatError, MorrowError
+from .network import Network
+from .transfer import Transfer, TransferFields, generate_transfer_id, normalize_currency
+
+
+class SigningKey:
+    """An Ed25519 key. Python cannot erase it from memory; an HSM avoids that."""
+
+    def __init__(self, seed: bytes) -> None:
+        """`seed` is the 32-byte secret of RFC 8032."""
+        self._seed = check_bytes("seed", seed, 32)
+        self.public_key = _ed25519.derive_public_key(seed)
+
+    @classmethod
+    def generate(cls) -> Self:
+        """Draws a key from the operating system."""
+        return cls(os.urandom(32))
+
+    @classmethod
+    def load(cls, path: StrPath) -> Self:
+        """Reads a file from `morrow keygen`, and refuses one that other users can access."""
+        mode = stat.S_IMODE(Path(path).stat().st_mode)
+        if os.name == "posix" and mode & 0o077:
+            raise MorrowError(f"{path} holds a secret but has mode {mode:o}; run `chmod 600` on it")
+        record = Record.parse("key file", read_text_file(path), "public_key secret_key")
+        key = cls(record.get_bytes("secret_key", 32))
+        if key.public_key != record.get_bytes("public_key", 32):
+            raise FormatError(f"public_key does not match secret_key in {path}")
+        return key
+
+    def sign_transfer(
+        self,
+        network: Network,
+        *,
+        receiver: bytes,
+        amount: int,
+        currency: str,
+        memo: bytes = b"",
+        transfer_id: UUID | None = None,
+    ) -> Transfer:
+        """Signs a payment from this account. Without `transfer_id`, each call is a new payment."""
+        if transfer_id is None:
+            transfer_id = generate_transfer_id()
+        currency = normalize_currency(currency)
+        fields = TransferFields(transfer_id, self.public_key, receiver, amount, currency, memo)
+        return Transfer(fields, _ed25519.sign_message(self._seed, fields.get_signed_bytes(network)))

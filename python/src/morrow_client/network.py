@@ -1,0 +1,129 @@
+"""The genesis file, from which a client takes everything that it trusts."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from . import _bls
+from ._encoding import (
+    FORMAT_VERSION,
+    Record,
+    StrPath,
+    encode_integer,
+    encode_list,
+    encode_text,
+    hash_value,
+    read_text_file,
+)
+from .errors import FormatError
+
+_EPOCH = 0
+_VALIDATOR_COUNT_RANGE = (4, 300)
+# In encoding order.
+_KEY_ORIGINS = ("dealer", "ceremony")
+_PARAMETER_RANGES = {
+    "block_interval_ms": (10, 60_000),
+    "delay_bound_ms": (5, 10_000),
+    "clock_skew_ms": (100, 30_000),
+    "transfer_lifetime_ms": (1_000, 3_600_000),
+    "guard_committee_size": (1, 100),
+}
+
+
+@dataclass(frozen=True)
+class Parameters:
+    """The protocol settings of a network."""
+
+    block_interval_ms: int
+    delay_bound_ms: int
+    clock_skew_ms: int
+    transfer_lifetime_ms: int
+    guard_committee_size: int
+
+
+@dataclass(frozen=True)
+class Network:
+    """The public constants of one network. `id` is the digest of its genesis."""
+
+    id: bytes
+    group_key: bytes
+    validator_count: int
+    parameters: Parameters
+
+    @classmethod
+    def load(cls, path: StrPath) -> Self:
+        """Reads and validates a genesis file."""
+        return cls.parse(read_text_file(path))
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        """Validates the text of a genesis file, or raises `FormatError`."""
+        fields = "key_origin transcript parameters validators threshold initial_seed"
+        genesis = Record.parse("genesis", text, fields)
+        if (origin := genesis.get_text("key_origin")) not in _KEY_ORIGINS:
+            raise FormatError(f"genesis.key_origin is {origin!r}, expected one of {_KEY_ORIGINS}")
+        parameters = _read_parameters(genesis)
+        members = _encode_members(genesis)
+        polynomial, public_shares = _read_threshold(genesis, len(members))
+        transcript = genesis.get_bytes("transcript", 32)
+        seed = genesis.get_bytes("initial_seed", 48)
+        seed_message = encode_text("morrow/v1/initial-seed") + transcript
+        if not _bls.verify_signature(polynomial[0], seed_message, seed):
+            raise FormatError("genesis.initial_seed is not a signature of the group key")
+        parts = [
+            encode_integer(FORMAT_VERSION, 4),
+            encode_integer(_KEY_ORIGINS.index(origin), 1),
+            transcript,
+            *(encode_integer(value, 8) for value in parameters.values()),
+            *map(encode_list, (members, polynomial, public_shares)),
+            seed,
+        ]
+        network_id = hash_value("morrow/v1/genesis", b"".join(parts))
+        return cls(network_id, polynomial[0], len(members), Parameters(**parameters))
+
+    @property
+    def honest_threshold(self) -> int:
+        """f + 1: the size of the smallest set that must contain an honest validator."""
+        return _get_fault_count(self.validator_count) + 1
+
+    def get_domain(self, kind: str) -> bytes:
+        """Returns the prefix of every signed message of `kind`."""
+        return encode_text(kind) + self.id + encode_integer(_EPOCH, 8)
+
+
+def _get_fault_count(validator_count: int) -> int:
+    return (validator_count - 1) // 3
+
+
+def _check_range(name: str, value: int, limits: tuple[int, int]) -> int:
+    if not limits[0] <= value <= limits[1]:
+        raise FormatError(f"genesis {name} is {value}, expected {limits[0]} to {limits[1]}")
+    return value
+
+
+def _read_parameters(genesis: Record) -> dict[str, int]:
+    record = genesis.get_record("parameters", " ".join(_PARAMETER_RANGES))
+    return {
+        name: _check_range(name, record.get_integer(name, 64), limits)
+        for name, limits in _PARAMETER_RANGES.items()
+    }
+
+
+def _encode_members(genesis: Record) -> list[bytes]:
+    members = genesis.get_records("validators", "name identity")
+    _check_range("validator count", len(members), _VALIDATOR_COUNT_RANGE)
+    if len({member.get_bytes("identity", 32) for member in members}) != len(members):
+        raise FormatError("genesis lists an identity more than once")
+    return [encode_text(m.get_text("name")) + m.get_bytes("identity", 32) for m in members]
+
+
+def _read_threshold(genesis: Record, validator_count: int) -> tuple[list[bytes], list[bytes]]:
+    record = genesis.get_record("threshold", "polynomial public_shares")
+    polynomial = record.get_bytes_list("polynomial", 96)
+    public_shares = record.get_bytes_list("public_shares", 48)
+    quorum = validator_count - _get_fault_count(validator_count)
+    if (len(polynomial), len(public_shares)) != (quorum, validator_count):
+        raise FormatError(
+            f"genesis has {len(polynomial)} coefficients and {len(public_shares)} public shares, "
+            f"expected {quorum} and {validator_count}"
+        )
+    return polynomial, public_shares

@@ -1,0 +1,134 @@
+"""Scripted validators on loopback."""
+
+import json
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+
+import grpc
+
+from fake_log import FakeLog
+from morrow_client import Block, Client, Node, Receipt
+from morrow_client._proto import morrow_pb2 as proto
+
+# Answers one unary call. Bytes are sent as they are.
+Responder = Callable[[grpc.ServicerContext], proto.TransferResult | bytes]
+Streamer = Callable[[proto.StreamBlocksRequest, grpc.ServicerContext], Iterator[proto.BlockChunk]]
+
+
+def encode_receipt(receipt: Receipt) -> proto.Receipt:
+    certified = receipt.certified
+    return proto.Receipt(
+        certified=proto.CertifiedHeader(
+            **asdict(certified.header), certificate=certified.certificate
+        ),
+        position=receipt.position,
+        path=b"".join(receipt.path),
+        transfer=receipt.transfer.encode(),
+    )
+
+
+def encode_chunks(block: Block) -> list[proto.BlockChunk]:
+    """Returns one chunk per transfer."""
+    certified = proto.CertifiedHeader(
+        **asdict(block.header), certificate=block.certified.certificate
+    )
+    transfers = [transfer.encode() for transfer in block.transfers] or [b""]
+    return [
+        proto.BlockChunk(certified=certified, first_position=position, transfers=data)
+        for position, data in enumerate(transfers)
+    ]
+
+
+def wait_for_cancellation(context: grpc.ServicerContext) -> bytes:
+    is_cancelled = threading.Event()
+    if context.add_callback(is_cancelled.set):
+        is_cancelled.wait()
+    return b""
+
+
+def fail_call(context: grpc.ServicerContext) -> bytes:
+    context.abort(grpc.StatusCode.UNAVAILABLE, "stopping")
+
+
+def create_responder(answer: proto.TransferResult | bytes) -> Responder:
+    return lambda _: answer
+
+
+def create_streamer(blocks: Sequence[Block]) -> Streamer:
+    """Serves `blocks`, which start at height 1, and then stalls."""
+
+    def stream_blocks(
+        request: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        for block in blocks[request.from_height - 1 :]:
+            yield from encode_chunks(block)
+        wait_for_cancellation(context)
+
+    return stream_blocks
+
+
+class MockValidator:
+    def __init__(self, index: int) -> None:
+        self.responder: Responder = fail_call
+        self.streamer: Streamer = create_streamer([])
+        self.call_count = 0
+        self.server = grpc.server(ThreadPoolExecutor(16))
+        handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
+            "Submit": grpc.unary_unary_rpc_method_handler(self._answer_call),
+            "GetReceipt": grpc.unary_unary_rpc_method_handler(self._answer_call),
+            "StreamBlocks": grpc.unary_stream_rpc_method_handler(self._stream_blocks),
+        }
+        self.server.add_generic_rpc_handlers(
+            [grpc.method_handlers_generic_handler("morrow.v1.Validator", handlers)]
+        )
+        self.node = Node(index, f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}")
+        self.server.start()
+
+    def _answer_call(self, _: bytes, context: grpc.ServicerContext) -> bytes:
+        self.call_count += 1
+        answer = self.responder(context)
+        return answer if isinstance(answer, bytes) else answer.SerializeToString()
+
+    def _stream_blocks(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        self.call_count += 1
+        context.send_initial_metadata(())
+        for chunk in self.streamer(proto.StreamBlocksRequest.FromString(request), context):
+            yield chunk.SerializeToString()
+
+
+class MockNetwork:
+    """Four validators. Clients ask validator 0 first."""
+
+    def __init__(self) -> None:
+        self.log = FakeLog()
+        self.validators = [MockValidator(index) for index in range(4)]
+        self._clients: list[Client] = []
+
+    def set_responders(self, *responders: Responder) -> None:
+        """The last responder also serves the remaining validators."""
+        for index, validator in enumerate(self.validators):
+            validator.responder = responders[min(index, len(responders) - 1)]
+
+    def set_streamers(self, *streamers: Streamer) -> None:
+        """The last streamer also serves the remaining validators."""
+        for index, validator in enumerate(self.validators):
+            validator.streamer = streamers[min(index, len(streamers) - 1)]
+
+    def create_client(self, node_count: int = 4, trusted: int | None = None) -> Client:
+        nodes = [validator.node for validator in self.validators[:node_count]]
+        self._clients.append(Client(self.log.network, nodes, preferred=0, trusted=trusted))
+        return self._clients[-1]
+
+    def write_directory(self, directory: Path) -> None:
+        nodes = [{"index": v.node.index, "url": v.node.url} for v in self.validators]
+        (directory / "genesis.json").write_text(json.dumps(self.log.genesis))
+        (directory / "nodes.json").write_text(json.dumps({"format_version": 1, "nodes": nodes}))
+
+    def close(self) -> None:
+        for client in self._clients:
+            client.close()
+        for validator in self.validators:
+            validator.server.stop(None).wait()

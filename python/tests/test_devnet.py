@@ -1,0 +1,104 @@
+"""The client against real validators."""
+
+import json
+import signal
+from dataclasses import replace
+from pathlib import Path
+
+from devnet import TIMEOUT_S, Devnet, run_morrow, start_devnet
+from morrow_client import (
+    Acknowledged,
+    Client,
+    Conflict,
+    Expired,
+    Found,
+    Invalid,
+    NotYetKnown,
+    Outcome,
+    Receipt,
+    SigningKey,
+    Transfer,
+    generate_transfer_id,
+)
+
+KEY = SigningKey.generate()
+
+
+def sign_transfer(client: Client, amount: int = 1, created_ms: int | None = None) -> Transfer:
+    return KEY.sign_transfer(
+        client.network,
+        receiver=bytes(32),
+        amount=amount,
+        currency="chf",
+        memo=bytes(amount % 4097),
+        transfer_id=generate_transfer_id(created_ms),
+    )
+
+
+def get_receipt(outcome: Outcome) -> Receipt:
+    assert isinstance(outcome, Acknowledged)
+    return outcome.receipt
+
+
+def test_every_outcome_of_a_real_network(devnet: Devnet) -> None:
+    with Client.from_directory(devnet.directory) as client:
+        transfer = sign_transfer(client)
+        sender, transfer_id = transfer.fields.sender, transfer.fields.id
+        assert client.get_receipt(sender, transfer_id, timeout_s=TIMEOUT_S) == NotYetKnown()
+        assert client.submit(replace(transfer, signature=bytes(64))) == Invalid()
+        receipt = get_receipt(client.submit(transfer))
+        assert (receipt.transfer, receipt.sequence) == (transfer, 1)
+        assert client.submit(transfer) == Acknowledged(receipt)
+        other = KEY.sign_transfer(
+            client.network, receiver=bytes(32), amount=2, currency="CHF", transfer_id=transfer_id
+        )
+        assert client.submit(other) == Conflict(receipt)
+        assert client.submit(sign_transfer(client, created_ms=1_000_000)) == Expired()
+        with Client.from_directory(devnet.directory, preferred=3) as other_client:
+            assert other_client.submit(transfer) == Acknowledged(receipt)
+        assert client.get_receipt(sender, transfer_id, timeout_s=TIMEOUT_S) == Found(receipt)
+
+
+def test_files_are_interchangeable_with_the_command_line(devnet: Devnet, tmp_path: Path) -> None:
+    key_path, receipt_path = tmp_path / "account.key", tmp_path / "receipt.json"
+    public_key = run_morrow("keygen", "--output", key_path).strip()
+    key = SigningKey.load(key_path)
+    assert key.public_key.hex() == public_key
+    with Client.from_directory(devnet.directory) as client:
+        transfer = key.sign_transfer(client.network, receiver=bytes(32), amount=5, currency="EUR")
+        receipt = get_receipt(client.submit(transfer))
+    receipt_path.write_text(receipt.to_json(client.network))
+    run_morrow("verify", "--genesis", devnet.directory / "genesis.json", receipt_path)
+    rust_path, flags = (
+        tmp_path / "rust.json",
+        [f"--sender={public_key}", f"--id={transfer.fields.id}"],
+    )
+    run_morrow("receipt", "--directory", devnet.directory, *flags, "--output", rust_path)
+    assert json.loads(rust_path.read_text()) == json.loads(receipt_path.read_text())
+    assert Receipt.load(client.network, rust_path) == receipt
+
+
+def test_paused_and_killed_validators_cost_no_transfer(devnet: Devnet) -> None:
+    with Client.from_directory(devnet.directory, preferred=0) as client:
+        transfers = [sign_transfer(client, amount) for amount in range(6000)]
+        receipts = list(map(get_receipt, client.submit_all(transfers[:5000], timeout_s=TIMEOUT_S)))
+        devnet.processes[0].send_signal(signal.SIGSTOP)
+        receipts += map(get_receipt, client.submit_all(transfers[5000:5500], timeout_s=TIMEOUT_S))
+        devnet.kill_validator(0)
+        receipts += map(get_receipt, client.submit_all(transfers[5500:], timeout_s=TIMEOUT_S))
+        assert [receipt.transfer for receipt in receipts] == transfers
+        blocks = client.follow(1, max(receipt.height for receipt in receipts))
+        log = [entry for block in blocks for entry in block.iter_transfers()]
+    assert len(log) == len(transfers)
+    assert dict(log) == {receipt.sequence: receipt.transfer for receipt in receipts}
+
+
+def test_ceremony_network_over_mutual_tls(tmp_path: Path) -> None:
+    hosts = tmp_path / "hosts"
+    hosts.write_text("127.0.0.1\n" * 4)
+    with (
+        start_devnet(tmp_path / "network", "dkg", "rehearse", "--hosts", hosts) as devnet,
+        Client.from_directory(devnet.directory) as client,
+    ):
+        receipt = get_receipt(client.submit(sign_transfer(client)))
+        assert receipt.transfer in next(client.follow(receipt.height)).transfers

@@ -1,0 +1,83 @@
+"""Block streams from validators that fail, stall or lie."""
+
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+
+import grpc
+import pytest
+
+from mock_network import MockNetwork, create_streamer, encode_chunks, wait_for_cancellation
+from morrow_client import Block, UnavailableError
+from morrow_client._proto import morrow_pb2 as proto
+
+
+def append_blocks(mock: MockNetwork, count: int = 4) -> list[Block]:
+    for height in range(count):
+        mock.log.append_block(
+            [mock.log.create_transfer(10 * height + i) for i in range(height % 4)]
+        )
+    return mock.log.blocks
+
+
+def test_follow_yields_the_requested_range(mock: MockNetwork) -> None:
+    blocks = append_blocks(mock)
+    mock.set_streamers(create_streamer(blocks))
+    client = mock.create_client()
+    assert list(client.follow(1, 4)) == blocks
+    assert list(client.follow(3, 2)) == []
+    (block,) = client.follow(3, 3)
+    assert [sequence for sequence, _ in block.iter_transfers()] == [2, 3]
+
+
+@pytest.mark.parametrize("fault", ["stall", "end", "error", "forge", "skip", "repeat", "empty"])
+def test_fault_inside_a_block_switches_validator(mock: MockNetwork, fault: str) -> None:
+    blocks = append_blocks(mock)
+    forged = replace(blocks[2], transfers=(blocks[2].transfers[0], mock.log.create_transfer(99)))
+    last_chunks = {
+        "forge": encode_chunks(forged)[1:],
+        "skip": encode_chunks(blocks[3]),
+        "repeat": encode_chunks(blocks[2]),
+        "empty": [proto.BlockChunk()],
+    }
+
+    def stream_blocks(
+        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        yield from [chunk for block in blocks[:3] for chunk in encode_chunks(block)][:-1]
+        yield from last_chunks.get(fault, [])
+        if fault == "error":
+            context.abort(grpc.StatusCode.INTERNAL, "broken")
+        if fault != "end":
+            wait_for_cancellation(context)
+
+    mock.set_streamers(stream_blocks, create_streamer(blocks))
+    assert list(mock.create_client().follow(1, 4)) == blocks
+    assert mock.validators[0].call_count >= 1
+
+
+def test_validator_that_falls_behind_a_little_per_block_is_left(mock: MockNetwork) -> None:
+    blocks = append_blocks(mock, 20)
+
+    def stream_slowly(
+        request: proto.StreamBlocksRequest, _: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        for block in blocks[request.from_height - 1 :]:
+            time.sleep(0.2)
+            yield from encode_chunks(block)
+
+    mock.set_streamers(stream_slowly, create_streamer(blocks))
+    assert list(mock.create_client().follow(1, 20)) == blocks
+    assert any(validator.call_count for validator in mock.validators[1:])
+
+
+@pytest.mark.parametrize("code", [grpc.StatusCode.OUT_OF_RANGE, grpc.StatusCode.UNAVAILABLE])
+def test_block_that_nobody_serves_is_an_error(mock: MockNetwork, code: grpc.StatusCode) -> None:
+    def refuse_stream(
+        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        context.abort(code, "not held")
+
+    mock.set_streamers(refuse_stream)
+    with pytest.raises(UnavailableError, match=f"height 5 .*{code.name} 'not held'"):
+        next(mock.create_client().follow(5, unavailable_timeout_s=0.5))

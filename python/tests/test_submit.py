@@ -1,0 +1,151 @@
+"""Submissions and lookups against validators that fail, stall or lie."""
+
+from dataclasses import replace
+
+import grpc
+import pytest
+
+from fake_log import create_receipt
+from mock_network import (
+    MockNetwork,
+    Responder,
+    create_responder,
+    encode_receipt,
+    fail_call,
+    wait_for_cancellation,
+)
+from morrow_client import (
+    Acknowledged,
+    Conflict,
+    Expired,
+    Found,
+    Invalid,
+    NotYetKnown,
+    Receipt,
+    Unknown,
+    UnknownCause,
+)
+from morrow_client._proto import morrow_pb2 as proto
+
+EXPIRED = create_responder(proto.TransferResult(expired=proto.Expired()))
+INVALID = create_responder(proto.TransferResult(invalid=proto.Invalid()))
+BUSY = create_responder(proto.TransferResult(busy=proto.Busy()))
+PRUNED = create_responder(proto.TransferResult(pruned=proto.Pruned()))
+NOT_YET_KNOWN = create_responder(proto.TransferResult(not_yet_known=proto.NotYetKnown()))
+UNHELPFUL_RESPONDERS = {
+    "failure": fail_call,
+    "silence": wait_for_cancellation,
+    "expired": EXPIRED,
+    "invalid": INVALID,
+    "busy": BUSY,
+    "pruned": PRUNED,
+    "not yet known": NOT_YET_KNOWN,
+    "no result": create_responder(b""),
+    "malformed message": create_responder(b"\xff"),
+    "empty receipt": create_responder(proto.TransferResult(receipt=proto.Receipt())),
+}
+
+
+def order_transfers(mock: MockNetwork) -> tuple[Receipt, Receipt]:
+    block = mock.log.append_block([mock.log.create_transfer(number) for number in range(2)])
+    return create_receipt(block, 0), create_receipt(block, 1)
+
+
+def respond_with(receipt: Receipt) -> Responder:
+    return create_responder(proto.TransferResult(receipt=encode_receipt(receipt)))
+
+
+@pytest.mark.parametrize("name", UNHELPFUL_RESPONDERS)
+def test_one_validator_cannot_withhold_a_receipt(mock: MockNetwork, name: str) -> None:
+    receipt, _ = order_transfers(mock)
+    fields = receipt.transfer.fields
+    mock.set_responders(UNHELPFUL_RESPONDERS[name], respond_with(receipt))
+    assert mock.create_client().submit(receipt.transfer) == Acknowledged(receipt)
+    assert mock.create_client().get_receipt(fields.sender, fields.id) == Found(receipt)
+
+
+def test_false_receipts_are_refused(mock: MockNetwork) -> None:
+    receipt, other = order_transfers(mock)
+    fields = receipt.transfer.fields
+    forged = replace(receipt.certified, certificate=mock.log.sign_message(b"other"))
+    false_receipts = [other, replace(receipt, certified=forged), replace(receipt, position=1)]
+    for false_receipt in false_receipts:
+        mock.set_responders(respond_with(false_receipt))
+        client = mock.create_client()
+        for result in client.submit(receipt.transfer), client.get_receipt(fields.sender, fields.id):
+            assert isinstance(result, Unknown)
+            assert result.cause == UnknownCause.FALSE_ANSWER
+
+
+def test_liar_is_not_asked_first_again(mock: MockNetwork) -> None:
+    receipt, other = order_transfers(mock)
+    mock.set_responders(respond_with(other))
+    client = mock.create_client(node_count=2)
+    mock.validators[1].responder = PRUNED
+    assert isinstance(client.submit(receipt.transfer), Unknown)
+    mock.validators[1].responder = respond_with(receipt)
+    for _ in range(20):
+        assert client.submit(receipt.transfer) == Acknowledged(receipt)
+    # It is still asked whenever validator 1 is overdue, as on a loaded machine.
+    assert mock.validators[0].call_count < 20
+
+
+def test_contents_decide_between_receipt_and_conflict(mock: MockNetwork) -> None:
+    receipt, _ = order_transfers(mock)
+    mock.set_responders(create_responder(proto.TransferResult(conflict=encode_receipt(receipt))))
+    resigned = replace(receipt.transfer, signature=bytes(64))
+    assert mock.create_client().submit(resigned) == Acknowledged(receipt)
+    mock.set_responders(respond_with(receipt))
+    assert mock.create_client().submit(mock.log.create_transfer(0, amount=7)) == Conflict(receipt)
+
+
+def test_expiry_needs_f_plus_one_validators_or_the_trusted_one(mock: MockNetwork) -> None:
+    transfer = mock.log.create_transfer(0)
+    sender, transfer_id = transfer.fields.sender, transfer.fields.id
+    mock.set_responders(EXPIRED, PRUNED)
+    for client in mock.create_client(), mock.create_client(trusted=1):
+        assert isinstance(client.submit(transfer), Unknown)
+        assert isinstance(client.get_receipt(sender, transfer_id), Unknown)
+    unconfirmed = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
+    assert mock.create_client(node_count=1).submit(transfer) == unconfirmed
+    assert mock.create_client(trusted=0).submit(transfer) == Expired()
+    mock.set_responders(EXPIRED, PRUNED, fail_call, EXPIRED)
+    assert mock.create_client().submit(transfer) == Expired()
+    assert mock.create_client().get_receipt(sender, transfer_id) == Expired()
+
+
+def test_invalid_is_checked_locally(mock: MockNetwork) -> None:
+    transfer = mock.log.create_transfer(0)
+    mock.set_responders(INVALID)
+    assert mock.create_client().submit(replace(transfer, signature=bytes(64))) == Invalid()
+    outcome = mock.create_client().submit(transfer)
+    assert isinstance(outcome, Unknown)
+    assert "another genesis" in outcome.detail
+
+
+def test_busy_validator_is_retried(mock: MockNetwork) -> None:
+    receipt, _ = order_transfers(mock)
+
+    def refuse_three_times(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        return (BUSY if mock.validators[0].call_count <= 3 else respond_with(receipt))(context)
+
+    mock.set_responders(refuse_three_times)
+    assert mock.create_client(node_count=1).submit(receipt.transfer) == Acknowledged(receipt)
+
+
+def test_timeout_is_unknown_and_retries_back_off(mock: MockNetwork) -> None:
+    for responder in BUSY, fail_call, wait_for_cancellation:
+        mock.set_responders(responder)
+        outcome = mock.create_client().submit(mock.log.create_transfer(0), timeout_s=1)
+        assert isinstance(outcome, Unknown)
+    assert sum(validator.call_count for validator in mock.validators) <= 30
+
+
+def test_lookup_of_an_unordered_transfer_is_not_yet_known(mock: MockNetwork) -> None:
+    fields = mock.log.create_transfer(0).fields
+    mock.set_responders(EXPIRED, NOT_YET_KNOWN)
+    assert mock.create_client().get_receipt(fields.sender, fields.id) == NotYetKnown()
+
+
+def test_empty_batch_has_no_outcomes(mock: MockNetwork) -> None:
+    assert mock.create_client().submit_all([]) == []
