@@ -55,8 +55,8 @@ function getNotices(report) {
     [report.abstention && `Not voting: ${report.abstention}.`, "warning"],
     [status.network_height > status.durable_height + 1 && `The network is at height ${formatNumber(status.network_height)}.`, "warning"],
     [status.missing_block_count && `Older blocks to fetch or repair: ${formatNumber(status.missing_block_count)}.`, "warning"],
-    [twins.length && `Validators whose key two processes use: ${twins.join(", ")}.`, "warning"],
-    [status.offenders.length && `Offenders: ${status.offenders.join(", ")}.`, "warning"],
+    [twins.length && `Indexes of the validators whose key two processes use: ${twins.join(", ")}.`, "warning"],
+    [status.offenders.length && `Indexes of the offenders: ${status.offenders.join(", ")}.`, "warning"],
   ].filter(([text]) => text);
 }
 
