@@ -54,6 +54,8 @@ struct Request {
     attempt_count: u32,
     /// Whether receipts are waiting for it.
     is_urgent: bool,
+    /// Whether the last poll skipped it. The next poll sets its tick, or the driver would spin.
+    is_postponed: bool,
     /// A peer that has just supplied related data. The first attempt asks it alone.
     supplier: Option<ValidatorIndex>,
 }
@@ -91,13 +93,16 @@ impl<K: Copy + Ord> Fetcher<K> {
             expected_bytes: 0,
             attempt_count: 0,
             is_urgent: false,
+            is_postponed: false,
             supplier: None,
         });
         request.holders = holders.or(request.holders);
         if request.attempt_count == 0 {
             request.retry_at = request.retry_at.min(retry_at);
         }
-        context.deadline = context.deadline.min(request.retry_at);
+        if !request.is_postponed {
+            context.deadline = context.deadline.min(request.retry_at);
+        }
     }
 
     /// Requests `key` at once, because a finalized block needs it.
@@ -168,7 +173,9 @@ impl<K: Copy + Ord> Fetcher<K> {
             // A timeout frees the budget, so that requests take turns.
             expected_bytes -= std::mem::take(&mut request.expected_bytes);
             let estimate = estimate_bytes(key, context.now - request.created_at);
-            request.retry_at = match estimate.filter(|_| expected_bytes < MAX_EXPECTED_BYTES) {
+            let estimate = estimate.filter(|_| expected_bytes < MAX_EXPECTED_BYTES);
+            request.is_postponed = estimate.is_none();
+            request.retry_at = match estimate {
                 None => context.now + context.get_delay(25),
                 Some(byte_count) => {
                     let message = to_message(*key, request.supplier.is_some());
@@ -225,5 +232,39 @@ impl Request {
         let threshold = context.network.get_honest_threshold();
         let honest_count = holder_count.saturating_sub(threshold) + 1;
         (2 * holder_count).div_ceil(honest_count).min(threshold)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use morrow_crypto::{KeyError, Model, ShareSigner};
+    use morrow_types::{Genesis, Parameters, View};
+
+    use super::*;
+    use crate::{Config, Now};
+
+    #[test]
+    fn repeating_a_postponed_request_leaves_the_deadline_in_the_future() -> Result<(), KeyError> {
+        let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [0; 32]);
+        let signer =
+            ShareSigner::<Model>::new(&genesis.threshold, 0, &keys.shares[0], &keys.identities[0])?;
+        let config = Config {
+            network: genesis.to_network(),
+            index: ValidatorIndex(0),
+            seed: [0; 32],
+            recover: false,
+            retention_ms: None,
+        };
+        let mut context = Context::new(&config, Arc::new(signer), Now::default());
+        let mut fetcher = Fetcher::new();
+        for _ in 0..2 {
+            context.deadline = Duration::MAX;
+            fetcher.request(&mut context, View(1), None, Duration::ZERO);
+            fetcher.poll_sized(&mut context, |_, _| None, |view, _| Message::Ready(view));
+        }
+        assert!(context.deadline > context.now);
+        Ok(())
     }
 }
