@@ -29,6 +29,8 @@ pub(crate) struct Restart {
     /// The view in which voting resumed.
     resumed_in: Option<View>,
     has_twin: bool,
+    /// The operator accepts that a forgotten vote may be contradicted.
+    pub accepts_lost_votes: bool,
     query_at: Duration,
 }
 
@@ -41,6 +43,7 @@ impl Restart {
             is_checking: vec![false; count],
             resumed_in: None,
             has_twin: false,
+            accepts_lost_votes: false,
             query_at: context.now,
         };
         if is_forced || voter.get_vote_floor().is_none() {
@@ -133,7 +136,9 @@ impl Restart {
     fn is_counted(&self, peer: ValidatorIndex, is_lost: bool, view: View) -> bool {
         !self.is_checking[peer.as_usize()]
             && self.answers[peer.as_usize()].is_some_and(|answer| {
-                !is_lost || (!answer.is_recovering && answer.certified_view < view)
+                !is_lost
+                    || (answer.certified_view < view
+                        && (!answer.is_recovering || self.accepts_lost_votes))
             })
     }
 
@@ -149,7 +154,7 @@ impl Restart {
         match voter.get_vote_floor() {
             None => VotingState::Recovering {
                 answer_count: count_answers(true),
-                required_count: quorum,
+                required_count: quorum - usize::from(self.accepts_lost_votes),
             },
             Some(_) if self.resumed_in.is_none() => VotingState::Starting {
                 answer_count: count_answers(false),
@@ -176,6 +181,12 @@ impl Restart {
             // A vote in view v needs a certificate for v - 1, whose signers had synced one for
             // v - 2. One of them has answered, so no forgotten vote lies above `view + 1`.
             let floor = voter.get_vote_floor().unwrap_or(view.plus(1));
+            // If more than f abstained, no quorum could ever pass the floor.
+            let floor = if self.accepts_lost_votes {
+                floor.min(view.minus(1))
+            } else {
+                floor
+            };
             voter.enable(context, floor);
             self.resumed_in = Some(view);
             self.query_at = context.now + TWIN_PROBE_PERIOD;

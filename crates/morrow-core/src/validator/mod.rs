@@ -86,6 +86,12 @@ impl Validator {
         validator
     }
 
+    /// Votes from the current view on even if state was lost, for a network in which more than f
+    /// validators have lost theirs. A forgotten vote may then be contradicted, which can fork the log.
+    pub fn accept_lost_votes(&mut self) {
+        self.restart.accepts_lost_votes = true;
+    }
+
     /// Replaces the protocol timings.
     #[cfg(feature = "simulation")]
     pub fn with_timing(mut self, timing: crate::Timing) -> Self {

@@ -24,7 +24,7 @@ pub enum Answer {
 }
 
 pub struct Process {
-    validator: Validator,
+    pub validator: Validator,
     pub storage: Opened,
     log_counts: (u64, u64),
     data_counts: (u64, u64),

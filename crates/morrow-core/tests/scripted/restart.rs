@@ -84,8 +84,11 @@ fn wiped_or_restored_validator_abstains_past_its_last_vote() {
 }
 
 #[test]
-fn recovery_waits_for_a_quorum_that_has_not_lost_state() {
+fn recovery_of_more_than_f_validators_waits_for_the_operator() {
     let mut cluster = Cluster::start_all(4);
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    let receipt = cluster.wait_for_receipt(ticket);
     cluster.run_for(2500);
     for index in 0..2 {
         cluster.cut_power(index);
@@ -104,4 +107,12 @@ fn recovery_waits_for_a_quorum_that_has_not_lost_state() {
             required_count: 3
         }
     );
+
+    let height = cluster.get_status(2).durable_height;
+    for node in &mut cluster.nodes[..2] {
+        node.process.as_mut().unwrap().validator.accept_lost_votes();
+    }
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > height.plus(2));
+    let retry = cluster.submit(0, &transfer);
+    assert_eq!(cluster.wait_for_receipt(retry), receipt);
 }

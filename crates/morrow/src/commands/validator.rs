@@ -15,12 +15,20 @@ pub struct Arguments {
     /// Distrust the vote log, as is required after the data directory was restored from a backup
     #[arg(long)]
     recover: bool,
+    /// Vote although state was lost. Only for when more than f validators have lost state, since
+    /// contradicting a forgotten vote can fork the log; see docs/operations.md
+    #[arg(long)]
+    accept_lost_votes: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let setup = arguments.node.load_setup()?;
     arguments.node.run_machine(&setup, |restored, now| {
         let config = setup.create_core_config(arguments.recover);
-        Box::new(Validator::new(config, setup.signer.clone(), restored, now))
+        let mut validator = Validator::new(config, setup.signer.clone(), restored, now);
+        if arguments.accept_lost_votes {
+            validator.accept_lost_votes();
+        }
+        Box::new(validator)
     })
 }
