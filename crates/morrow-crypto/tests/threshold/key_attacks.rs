@@ -105,7 +105,7 @@ fn rogue_key_forges_a_summed_signature() {
     assert_eq!(error, KeyError::InconsistentPublicShares);
 }
 
-/// f(x) = x - 2 gives the keys -1, 0 and 1; f(x) = 2x - 5 gives four nonzero keys that sum to zero.
+/// f(x) = x - 2 gives validator 1 the zero key; f(x) = 2x - 5 gives four nonzero keys that sum to zero.
 #[test]
 fn keys_that_sum_to_zero_still_blame_invalid_shares() {
     let create_keys = |coefficients: [i64; 2]| {

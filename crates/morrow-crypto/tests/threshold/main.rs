@@ -10,3 +10,4 @@ mod key_attacks;
 mod oracle;
 mod properties;
 mod share_attacks;
+mod vote_attacks;

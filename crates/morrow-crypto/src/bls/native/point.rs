@@ -230,3 +230,18 @@ pub fn decode_uncompressed(bytes: &[u8; 96]) -> Option<blst_p1_affine> {
         && point.x != blst_fp::default())
     .then_some(point)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compressed_point_with_trailing_bytes_passes_blst_and_not_the_decoder() {
+        let mut bytes = [0xab; 96];
+        bytes[..48].copy_from_slice(&blst_p1::generator().compress());
+        // SAFETY: `bytes` has the length of an uncompressed point.
+        let status = unsafe { blst_p1_deserialize(&mut blst_p1_affine::default(), bytes.as_ptr()) };
+        assert_eq!(status, BLST_ERROR::BLST_SUCCESS);
+        assert!(decode_uncompressed(&bytes).is_none());
+    }
+}
