@@ -1,0 +1,92 @@
+# Share verification: one batch, then proofs
+
+## Problem
+
+A notarize round has 150 votes with two shares each, and up to 49 senders are hostile. A pairing per share takes about
+250 ms. A plain sum accepts offsetting shares. Interpolating first and checking the result is cheap, but it does not name
+senders whose errors cancel, and it falls back to a search when it fails.
+
+## Options
+
+`morrow bench shares --invalid K --baselines --repetitions 7`: median CPU ms with all 150 votes verified, each design in
+its own worst arrival order. One core of an AMD EPYC with AVX-512 IFMA, on a machine so loaded that every figure is 20 to
+40% above its idle value. Designs alternate on the same votes, and all include the identity signatures.
+
+| Design | K = 0 | K = 1 | K = 49 |
+|---|---|---|---|
+| Each share alone | 279 | 334 | 273 |
+| Batch, then bisection | 9.0 | 24.5 | 282 |
+| Batch, then one pairing per signer | 8.7 | 126 | 181 |
+| **Batch, then proofs** | 8.9 | 14.1 | 19.1 |
+| Proofs only | 10.9 | 11.2 | 16.6 |
+
+With 49 invalid votes, bisection is no better than checking each share alone. Only a cheaper single check helps.
+
+Proofs alone are a real alternative once they are vectorized: 2 ms worse in an honest round, and 2.5 to 3 ms better under
+attack. The batch stays for three reasons. Honest rounds are the common case. After one round the offenders are suspects
+and stay out of batches, so an offender fails few of them. And without IFMA a proof equation costs
+62 µs instead of 11, which makes proofs alone about twice as slow as the batch.
+
+Small jobs skip the batch. From the step timings, a batch costs about 590 + 7.2 k µs for k one-share votes and the proofs
+40 + 19.6 k; with two shares, 720 + 10.3 k and 80 + 29.4 k. They cross at 44 and 34, so the threshold is 40. It was 64
+before the pairing was vectorized.
+
+## The worst arrival order
+
+The expected worst case was invalid shares arriving one at a time, since each then runs its own job with most vector lanes
+empty. That is bad (14 to 15 ms), but the identity batch has its own fallback: one invalid identity signature in the first
+quorum forces 101 single checks, about 1.7 ms more. The benchmark includes that order, and it is the worst.
+
+## A vote with valid shares and a bad proof
+
+The batch never reads proofs, so it accepts this vote; the fallback rejects it. Three ways to resolve that:
+
+1. Always check proofs too. One verdict everywhere, but the batch becomes useless.
+2. After a failed proof, check the shares by pairing and accept them if they pass. One verdict, but 49 such votes force
+   49 pairings, which is the cost that proofs exist to avoid.
+3. Accept both verdicts. An honest validator never makes a bad proof, so the blame is always right; the shares are valid,
+   so the certificate is the same.
+
+The third was chosen. It has one consequence for evidence: the offline check must be the proof, not a pairing, or it would
+acquit a validator that the verifier rightly blamed. A failed batch never blames anyone by itself.
+
+## Identity signatures
+
+A vote with valid shares and an invalid identity signature could have counted. Then a validator could equivocate with no
+evidence against it, so the signatures are checked first, at 5.5 µs each in a batch: 2.5 ms per view.
+
+## Suspects
+
+A collector cannot know whether more honest votes will come. It asks for a job as soon as honest and suspect votes together
+reach a quorum. The job checks the needed suspects' proofs first, and returns the other votes unchecked if too few pass.
+The opposite order would split one batch of 101 into two of about 50, and pay a second pairing in every attacked round.
+
+## Certificates need no randomness
+
+A secret weight between the vote signature and the seed would put a random source into every client. Two separate equations
+cost a second pairing, 690 µs. A weight hashed from both signatures needs neither, and costs two short multiplications.
+
+## The cofactor rule
+
+Decompressing and subgroup-checking 101 shares takes 5.2 ms; decoding them uncompressed takes 0.03 ms
+(`cargo run --release -p morrow-crypto --example steps`). A notarize round has twice that, more than all its other work.
+The price is 48 more bytes per share. `docs/cryptography.md` has the argument.
+
+The rule needs sums that are exact outside G1. Reading the `blst` source showed that `mult_pippenger` does not always run
+Pippenger's method: below 32 points it switches to the windowed tables, and for one point to a ladder. A test at 101 points
+would never reach those paths, but a four-validator network would. Small sums therefore use Morrow's own loop over complete
+additions, and the tests run 14 sizes from 0 to 300 with small-order points.
+
+## Model curve
+
+The simulator runs this same verifier over the field of 2^61 - 1. A round of 101 two-share votes takes 22 µs, and its 49
+late votes 7 µs. The profile's one surprise was the small-order key check, a tenth of the samples; it now compares one byte
+first. Lagrange coefficients are products over the 49 absent signers, several small
+factors per machine word, with no inversion: 6 µs on the model and 40 µs on the real field.
+
+## Fuzzing
+
+Six targets ran for seven minutes each with AddressSanitizer and debug assertions, and found nothing: `message` 11.3 million
+runs, `certificate` 456,000, `signature` 194,000, `share` 141,000, `vote` 25,000, `arithmetic` 7,500. Random bytes almost
+never decode as a signed vote, so the targets read their input as edits to a valid encoding. `blst`'s assembly is not
+instrumented. The last two counts are low; they show that the targets work more than that the code is right.
