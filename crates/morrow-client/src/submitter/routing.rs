@@ -191,7 +191,9 @@ impl<C> Submitter<C> {
         let failure_count = pending
             .attempt_count
             .saturating_sub(pending.expired_by.len() as u32);
-        match failure_count.checked_sub(IMMEDIATE_ATTEMPT_COUNT) {
+        // Each validator gives it once, so asking the next one at once is bounded too.
+        let exponent = failure_count.checked_sub(IMMEDIATE_ATTEMPT_COUNT);
+        match exponent.filter(|_| cause != UnknownCause::UnconfirmedExpiry) {
             None => {
                 self.waiting.insert(tag);
             }

@@ -160,6 +160,24 @@ fn expired_needs_three_distinct_validators() {
 }
 
 #[test]
+fn earlier_refusals_do_not_delay_the_confirmation_of_an_expiry() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS - HOUR_MS);
+    for _ in 0..10 {
+        let (attempt_count, from) = (script.recipients.len(), *script.recipients.last().unwrap());
+        script.answer(from, Answer::Busy(BusyReason::Behind));
+        while script.recipients.len() == attempt_count {
+            script.now = script.submitter.get_deadline().unwrap();
+            script.handle(Input::Tick);
+        }
+    }
+    for _ in 0..3 {
+        script.answer(*script.recipients.last().unwrap(), Answer::Expired);
+    }
+    assert_eq!(script.outcome, Some(Outcome::Expired));
+}
+
+#[test]
 fn receipt_overrides_false_expired_from_f_validators() {
     let mut script = Script::new(|_| {});
     let transfer = script.submit_signed(START_UNIX_MS - HOUR_MS);
