@@ -45,6 +45,7 @@ pub(crate) struct LogChecker<'a> {
     /// When `durable_height` last rose, or the stabilization time if that is later.
     pub last_block_time: Micros,
     pub max_block_gap: Micros,
+    pub has_fork: bool,
 }
 
 impl<'a> LogChecker<'a> {
@@ -59,6 +60,7 @@ impl<'a> LogChecker<'a> {
             durable_height: Height(0),
             last_block_time: stabilization,
             max_block_gap: 0,
+            has_fork: false,
         }
     }
 
@@ -88,6 +90,7 @@ impl<'a> LogChecker<'a> {
                     describe(&first.header),
                 );
                 violations.add(now, Promise::P1, "fork", message);
+                self.has_fork = true;
             }
             None if height.plus(HEADER_HISTORY) < self.finalized_height => {}
             None => {

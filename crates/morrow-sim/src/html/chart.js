@@ -50,7 +50,7 @@ class Chart {
     visible.forEach((view) => this.drawView(view));
     visible.forEach((view) => this.drawMarks(view, view === selected));
     if (this.report.stabilization_ms > 0) this.drawRule(this.report.stabilization_ms, "stable", COLORS.text);
-    this.report.violations.forEach((v) => this.drawRule(v.time_ms, v.promise, COLORS.violation));
+    this.report.violations.toReversed().forEach((v) => this.drawRule(v.time_ms, v.promise, COLORS.violation));
   }
 
   toX(timeMs) {

@@ -55,6 +55,8 @@ impl World<'_, '_> {
             return self.report_stall();
         }
         match self.phase {
+            // Every later check would compare against one arbitrary branch.
+            _ if self.checkers.log.has_fork => self.phase = Phase::Finished,
             Phase::Loading if self.has_enough_views() => {
                 let height = self.checkers.log.durable_height;
                 self.phase = Phase::Draining {
