@@ -94,7 +94,11 @@ impl<'a> Checkers<'a> {
         counters: &mut Counters,
     ) {
         match message {
-            Message::Propose { proposal, .. } => self.views.observe_proposal(now, proposal.view),
+            Message::Propose { proposal, .. } => {
+                let is_honest = self.roles[sender.as_usize()] == Role::Honest;
+                self.views
+                    .observe_proposal(now, sender, is_honest, proposal.view);
+            }
             Message::Vote(vote) => {
                 let conflict = self.views.observe_vote(sender, &vote.subject);
                 if let Some(message) = conflict.filter(|_| self.is_blameless(sender)) {

@@ -92,8 +92,18 @@ impl<'a> ViewChecker<'a> {
         self.vote_floors[validator.as_usize()] = floor;
     }
 
-    pub fn observe_proposal(&mut self, now: Micros, view: View) {
-        if let Some(record) = self.get_record(view) {
+    /// Ignores a faulty sender that is not known to lead `view`, because its proposal may be noise.
+    pub fn observe_proposal(
+        &mut self,
+        now: Micros,
+        sender: ValidatorIndex,
+        is_honest: bool,
+        view: View,
+    ) {
+        if let Some(record) = self
+            .get_record(view)
+            .filter(|record| is_honest || record.leader == Some(sender))
+        {
             record.proposed.get_or_insert(now);
         }
     }

@@ -1,7 +1,7 @@
 //! The virtual CPU time of jobs. It is the same on both curves and on every host.
 //!
-//! The figures are for real cryptography on one core of an AMD EPYC; `docs/simulator.md` compares
-//! their sums with measured rounds.
+//! The figures are for real cryptography on one core of an AMD EPYC, without the vectorized BLS
+//! back end. A notarize round at n = 150 sums to 8.6 ms.
 
 use morrow_core::Work;
 
