@@ -1,0 +1,50 @@
+//! Helpers that the test files share.
+
+#![allow(dead_code)]
+
+use morrow_sim::{Report, Scenario, SweepControl, SweepSummary, run, sweep};
+
+pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenario {
+    Scenario::generate(name, seed, validators, views).unwrap()
+}
+
+/// Runs `scenario` and asserts that it breaks no promise.
+pub fn run_without_violation(scenario: &Scenario) -> Report {
+    let report = run(scenario).unwrap();
+    assert_no_violation(scenario, &report);
+    report
+}
+
+/// Runs one scenario per seed and asserts that none breaks a promise.
+pub fn sweep_without_violation(
+    seed_count: u64,
+    create_scenario: impl Fn(u64) -> Scenario + Sync,
+) -> SweepSummary {
+    let mut failure = None;
+    let observe = |scenario: &Scenario, report: &Report, _: &SweepSummary| {
+        if report.violations.is_empty() {
+            return SweepControl::Continue;
+        }
+        failure = Some((scenario.clone(), report.clone()));
+        SweepControl::Stop
+    };
+    let summary = sweep(0..seed_count, 4, |seed| Ok(create_scenario(seed)), observe).unwrap();
+    if let Some((scenario, report)) = failure {
+        assert_no_violation(&scenario, &report);
+    }
+    assert_eq!(summary.runs, seed_count);
+    summary
+}
+
+pub fn has_failed_check(report: &Report, check: &str) -> bool {
+    report
+        .violations
+        .iter()
+        .any(|violation| violation.check == check)
+}
+
+fn assert_no_violation(scenario: &Scenario, report: &Report) {
+    if let Some(violation) = report.violations.first() {
+        panic!("{violation}\n\n{}", scenario.to_toml());
+    }
+}

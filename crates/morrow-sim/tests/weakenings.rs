@@ -1,0 +1,111 @@
+//! Each naive design fails at the seed that `docs/attacks.md` gives, and Morrow's passes there.
+
+mod common;
+
+use common::{generate, has_failed_check, run_without_violation};
+use morrow_sim::{Crypto, Report, Scenario, Weakening, run};
+
+/// Returns the reports with and without `weakening`. The second has no violation.
+fn compare_designs(scenario: &Scenario, weakening: Weakening) -> (Report, Report) {
+    let weakened = Scenario {
+        weaken: Some(weakening),
+        ..scenario.clone()
+    };
+    (run(&weakened).unwrap(), run_without_violation(scenario))
+}
+
+fn assert_caught(scenario: &Scenario, weakening: Weakening, check: &str) -> Report {
+    let (weakened, intact) = compare_designs(scenario, weakening);
+    assert!(
+        has_failed_check(&weakened, check),
+        "{:?}",
+        weakened.violations
+    );
+    intact
+}
+
+#[test]
+fn summed_batch_accepts_offsetting_shares() {
+    let scenario = generate("offset-shares", 1, 150, 3);
+    let intact = assert_caught(&scenario, Weakening::SummedBatch, "invalid-share-accepted");
+    assert_eq!(
+        (intact.attributed.len(), intact.attributed),
+        (49, scenario.byzantine)
+    );
+}
+
+#[test]
+fn summed_batch_accepts_offsetting_shares_on_bls() {
+    let scenario = Scenario {
+        crypto: Crypto::Bls,
+        ..generate("offset-shares", 1, 16, 2)
+    };
+    assert_caught(&scenario, Weakening::SummedBatch, "invalid-share-accepted");
+}
+
+#[test]
+fn summed_certificate_lets_the_adversary_choose_the_seed() {
+    assert_caught(
+        &generate("offset-seed", 1, 31, 10),
+        Weakening::SummedCertificate,
+        "wrong-seed",
+    );
+}
+
+#[test]
+fn unverified_interpolation_stalls() {
+    assert_caught(
+        &generate("invalid-shares", 1, 150, 3),
+        Weakening::UnverifiedInterpolation,
+        "stall",
+    );
+}
+
+#[test]
+fn bisection_slows_views() {
+    let (weakened, intact) =
+        compare_designs(&generate("invalid-shares", 1, 150, 5), Weakening::Bisection);
+    let [slow, fast] = [weakened, intact].map(|report| report.view_ms.get_percentiles().p50);
+    assert!(
+        slow > 1.5 * fast,
+        "view_ms p50 is {slow} with bisection and {fast} without"
+    );
+}
+
+#[test]
+fn quorum_of_2f_plus_1_forks() {
+    for (validators, views) in [(6, 10), (150, 5)] {
+        assert_caught(
+            &generate("twins", 1, validators, views),
+            Weakening::Quorum2fPlus1,
+            "fork",
+        );
+    }
+}
+
+#[test]
+fn no_guard_exceeds_five_views() {
+    assert_caught(
+        &generate("split-vote", 2, 31, 30),
+        Weakening::NoGuard,
+        "five-views",
+    );
+}
+
+#[test]
+fn vote_before_sync_signs_conflicting_votes() {
+    assert_caught(
+        &generate("power-loss", 1, 7, 30),
+        Weakening::VoteBeforeSync,
+        "conflicting-votes",
+    );
+}
+
+#[test]
+fn ack_before_durable_acknowledges_unsynced_blocks() {
+    assert_caught(
+        &generate("power-loss", 1, 7, 30),
+        Weakening::AckBeforeDurable,
+        "not-durable",
+    );
+}

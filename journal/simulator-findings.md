@@ -1,0 +1,59 @@
+# What the simulator found
+
+Each entry gives the failed check, the cause and the fix. The shrunk schedules are in
+`crates/morrow-sim/scenarios/`, and a test runs all of them.
+
+The first sweep ran 300 seeds each of seven scenarios on a core that had never run. Only `chaos`
+failed, at 4 seeds. Every bug below needs two kinds of fault at once, and none broke safety.
+
+## Voters refuse an honest leader's cut after reports are lost
+
+`honest-leader-failed`, `chaos` seeds 95, 120 and 164; shrunk from 17 faults to 4 in 43 runs;
+`lost-reports.toml`.
+
+A leader proposes a tip once a quorum has reported it, and a voter needs f + 1 reports. A voter that
+was down or cut off has lost them. Stuck lanes did repeat reports, but only for their next and their
+highest batch, and the leader's tip was usually neither. Views kept failing more than three seconds
+after the last fault.
+
+| Option | Verdict |
+|---|---|
+| Repeat every unordered report of a stuck lane | Not built: about 75 MB per validator and period at n = 150 after an 8 s stall (estimate) |
+| The voter fetches the tip on the leader's word | Not built: a fetched batch skips signature checks, so a hostile leader could inject one |
+| The voter asks for reports | Not built: two more delays inside the view timeout |
+| **A holder repeats its report when a proposal names the tip and the report is old** | One more delay, and no traffic while blocks are on time |
+
+## A missing chain was fetched at two batches a second
+
+Seen in the same trace: `get-batch 3:10`, `3:9` and `3:8` were 500 ms apart. After a batch arrived, the
+fetch continued only if f + 1 validators had reported that batch, and an ancestor's reports were lost
+with the rest. The next step waited for the periodic repair. The fetch now continues on the tip's
+reports. The two fixes were made together, and their effects were not measured apart.
+
+## A lane moved by one batch every five seconds
+
+`unanswered-transfer`, 3 of 2,000 `chaos` seeds; shrunk to 2 faults; `reporter-loses-batches.toml`.
+
+An owner did not resend a batch that f + 1 validators had reported, since the others can fetch it.
+Here the two reporters were the owner and a validator that was then rolled back, so the others never
+saw f + 1 reports. f hostile validators can do the same by reporting to the owner alone. Only filler
+batches moved the lane. Clients failed over and got their receipts, so a check of client outcomes would
+have passed; the check that an honest validator answers every submission did not. A lane that is stuck
+for two periods now resends whatever no quorum has reported.
+
+## A client needed 1.6 s per confirmation of an expiry
+
+No check failed. The HTML timeline of a `chaos` run at n = 150 showed 19 s of empty blocks before the
+run could end. A transfer that had been refused a few times kept its backoff while it collected
+`expired` from f + 1 validators, one at a time. With all 50 missing that is 80 s, beyond the client's
+default timeout. An `expired` now leads to the next validator at once. The regression test is in the
+client crate.
+
+## Gaps in the simulator itself
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `quorum-2f-plus-1` did not fork at n = 150 | Twins are honest code. 11 of 98 processes learned of their twin's vote from a restart answer and stopped voting, and a side of exactly 99 needs all of them. | A twin never hears of its twin's votes. |
+| `vote-before-sync` gave conflicting votes at 38 of 100 seeds | Cuts at random steps seldom fall between the first vote of a view and its quorum. | `power-loss` starts with three cuts just after a vote: 100 of 100. |
+| `view_ms` had a p99 of 10.8 s in a mixed sweep | A view's time ran from any proposal that named it, also one that a hostile validator sent many views early. | Only the leader's or an honest validator's proposal counts. |
+| `chaos` spent its time on page faults and copies | One seed in eight used 4 KB memos, and their 80 KB bursts were still too small for erasure coding. | One seed in 100 has bursts above the owner's threshold for it. |
