@@ -44,6 +44,9 @@ def handle_run(arguments: Namespace) -> int:
         rate=arguments.rate,
         duration_seconds=arguments.duration,
         retry_fraction=arguments.retry_fraction,
+        memo_bytes=arguments.memo_bytes,
+        load_timeout_seconds=arguments.load_timeout,
+        validator_cores=arguments.validator_cores,
         fault_names=arguments.faults,
         fault_seconds=arguments.fault_duration,
         gap_seconds=arguments.gap,
@@ -122,6 +125,9 @@ def add_run_flags(parser: ArgumentParser) -> None:
     add("--rate", type=int, default=1_000, help="transfers per second")
     add("--duration", type=int, default=60, help="seconds of load; repeated while faults remain")
     add("--retry-fraction", type=float, default=0.05)
+    add("--memo-bytes", type=int, default=13)
+    add("--load-timeout", type=int, default=60, help="seconds until a result counts as unknown")
+    add("--validator-cores", metavar="LIST", help="confine all validators to these CPU cores")
     add("--faults", nargs="*", choices=FAULT_KINDS, default=list(FAULT_KINDS), help="in order")
     add("--fault-duration", type=float, default=4, help="seconds until a fault is undone")
     add("--gap", type=float, default=4, help="seconds from a recovery to the next fault")

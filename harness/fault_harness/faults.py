@@ -14,6 +14,11 @@ from .records import Fault, HarnessError
 
 BACKUP_AGE_SECONDS = 4
 FLIPPED_BITS_PER_FILE = 3
+INTERRUPTED_START_COUNT = 4
+MAX_INTERRUPTED_RUN_SECONDS = 1.0
+
+# Entering the context applies the fault to the given validators, and leaving it undoes the fault.
+Injector = Callable[[Processes, list[int], random.Random], AbstractContextManager[None]]
 
 
 @contextmanager
@@ -57,7 +62,7 @@ def flip_bits(path: Path, rng: random.Random) -> None:
             file.write(bytes([value]))
 
 
-def create_backup_fault(*restart_flags: str) -> "Injector":
+def create_backup_fault(*restart_flags: str) -> Injector:
     @contextmanager
     def restore_backups(
         processes: Processes, victims: list[int], rng: random.Random
@@ -77,7 +82,23 @@ def create_backup_fault(*restart_flags: str) -> "Injector":
     return restore_backups
 
 
-Injector = Callable[[Processes, list[int], random.Random], AbstractContextManager[None]]
+def add_interrupted_starts(injector: Injector) -> Injector:
+    """Returns `injector` followed by kills at random points of the victims' recovery."""
+
+    @contextmanager
+    def interrupt_starts(
+        processes: Processes, victims: list[int], rng: random.Random
+    ) -> Iterator[None]:
+        with injector(processes, victims, rng):
+            pass
+        for _ in range(INTERRUPTED_START_COUNT):
+            time.sleep(rng.uniform(0, MAX_INTERRUPTED_RUN_SECONDS))
+            processes.kill_validators(victims)
+            processes.start_validators(victims)
+        with kill_processes(processes, victims, rng):
+            yield
+
+    return interrupt_starts
 
 
 class FaultKind(NamedTuple):
@@ -96,6 +117,8 @@ FAULT_KINDS = {
     "restore": FaultKind(create_backup_fault("--recover"), "tolerated"),
     "rollback": FaultKind(create_backup_fault(), "tolerated"),
     "corrupt": FaultKind(corrupt_disks, "tolerated"),
+    "crash-loop": FaultKind(add_interrupted_starts(kill_processes), "all"),
+    "interrupted-wipe": FaultKind(add_interrupted_starts(wipe_disks), "tolerated"),
 }
 
 

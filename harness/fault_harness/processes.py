@@ -33,12 +33,18 @@ class Processes:
     """Starts and signals validators. The `byzantine` ones run `morrow attack` with `behavior`."""
 
     def __init__(
-        self, network: Network, records: Path, byzantine: frozenset[int], behavior: str
+        self,
+        network: Network,
+        records: Path,
+        byzantine: frozenset[int],
+        behavior: str,
+        cores: str | None,
     ) -> None:
         self.network = network
         self._records = records
         self._byzantine = byzantine
         self._behavior = behavior
+        self._prefix = ["taskset", "--cpu-list", cores] if cores else []
         self._running: dict[int, subprocess.Popen[bytes]] = {}
 
     def get_data_directory(self, index: int) -> Path:
@@ -51,7 +57,7 @@ class Processes:
             role = ["validator", *flags]
             if index in self._byzantine:
                 role = ["attack", "--behavior", self._behavior, "--colluders", colluders]
-            command = [str(self.network.binary), *role, "--config", str(config)]
+            command = [*self._prefix, str(self.network.binary), *role, "--config", str(config)]
             with (self._records / f"validator-{index}.log").open("ab") as log:
                 self._running[index] = subprocess.Popen(command, stdout=log, stderr=log)
 

@@ -32,6 +32,9 @@ class RunOptions:
     rate: int
     duration_seconds: int
     retry_fraction: float
+    memo_bytes: int
+    load_timeout_seconds: int
+    validator_cores: str | None
     fault_names: list[str]
     fault_seconds: float
     gap_seconds: float
@@ -51,7 +54,9 @@ def run_network(records: Path, options: RunOptions) -> None:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         network = Network(options.binary, Path(directory))
         network.prepare_records(records)
-        processes = Processes(network, records, options.byzantine, options.behavior)
+        processes = Processes(
+            network, records, options.byzantine, options.behavior, options.validator_cores
+        )
         honest = network.list_validators(options.byzantine)
         try:
             processes.start_validators(network.list_validators())
@@ -92,6 +97,8 @@ def run_load(network: Network, records: Path, options: RunOptions, stop: Event) 
             *(str(network.binary), "bench", "load", "--directory", str(network.directory)),
             *("--rate", str(options.rate), "--duration", str(options.duration_seconds)),
             *("--retry-fraction", str(options.retry_fraction), "--json"),
+            *("--memo-bytes", str(options.memo_bytes)),
+            *("--timeout", str(options.load_timeout_seconds)),
             *("--history", str(records / f"history-{number}.jsonl")),
         ]
         with (records / "load.log").open("ab") as log:
