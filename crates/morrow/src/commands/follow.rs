@@ -1,16 +1,18 @@
 //! `morrow follow`.
 
+use std::fmt::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
 use morrow_client::{FollowConfig, Follower, VerifiedBlock};
-use morrow_crypto::{Digest, PublicKey};
-use morrow_types::{Height, TransferId, View};
-use serde::Serialize;
+use morrow_types::{Height, LogHeader};
 
 use crate::client::connection::ConnectionArguments;
 use crate::client::run_async;
-use crate::output::{UsageError, print_json, print_line};
+use crate::output::{UsageError, print_line};
+
+/// The size of one write to standard output, which is that of a pipe's buffer.
+const WRITE_BYTES: usize = 64 * 1024;
 
 /// Print verified blocks in order, running on into live ones
 ///
@@ -32,27 +34,6 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
-}
-
-#[derive(Serialize)]
-struct BlockLine {
-    height: Height,
-    view: View,
-    digest: Digest,
-    timestamp_ms: u64,
-    transfers: Vec<TransferLine>,
-}
-
-#[derive(Serialize)]
-struct TransferLine {
-    sequence: u64,
-    sender: PublicKey,
-    id: TransferId,
-    amount: u64,
-    receiver: PublicKey,
-    currency: String,
-    /// Hexadecimal.
-    memo: String,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -80,28 +61,57 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn print_block(block: &VerifiedBlock, is_json: bool) -> Result<()> {
-    let header = block.get_header();
-    let (height, view, digest) = (header.height, header.view, header.compute_digest());
-    if !is_json {
-        let count = header.transfer_count;
-        return print_line(format_args!(
-            "height {height}  view {view}  transfers {count}  digest {digest}"
-        ));
+    if is_json {
+        return print_line(BlockJson(block));
     }
-    let transfers = block.iter().map(|(sequence, transfer)| TransferLine {
-        sequence,
-        sender: transfer.get_sender(),
-        id: transfer.get_id(),
-        amount: transfer.get_amount(),
-        receiver: transfer.get_receiver(),
-        currency: transfer.get_currency().to_string(),
-        memo: hex::encode(transfer.get_memo()),
-    });
-    print_json(&BlockLine {
+    let header = block.get_header();
+    let LogHeader {
         height,
         view,
-        digest,
-        timestamp_ms: header.timestamp_ms,
-        transfers: transfers.collect(),
-    })
+        transfer_count,
+        ..
+    } = header;
+    let digest = header.compute_digest();
+    print_line(format_args!(
+        "height {height}  view {view}  transfers {transfer_count}  digest {digest}"
+    ))
+}
+
+/// Formats a block as it is written, with no copy of the whole line. Every value is a number,
+/// hexadecimal digits or letters from A to Z, so nothing needs escaping.
+struct BlockJson<'a>(&'a VerifiedBlock);
+
+impl fmt::Display for BlockJson<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let header = self.0.get_header();
+        let LogHeader {
+            height,
+            view,
+            timestamp_ms,
+            first_sequence,
+            ..
+        } = *header;
+        let digest = header.compute_digest();
+        let mut text = format!(
+            r#"{{"height":{height},"view":{view},"digest":"{digest}","timestamp_ms":{timestamp_ms},"transfers":["#
+        );
+        for (sequence, transfer) in self.0.iter() {
+            let separator = if sequence == first_sequence { "" } else { "," };
+            write!(
+                text,
+                r#"{separator}{{"sequence":{sequence},"sender":"{}","id":"{}","amount":{},"receiver":"{}","currency":"{}","memo":"{}"}}"#,
+                const_hex::Buffer::<32>::new().format(&transfer.get_sender().0),
+                transfer.get_id(),
+                transfer.get_amount(),
+                const_hex::Buffer::<32>::new().format(&transfer.get_receiver().0),
+                transfer.get_currency(),
+                const_hex::encode(transfer.get_memo()),
+            )?;
+            if text.len() >= WRITE_BYTES {
+                formatter.write_str(&text)?;
+                text.clear();
+            }
+        }
+        write!(formatter, "{text}]}}")
+    }
 }

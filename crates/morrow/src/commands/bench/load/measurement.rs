@@ -96,6 +96,8 @@ pub struct Measurement {
     pub client: Statistics,
     /// From the scheduled time to the hand-off to the client library.
     pub send_lag: Histogram,
+    /// Samples of the time that a request waits for the client library's task.
+    pub client_lag: Histogram,
     /// Latency after the warm-up, by bank.
     pub bank_latencies: BTreeMap<u16, Histogram>,
     /// Latency by the second of the scheduled send, including the warm-up.
@@ -129,6 +131,7 @@ impl Measurement {
         self.client.false_answer_count += other.client.false_answer_count;
         self.client.suspension_count += other.client.suspension_count;
         self.send_lag.merge(other.send_lag);
+        self.client_lag.merge(other.client_lag);
         for (bank, histogram) in other.bank_latencies {
             self.bank_latencies
                 .entry(bank)

@@ -12,6 +12,7 @@ mod schedule;
 mod signer;
 mod trace;
 
+use std::convert::Infallible;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -42,6 +43,8 @@ const SEND_INTERVAL: Duration = Duration::from_millis(1);
 /// Once a quorum is ready, how long to wait for validators that are reachable and not ready.
 const READY_GRACE: Duration = Duration::from_secs(3);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// It divides no usual block interval, so the samples cover every phase of a block.
+const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(23);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -227,10 +230,14 @@ async fn run_schedule(
     };
     let (record_sender, records) = mpsc::channel();
     let recorder = tokio::task::spawn_blocking(move || recorder.run(records));
-    let send_lag = send_on_schedule(client, slices, start, record_sender).await;
-    let mut measurement = recorder.await?.context("cannot write the history file")?;
+    let mut client_lag = Histogram::default();
+    let (send_lag, recorded) = tokio::select! {
+        result = async { (send_on_schedule(client, slices, start, record_sender).await, recorder.await) } => result,
+        never = monitor_client(client, start, &mut client_lag) => match never {},
+    };
+    let mut measurement = recorded?.context("cannot write the history file")?;
 
-    measurement.send_lag = send_lag;
+    (measurement.send_lag, measurement.client_lag) = (send_lag, client_lag);
     measurement.client = client.get_snapshot().await.statistics;
     let working_time = began_at.elapsed().min(start.elapsed() + presign);
     measurement.shards.push(ShardCost {
@@ -249,7 +256,7 @@ async fn send_on_schedule(
     records: mpsc::Sender<Record>,
 ) -> Histogram {
     let mut send_lag = Histogram::default();
-    let mut report_offset = PROGRESS_INTERVAL;
+
     while let Some(slice) = slices.recv().await {
         for (send, transfer) in slice {
             let (due_at, now) = (start + send.get_offset(), Instant::now());
@@ -273,25 +280,27 @@ async fn send_on_schedule(
                 .start_submission(transfer, Some(send.validator), record_outcome)
                 .await;
             send_lag.record(due_at.elapsed().as_micros() as u64, 1);
-            if send.get_offset() >= report_offset {
-                report_offset = send.get_offset() + PROGRESS_INTERVAL;
-                tokio::spawn(log_progress(
-                    client.clone(),
-                    send.get_offset(),
-                    send_lag.get_count(),
-                ));
-            }
         }
     }
     send_lag
 }
 
-async fn log_progress(client: Client, offset: Duration, sent_count: u64) {
-    let snapshot = client.get_snapshot().await;
-    tracing::info!(
-        "{} s: {sent_count} sent, {} pending, {} validators ready",
-        offset.as_secs(),
-        snapshot.pending_count,
-        snapshot.ready_count
-    );
+/// Logs progress, and samples how long the client's task takes to answer.
+async fn monitor_client(client: &Client, start: Instant, lag: &mut Histogram) -> Infallible {
+    let (mut sample_at, mut report_at) = (start, start + PROGRESS_INTERVAL);
+    loop {
+        // A sample that a slow answer has delayed counts from its own due time.
+        sleep_until(sample_at.into()).await;
+        let snapshot = client.get_snapshot().await;
+        lag.record(sample_at.elapsed().as_micros() as u64, 1);
+        sample_at += LAG_SAMPLE_INTERVAL;
+        if sample_at >= report_at {
+            let (seconds, pending_count) = ((report_at - start).as_secs(), snapshot.pending_count);
+            tracing::info!(
+                "{seconds} s: {pending_count} transfers pending, {} validators ready",
+                snapshot.ready_count
+            );
+            report_at += PROGRESS_INTERVAL;
+        }
+    }
 }

@@ -30,7 +30,10 @@ pub struct BankReport {
 /// Shows whether the load generator was the bottleneck.
 #[derive(Debug, Serialize)]
 pub struct GeneratorReport {
+    /// From the scheduled time to the hand-off to the client library.
     pub send_lag_ms: Percentiles,
+    /// The queueing delay of the client library's task, which also verifies receipts.
+    pub client_lag_ms: Percentiles,
     /// The mean number of busy cores, summed over the shards.
     pub cpu_cores: f64,
     /// The highest share of its machine's cores that a shard used.
@@ -118,6 +121,7 @@ impl From<Measurement> for Report {
             client: measurement.client,
             generator: GeneratorReport {
                 send_lag_ms: (&measurement.send_lag).into(),
+                client_lag_ms: (&measurement.client_lag).into(),
                 cpu_cores: shards.iter().map(|shard| shard.cpu_cores).sum(),
                 max_cpu_fraction: cpu_fractions.fold(0.0, f64::max),
                 shard_count: shards.len(),
@@ -205,6 +209,7 @@ impl fmt::Display for Report {
             client.suspension_count
         )?;
         writeln!(formatter, "send lag      {}", generator.send_lag_ms)?;
+        writeln!(formatter, "client lag    {}", generator.client_lag_ms)?;
         write!(
             formatter,
             "generator     {:.2} cores, seed {}",
