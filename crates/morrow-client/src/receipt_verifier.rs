@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{CertifiedHeader, Height, Network, ProofError, Receipt};
+use morrow_types::{CertifiedHeader, Height, Network, PathHasher, ProofError, Receipt};
 
 /// Covers the blocks of a default transfer lifetime, in about 250 KiB.
 const CACHED_HEADER_COUNT: usize = 512;
@@ -15,6 +15,7 @@ pub struct ReceiptVerifier {
     verifier: Arc<dyn CertificateVerifier>,
     verified: BTreeMap<Height, CertifiedHeader>,
     insertion_order: VecDeque<Height>,
+    hasher: PathHasher,
 }
 
 impl ReceiptVerifier {
@@ -25,12 +26,13 @@ impl ReceiptVerifier {
             verifier,
             verified: BTreeMap::new(),
             insertion_order: VecDeque::new(),
+            hasher: PathHasher::default(),
         }
     }
 
     /// Verifies the Merkle path and the certificate.
     pub fn verify(&mut self, receipt: &Receipt) -> Result<(), ProofError> {
-        receipt.verify_path()?;
+        receipt.verify_path_with(&mut self.hasher)?;
         let certified = &receipt.certified;
         let height = certified.header.height;
         if self.verified.get(&height) == Some(certified) {

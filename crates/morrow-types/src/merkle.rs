@@ -57,17 +57,65 @@ impl MerkleTree {
 
 /// Returns the root that `path` implies, or `None` if its length does not fit `index` of `count`.
 pub fn compute_path_root(leaf: Digest, index: u32, count: u32, path: &[Digest]) -> Option<Digest> {
+    fold_path(leaf, index, count, path, |_, left, right| {
+        hash_node(left, right)
+    })
+}
+
+/// Computes the roots of many paths. It remembers the last hash at each level, so the path of a
+/// neighboring leaf costs one hash on average.
+#[derive(Clone, Debug, Default)]
+pub struct PathHasher {
+    /// The children and the parent, by level.
+    levels: [Option<[Digest; 3]>; u32::BITS as usize],
+}
+
+impl PathHasher {
+    /// Returns the same value as [`compute_path_root`].
+    pub fn compute_root(
+        &mut self,
+        leaf: Digest,
+        index: u32,
+        count: u32,
+        path: &[Digest],
+    ) -> Option<Digest> {
+        fold_path(
+            leaf,
+            index,
+            count,
+            path,
+            |level, left, right| match &mut self.levels[level] {
+                Some([known_left, known_right, parent])
+                    if known_left == left && known_right == right =>
+                {
+                    *parent
+                }
+                entry => entry.insert([*left, *right, hash_node(left, right)])[2],
+            },
+        )
+    }
+}
+
+fn fold_path(
+    leaf: Digest,
+    index: u32,
+    count: u32,
+    path: &[Digest],
+    mut hash: impl FnMut(usize, &Digest, &Digest) -> Digest,
+) -> Option<Digest> {
     if index >= count {
         return None;
     }
     let (mut node, mut index, mut count) = (leaf, index, count);
     let mut siblings = path.iter();
+    let mut level = 0;
     while count > 1 {
         if index % 2 == 1 {
-            node = hash_node(siblings.next()?, &node);
+            node = hash(level, siblings.next()?, &node);
         } else if index + 1 < count {
-            node = hash_node(&node, siblings.next()?);
+            node = hash(level, &node, siblings.next()?);
         }
+        level += 1;
         index /= 2;
         count = count.div_ceil(2);
     }

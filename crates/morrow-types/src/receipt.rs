@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{CertificateVerifier, Digest};
 
-use crate::{CertifiedHeader, Height, Network, Transfer, compute_path_root, hash_leaf};
+use crate::{CertifiedHeader, Height, Network, PathHasher, Transfer, hash_leaf};
 
 /// A reason to refuse a receipt or a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,9 +53,14 @@ impl Receipt {
 
     /// Verifies the Merkle path alone, for a caller that has already verified `certified`.
     pub fn verify_path(&self) -> Result<(), ProofError> {
+        self.verify_path_with(&mut PathHasher::default())
+    }
+
+    /// Like [`Self::verify_path`], and faster for a run of receipts with neighboring positions.
+    pub fn verify_path_with(&self, hasher: &mut PathHasher) -> Result<(), ProofError> {
         let header = &self.certified.header;
         let leaf = hash_leaf(self.transfer.to_ref().as_bytes());
-        let root = compute_path_root(leaf, self.position, header.transfer_count, &self.path);
+        let root = hasher.compute_root(leaf, self.position, header.transfer_count, &self.path);
         if root == Some(header.transfers_root) {
             return Ok(());
         }

@@ -19,7 +19,7 @@ use link::Link;
 use morrow_api::{Answer, Inclusion};
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{CertifiedHeader, Height, Network, Transfer, ValidatorIndex, ValidatorSet};
-use timers::{Frontier, RetryBudget};
+use timers::{Frontier, Punctuality, RetryBudget};
 
 use crate::{Outcome, ReceiptVerifier, UnknownCause};
 
@@ -77,6 +77,15 @@ pub struct Statistics {
     pub suspension_count: u64,
 }
 
+impl std::ops::AddAssign for Statistics {
+    fn add_assign(&mut self, other: Self) {
+        self.resend_count += other.resend_count;
+        self.busy_count += other.busy_count;
+        self.false_answer_count += other.false_answer_count;
+        self.suspension_count += other.suspension_count;
+    }
+}
+
 /// The attempt whose answer a transfer awaits.
 #[derive(Clone, Copy)]
 struct InFlight {
@@ -111,7 +120,7 @@ pub struct Submitter<C> {
     /// By validator index. A validator outside the configuration stays disconnected.
     links: Vec<Link>,
     /// By tag. Tags ascend, so the first entry is the next to time out.
-    pending: BTreeMap<u64, Pending<C>>,
+    pending: BTreeMap<u64, Box<Pending<C>>>,
     next_tag: u64,
     /// Tags to send as soon as a validator can take them, oldest first.
     waiting: BTreeSet<u64>,
@@ -123,6 +132,7 @@ pub struct Submitter<C> {
     known_height: Height,
     frontier: Frontier,
     budget: RetryBudget,
+    punctuality: Punctuality,
     /// Transfers recently had to wait because every healthy validator was full.
     overloaded_until: Duration,
     ticked_at: Duration,
@@ -160,6 +170,7 @@ impl<C> Submitter<C> {
             known_height: Height(0),
             frontier: Frontier::default(),
             budget: RetryBudget::new(),
+            punctuality: Punctuality::default(),
             overloaded_until: now,
             ticked_at: now,
             statistics: Statistics::default(),
@@ -194,7 +205,7 @@ impl<C> Submitter<C> {
             expired_by: ValidatorSet::default(),
             cause: UnknownCause::Unreachable,
         };
-        self.pending.insert(self.next_tag, pending);
+        self.pending.insert(self.next_tag, Box::new(pending));
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
         self.budget.add_submission();
@@ -266,7 +277,8 @@ impl<C> Submitter<C> {
     fn finish(&mut self, tag: u64, outcome: Outcome) {
         self.end_attempt(tag);
         self.waiting.remove(&tag);
-        if let Some(Pending { context, .. }) = self.pending.remove(&tag) {
+        if let Some(pending) = self.pending.remove(&tag) {
+            let context = pending.context;
             self.outputs.push_back(Output::Done { context, outcome });
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A stalled or overloaded network delays every validator alike, and resending then only adds
 //! load. So a validator is blamed, and its transfers are resent freely, only once it is overtaken:
-//! a transfer that was sent later has its receipt on time. Other resends draw on a small budget.
+//! a transfer that was sent later has its receipt on time, as do most others. Other resends draw on
+//! a small budget.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -57,6 +58,38 @@ impl Frontier {
     }
 }
 
+/// Recent receipts and resends, as counts that decay over one attempt timeout.
+#[derive(Debug, Default)]
+pub struct Punctuality {
+    on_time: f64,
+    late: f64,
+}
+
+impl Punctuality {
+    /// A resend counts as this fraction of a late receipt, so that bulk resends limit themselves.
+    const RESEND_WEIGHT: f64 = 0.25;
+    /// The count that remains of one receipt after two attempt timeouts.
+    const MIN_ON_TIME: f64 = 0.14;
+
+    pub fn record_receipt(&mut self, is_on_time: bool) {
+        *if is_on_time {
+            &mut self.on_time
+        } else {
+            &mut self.late
+        } += 1.0;
+    }
+
+    fn decay(&mut self, elapsed: Duration, period: Duration) {
+        let factor = period.div_duration_f64(period + elapsed);
+        (self.on_time, self.late) = (self.on_time * factor, self.late * factor);
+    }
+
+    /// Returns whether most receipts are on time, which shows capacity for resends.
+    fn has_spare_capacity(&self) -> bool {
+        self.on_time > self.late + Self::MIN_ON_TIME
+    }
+}
+
 /// A token bucket for resends without evidence, in microtokens.
 #[derive(Debug)]
 pub struct RetryBudget(u64);
@@ -64,7 +97,7 @@ pub struct RetryBudget(u64);
 impl RetryBudget {
     const TOKEN: u64 = 1_000_000;
     const CAPACITY: u64 = 1024 * Self::TOKEN;
-    const PER_SUBMISSION: u64 = Self::TOKEN / 10;
+    const PER_SUBMISSION: u64 = Self::TOKEN / 20;
     const TOKENS_PER_SECOND: u64 = 50;
 
     pub fn new() -> Self {
@@ -100,6 +133,7 @@ impl<C> Submitter<C> {
         let elapsed = now.saturating_sub(self.ticked_at);
         self.ticked_at = now;
         self.budget.add_time(elapsed);
+        self.punctuality.decay(elapsed, self.config.attempt_timeout);
         if elapsed > HEARTBEAT_INTERVAL && !self.pending.is_empty() {
             // The client itself was stalled, so silence in that time says nothing about validators.
             for heard_at in self
@@ -133,10 +167,9 @@ impl<C> Submitter<C> {
         for offset in 0..self.links.len() {
             let index = (self.cursor + offset) % self.links.len();
             let validator = ValidatorIndex(index as u16);
-            if has_healthy && !self.links[index].is_responsive(now, self.config.silence_timeout) {
-                self.retry_all(now, validator);
-            }
-            self.retry_overdue(now, validator);
+            let is_silent =
+                has_healthy && !self.links[index].is_responsive(now, self.config.silence_timeout);
+            self.retry_overdue(now, validator, is_silent);
         }
     }
 
@@ -148,13 +181,23 @@ impl<C> Submitter<C> {
         }
     }
 
-    fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex) {
+    fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex, is_silent: bool) {
         while let Some(&attempt) = self.links[validator.as_usize()].attempts.front() {
             if self.is_awaited(&attempt) {
-                match self.judge_attempt(now, validator, attempt.sent_at) {
+                let verdict = match is_silent {
+                    true if self.punctuality.has_spare_capacity() => Verdict::ResendAll,
+                    true if self.budget.take_token() => Verdict::ResendOne,
+                    true => Verdict::Wait,
+                    false => self.judge_attempt(now, validator, attempt.sent_at),
+                };
+                match verdict {
                     Verdict::Wait => return,
                     Verdict::ResendOne => self.retry(now, attempt.tag, UnknownCause::NoAnswer),
-                    Verdict::ResendAll => return self.retry_all(now, validator),
+                    Verdict::ResendAll => {
+                        let count = self.links[validator.as_usize()].in_flight_count;
+                        self.punctuality.late += Punctuality::RESEND_WEIGHT * count as f64;
+                        return self.retry_all(now, validator);
+                    }
                 }
             }
             self.links[validator.as_usize()].attempts.pop_front();
@@ -184,7 +227,7 @@ impl<C> Submitter<C> {
             self.suspend(now, validator, sent_at, false);
             let is_faster =
                 |link: &Link| link.on_time_sent_at > sent_at && self.is_healthy(now, link);
-            if self.links.iter().any(is_faster) {
+            if self.punctuality.has_spare_capacity() && self.links.iter().any(is_faster) {
                 return match is_backlog {
                     // Its newer transfers would miss one more block while each became overdue.
                     false => Verdict::ResendAll,

@@ -296,3 +296,28 @@ fn stall_of_the_client_is_not_silence_of_a_validator() {
     script.handle(Input::Tick);
     assert_eq!(script.recipients, [0]);
 }
+
+#[test]
+fn remembered_hashes_do_not_cover_an_altered_neighbor() {
+    let mut log = TestLog::new(4, Parameters::default());
+    let block = log.append_block(START_UNIX_MS, &sign_transfers(&log.network, 0..21));
+    let mut verifier = morrow_client::ReceiptVerifier::new(log.network, log.verifier.clone());
+    for position in 0..21 {
+        let receipt = block.get_receipt(position).unwrap();
+        for level in 0..receipt.path.len() {
+            assert_eq!(verifier.verify(&receipt), Ok(()));
+            let mut altered = receipt.clone();
+            altered.path[level].0[0] ^= 1;
+            assert!(verifier.verify(&altered).is_err());
+        }
+        let transfer = block.get_receipt((position + 1) % 21).unwrap().transfer;
+        assert!(
+            verifier
+                .verify(&Receipt {
+                    transfer,
+                    ..receipt
+                })
+                .is_err()
+        );
+    }
+}

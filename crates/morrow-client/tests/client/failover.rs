@@ -152,3 +152,11 @@ fn overload_keeps_goodput_near_capacity() {
         assert!(statistics.resend_count < model.submitted_count);
     }
 }
+
+#[test]
+fn irregular_heartbeats_under_overload_cause_few_resends() {
+    let mut model = Model::new(16);
+    (model.block_capacity, model.has_heartbeat_gaps) = (4000, true);
+    model.run_load(10, 10_000, choose_unevenly(16));
+    assert!(model.finish().resend_count < model.submitted_count / 5);
+}

@@ -57,6 +57,8 @@ pub struct Model {
     pub lane_capacity: usize,
     /// No block is cut in these milliseconds.
     pub stall_ms: Range<u64>,
+    /// Whether each validator sends no heartbeat for 1.6 s of every 3 s, as a starved process does.
+    pub has_heartbeat_gaps: bool,
     pub log: TestLog,
     /// The submission time and the latency of each acknowledged transfer.
     pub latencies_ms: Vec<(u64, u64)>,
@@ -83,6 +85,7 @@ impl Model {
             block_capacity: usize::MAX,
             lane_capacity: usize::MAX,
             stall_ms: 0..0,
+            has_heartbeat_gaps: false,
             submitter: Submitter::new(log.network, log.verifier.clone(), config, Duration::ZERO),
             log,
             latencies_ms: Vec::new(),
@@ -153,6 +156,8 @@ impl Model {
                     self.submitter.handle(now, Input::Disconnected(from))
                 }
                 Behavior::Frozen => {}
+                _ if self.has_heartbeat_gaps
+                    && (self.now_ms + 700 * u64::from(from.0)) % 3000 < 1600 => {}
                 _ if self.now_ms.is_multiple_of(200) => self.submitter.handle(
                     now,
                     Input::Heartbeat {

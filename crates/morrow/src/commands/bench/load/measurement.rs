@@ -9,18 +9,18 @@ use serde::{Deserialize, Serialize};
 /// The version of the histogram file format.
 pub const HISTOGRAM_FORMAT_VERSION: u32 = 1;
 
-/// Durations in microseconds, to three significant digits. Serialized as `[value, count]` pairs.
+/// Durations in microseconds, to `DIGITS` significant digits. Serialized as `[value, count]` pairs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub struct Histogram(hdrhistogram::Histogram<u32>);
+pub struct Histogram<const DIGITS: u8 = 3>(hdrhistogram::Histogram<u32>);
 
-impl Default for Histogram {
+impl<const DIGITS: u8> Default for Histogram<DIGITS> {
     fn default() -> Self {
-        Self(hdrhistogram::Histogram::new(3).expect("three significant digits are supported"))
+        Self(hdrhistogram::Histogram::new(DIGITS).expect("up to five digits are supported"))
     }
 }
 
-impl Histogram {
+impl<const DIGITS: u8> Histogram<DIGITS> {
     pub fn record(&mut self, duration_us: u64, count: u64) {
         let count = u32::try_from(count).unwrap_or(u32::MAX);
         // The histogram grows on demand, which fails only for durations of thousands of years.
@@ -44,7 +44,7 @@ impl Histogram {
     }
 }
 
-impl From<Vec<(u64, u64)>> for Histogram {
+impl<const DIGITS: u8> From<Vec<(u64, u64)>> for Histogram<DIGITS> {
     fn from(pairs: Vec<(u64, u64)>) -> Self {
         let mut histogram = Self::default();
         for (duration_us, count) in pairs {
@@ -54,8 +54,8 @@ impl From<Vec<(u64, u64)>> for Histogram {
     }
 }
 
-impl From<Histogram> for Vec<(u64, u64)> {
-    fn from(histogram: Histogram) -> Self {
+impl<const DIGITS: u8> From<Histogram<DIGITS>> for Vec<(u64, u64)> {
+    fn from(histogram: Histogram<DIGITS>) -> Self {
         let buckets = histogram.0.iter_recorded();
         buckets
             .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value().into()))
@@ -98,10 +98,12 @@ pub struct Measurement {
     pub send_lag: Histogram,
     /// Samples of the time that a request waits for the client library's task.
     pub client_lag: Histogram,
-    /// Latency after the warm-up, by bank.
-    pub bank_latencies: BTreeMap<u16, Histogram>,
+    /// Latency after the warm-up.
+    pub latency: Histogram,
+    /// The same by bank. Two digits keep the file small.
+    pub bank_latencies: BTreeMap<u16, Histogram<2>>,
     /// Latency by the second of the scheduled send, including the warm-up.
-    pub second_latencies: BTreeMap<u64, Histogram>,
+    pub second_latencies: BTreeMap<u64, Histogram<2>>,
 }
 
 impl Measurement {
@@ -126,10 +128,8 @@ impl Measurement {
         }
         self.retry_count += other.retry_count;
         self.last_receipt_us = self.last_receipt_us.max(other.last_receipt_us);
-        self.client.resend_count += other.client.resend_count;
-        self.client.busy_count += other.client.busy_count;
-        self.client.false_answer_count += other.client.false_answer_count;
-        self.client.suspension_count += other.client.suspension_count;
+        self.client += other.client;
+        self.latency.merge(other.latency);
         self.send_lag.merge(other.send_lag);
         self.client_lag.merge(other.client_lag);
         for (bank, histogram) in other.bank_latencies {

@@ -36,8 +36,15 @@ use crate::client::connection::open_directory;
 use crate::client::run_async;
 use crate::output::UsageError;
 
-/// The client's task and the streams' tasks.
-const RUNTIME_THREAD_COUNT: usize = 3;
+/// A client verifies a block's receipts in one burst, at about 2 µs each. Above this rate the
+/// load is split between clients, so that the burst adds at most 50 ms.
+const RATE_PER_CLIENT: u64 = 25_000;
+/// Each client has its own connection to every validator.
+const MAX_CLIENT_COUNT: u64 = 8;
+/// Consecutive sends go to one client, so that they share a wake-up and a message.
+const SENDS_PER_TURN: usize = 256;
+/// Runtime threads for the streams, besides one for each client.
+const STREAM_THREAD_COUNT: usize = 2;
 /// The least time between two wake-ups of the sender. It is part of the measured latency.
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
 /// Once a quorum is ready, how long to wait for validators that are reachable and not ready.
@@ -78,7 +85,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         timeout,
         ..ClientConfig::default()
     };
-    let (client, validators) = open_directory(&arguments.directory, config)?;
+    let (client, validators) = open_directory(&arguments.directory, config.clone())?;
     // A JSON reader that parses numbers as doubles keeps 53 bits.
     let seed = arguments
         .seed
@@ -94,10 +101,20 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         .as_deref()
         .map(create_output_file)
         .transpose()?;
-    let measurement = run_async(RUNTIME_THREAD_COUNT, async {
+    let mut clients = vec![client];
+    for _ in 1..schedule
+        .peak_rate
+        .div_ceil(RATE_PER_CLIENT)
+        .min(MAX_CLIENT_COUNT)
+    {
+        clients.push(open_directory(&arguments.directory, config.clone())?.0);
+    }
+    let measurement = run_async(clients.len() + STREAM_THREAD_COUNT, async {
         let ready_timeout = Duration::from_secs(arguments.ready_timeout.into());
-        wait_until_ready(&client, validators.len(), ready_timeout).await?;
-        run_schedule(arguments, &client, schedule, seed, shard, history).await
+        for client in &clients {
+            wait_until_ready(client, validators.len(), ready_timeout).await?;
+        }
+        run_schedule(arguments, &clients, schedule, seed, shard, history).await
     })?;
     if let Some(mut file) = histogram_file {
         serde_json::to_writer(&mut file, &measurement)
@@ -161,7 +178,7 @@ async fn wait_until_ready(client: &Client, node_count: usize, timeout: Duration)
         if ready_count >= required_count {
             let waited = quorum_ready_at.get_or_insert_with(Instant::now).elapsed();
             if ready_count + snapshot.failures.len() == node_count || waited >= READY_GRACE {
-                tracing::info!("{ready_count} of {node_count} validators are ready");
+                tracing::debug!("{ready_count} of {node_count} validators are ready");
                 return Ok(());
             }
         } else if started_at.elapsed() >= timeout || Instant::now() >= report_at {
@@ -184,7 +201,7 @@ async fn wait_until_ready(client: &Client, node_count: usize, timeout: Duration)
 
 async fn run_schedule(
     arguments: &Arguments,
-    client: &Client,
+    clients: &[Client],
     schedule: Schedule,
     seed: u64,
     shard: Shard,
@@ -206,7 +223,7 @@ async fn run_schedule(
     );
     let start = began_at + Duration::from_millis(start_unix_ms - now_unix_ms);
     let presign = lead_time.max(Duration::from_secs(arguments.presign.into()));
-    let slices = Signer::new(*client.get_network(), seed, start_unix_ms).spawn(
+    let slices = Signer::new(*clients[0].get_network(), seed, start_unix_ms).spawn(
         schedule,
         start,
         presign,
@@ -232,13 +249,15 @@ async fn run_schedule(
     let recorder = tokio::task::spawn_blocking(move || recorder.run(records));
     let mut client_lag = Histogram::default();
     let (send_lag, recorded) = tokio::select! {
-        result = async { (send_on_schedule(client, slices, start, record_sender).await, recorder.await) } => result,
-        never = monitor_client(client, start, &mut client_lag) => match never {},
+        result = async { (send_on_schedule(clients, slices, start, record_sender).await, recorder.await) } => result,
+        never = monitor_clients(clients, start, &mut client_lag) => match never {},
     };
     let mut measurement = recorded?.context("cannot write the history file")?;
 
     (measurement.send_lag, measurement.client_lag) = (send_lag, client_lag);
-    measurement.client = client.get_snapshot().await.statistics;
+    for client in clients {
+        measurement.client += client.get_snapshot().await.statistics;
+    }
     let working_time = began_at.elapsed().min(start.elapsed() + presign);
     measurement.shards.push(ShardCost {
         index: shard.index,
@@ -248,14 +267,14 @@ async fn run_schedule(
     Ok(measurement)
 }
 
-/// Hands each transfer to `client` when it is due, and returns how late the hand-offs were.
+/// Hands each transfer to a client when it is due, and returns how late the hand-offs were.
 async fn send_on_schedule(
-    client: &Client,
+    clients: &[Client],
     mut slices: tokio::sync::mpsc::Receiver<SignedSlice>,
     start: Instant,
     records: mpsc::Sender<Record>,
 ) -> Histogram {
-    let mut send_lag = Histogram::default();
+    let (mut send_lag, mut sent_count) = (Histogram::default(), 0);
 
     while let Some(slice) = slices.recv().await {
         for (send, transfer) in slice {
@@ -276,6 +295,8 @@ async fn send_on_schedule(
                 // The recorder stops early only on a write error, which it returns.
                 let _ = records.send(record);
             };
+            let client = &clients[sent_count / SENDS_PER_TURN % clients.len()];
+            sent_count += 1;
             client
                 .start_submission(transfer, Some(send.validator), record_outcome)
                 .await;
@@ -285,19 +306,22 @@ async fn send_on_schedule(
     send_lag
 }
 
-/// Logs progress, and samples how long the client's task takes to answer.
-async fn monitor_client(client: &Client, start: Instant, lag: &mut Histogram) -> Infallible {
+/// Logs progress, and samples how long the first client's task takes to answer.
+async fn monitor_clients(clients: &[Client], start: Instant, lag: &mut Histogram) -> Infallible {
     let (mut sample_at, mut report_at) = (start, start + PROGRESS_INTERVAL);
     loop {
         // A sample that a slow answer has delayed counts from its own due time.
         sleep_until(sample_at.into()).await;
-        let snapshot = client.get_snapshot().await;
+        let snapshot = clients[0].get_snapshot().await;
         lag.record(sample_at.elapsed().as_micros() as u64, 1);
         sample_at += LAG_SAMPLE_INTERVAL;
         if sample_at >= report_at {
-            let (seconds, pending_count) = ((report_at - start).as_secs(), snapshot.pending_count);
+            let (seconds, pending_count) = (
+                (report_at - start).as_secs(),
+                snapshot.pending_count * clients.len(),
+            );
             tracing::info!(
-                "{seconds} s: {pending_count} transfers pending, {} validators ready",
+                "{seconds} s: about {pending_count} transfers pending, {} validators ready",
                 snapshot.ready_count
             );
             report_at += PROGRESS_INTERVAL;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::sync::mpsc;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
 
 use morrow_client::Outcome;
 use morrow_crypto::PublicKey;
@@ -13,6 +14,8 @@ use serde::Serialize;
 use super::measurement::Measurement;
 use super::schedule::Payment;
 
+/// A blocking receive would make the client's task pay for a wake-up with each outcome.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The status of a transfer whose sends got results that contradict each other.
 const INCONSISTENT: &str = "inconsistent";
 
@@ -79,7 +82,13 @@ impl Recorder {
     /// Runs until every sender of `records` is dropped.
     pub fn run(mut self, records: mpsc::Receiver<Record>) -> io::Result<Measurement> {
         let mut repeated = BTreeMap::<u64, Record>::new();
-        for record in records {
+        let receive = || loop {
+            match records.try_recv() {
+                Err(TryRecvError::Empty) => std::thread::sleep(POLL_INTERVAL),
+                result => return result.ok(),
+            }
+        };
+        for record in std::iter::from_fn(receive) {
             if !record.payment.is_repeated {
                 self.add_transfer(&record)?;
             } else if let Some(earlier) = repeated.get_mut(&record.payment.index) {
@@ -113,6 +122,7 @@ impl Recorder {
                 .or_default()
                 .record(record.latency_us, 1);
             if payment.offset_us >= self.warmup_us {
+                measurement.latency.record(record.latency_us, 1);
                 measurement
                     .bank_latencies
                     .entry(payment.bank.0)

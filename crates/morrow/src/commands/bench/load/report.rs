@@ -64,8 +64,8 @@ pub struct Report {
     pub generator: GeneratorReport,
 }
 
-impl From<&Histogram> for Percentiles {
-    fn from(histogram: &Histogram) -> Self {
+impl<const DIGITS: u8> From<&Histogram<DIGITS>> for Percentiles {
+    fn from(histogram: &Histogram<DIGITS>) -> Self {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.get_quantile_ms(quantile));
         Self {
@@ -83,14 +83,13 @@ impl From<Measurement> for Report {
         let count_status = |status| statuses.get(status).copied().unwrap_or(0);
         let (acknowledged, expired) = (count_status("acknowledged"), count_status("expired"));
         let submitted = statuses.values().sum();
-        let (mut latency, mut banks) = (Histogram::default(), Vec::new());
+        let mut banks = Vec::new();
         for (validator, histogram) in measurement.bank_latencies {
             banks.push(BankReport {
                 validator,
                 acknowledged: histogram.get_count(),
                 latency_ms: (&histogram).into(),
             });
-            latency.merge(histogram);
         }
         let seconds = &measurement.second_latencies;
         let second_count = seconds.last_key_value().map_or(0, |(second, _)| second + 1);
@@ -109,7 +108,7 @@ impl From<Measurement> for Report {
             expired,
             failed: submitted - acknowledged - expired,
             throughput: acknowledged as f64 * 1e6 / measurement.last_receipt_us.max(1) as f64,
-            latency_ms: (&latency).into(),
+            latency_ms: (&measurement.latency).into(),
             statuses,
             scheduled_retries: measurement.retry_count,
             seed: measurement.run.seed,
