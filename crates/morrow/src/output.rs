@@ -1,7 +1,5 @@
 //! Results on standard output, errors on standard error, and exit codes.
 
-#![allow(dead_code)]
-
 use std::fmt;
 use std::io::{self, Write};
 use std::process::ExitCode;

@@ -12,7 +12,9 @@ use crate::network::process::NodeArguments;
 pub struct Arguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// Distrust the vote log, as is required after the data directory was restored from a backup
+    /// Distrust the vote log. Required once after the data directory was restored from a backup
+    ///
+    /// A restart does not undo it. The network stops if more than f validators are recovering at once.
     #[arg(long)]
     recover: bool,
     /// Vote although state was lost. Only for when more than f validators have lost state, since

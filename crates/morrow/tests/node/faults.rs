@@ -114,6 +114,43 @@ async fn wiped_validator_recovers_large_blocks_and_votes_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_than_f_lost_validators_wait_until_the_operator_accepts_the_loss() {
+    let mut network = TestNetwork::start(&[]);
+    let height = get_max_height(&network.submit_transfers(10, 0).await);
+    let blocks = network.read_blocks(2, height);
+    for index in 0..2 {
+        network.stop_validator(index, Signal::KILL);
+        fs::remove_dir_all(network.get_path(index, "data")).unwrap();
+    }
+    (0..2).for_each(|index| network.spawn(index, network.create_validator_command(index)));
+    for index in 0..2 {
+        wait_until("the wait is logged", || {
+            network.read_log(index).contains("2 of 3 required peers")
+        });
+        assert_eq!(network.get_metric(index, "morrow_voting"), 0.0);
+        let get_height = |index| network.get_metric(index, "morrow_durable_height");
+        wait_until("it has every block", || {
+            get_height(index) >= get_height(2).max(get_height(3))
+        });
+    }
+    for index in 0..2 {
+        network.stop_validator(index, Signal::TERM);
+        let mut command = network.create_validator_command(index);
+        command.arg("--accept-lost-votes");
+        network.spawn(index, command);
+    }
+    network.submit_transfers(10, 0).await;
+    for index in 0..2 {
+        network.stop_validator(index, Signal::TERM);
+        network.start_validators(index..index + 1);
+        wait_until("it votes", || {
+            network.get_metric(index, "morrow_voting") == 1.0
+        });
+        assert!(network.read_blocks(index, height) == blocks);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_processes_with_one_key_raise_an_alert_and_cause_no_fork() {
     const TWIN: usize = VALIDATOR_COUNT;
     let mut network = TestNetwork::initialize(&[]);
