@@ -39,6 +39,10 @@ pub(crate) struct Sync {
     jump_height: Option<Height>,
     /// The next block, counting down, whose keys the duplicate window lacks. 0 if it is complete.
     window_height: Height,
+    /// The timestamp of the block above `window_height`.
+    window_timestamp_ms: u64,
+    /// The height and timestamp of a block that bounds the age of the missing ones below it.
+    oldest_known: Option<(Height, u64)>,
     /// Blocks below the durable height that storage lacks, ascending.
     missing: Vec<RangeInclusive<Height>>,
     /// The data log counts of fetched blocks that are not yet synced.
@@ -63,6 +67,8 @@ impl Sync {
             waiting_since: context.now,
             jump_height: None,
             window_height: height,
+            window_timestamp_ms: u64::MAX,
+            oldest_known: None,
             missing,
             unsynced: VecDeque::new(),
             recent_block_bytes: 0,
@@ -108,6 +114,8 @@ impl Sync {
         if height == self.window_height {
             let is_last = timestamp_ms < context.network.get_window_start_ms(tip.timestamp_ms);
             self.window_height = if is_last { Height(0) } else { height.minus(1) };
+            self.window_timestamp_ms = timestamp_ms;
+            self.record_old_block(height, timestamp_ms);
         }
     }
 
@@ -154,20 +162,38 @@ impl Sync {
             .flat_map(|range| (range.start().0..=range.end().0).rev().map(Height))
     }
 
-    /// Writes an older block if storage lacks it, and stops the backfill at the retention period.
-    fn store_history(&mut self, context: &mut Context, tip: &Tip, block: Arc<DurableBlock>) {
+    /// Writes an older block if storage lacks it.
+    fn store_history(&mut self, context: &mut Context, block: Arc<DurableBlock>) {
         let header = block.certified.header;
         if self.remove_missing(header.height) {
             self.unsynced
                 .push_back(context.write_data(DataRecord::Block(block)));
         }
-        let retained_ms = self
-            .retention_ms
-            .map_or(0, |period| tip.timestamp_ms.saturating_sub(period));
-        if header.timestamp_ms
-            < retained_ms.min(context.network.get_window_start_ms(tip.timestamp_ms))
+        self.record_old_block(header.height, header.timestamp_ms);
+    }
+
+    fn record_old_block(&mut self, height: Height, timestamp_ms: u64) {
+        let block = (height, timestamp_ms);
+        self.oldest_known = Some(self.oldest_known.map_or(block, |oldest| oldest.min(block)));
+    }
+
+    /// Gives up on blocks that time has moved out of the window or of the retention period. Peers
+    /// prune them, so waiting for one to arrive and show its age could take for ever.
+    fn expire_requests(&mut self, context: &Context, tip: &Tip) {
+        let window_start_ms = context.network.get_window_start_ms(tip.timestamp_ms);
+        if self.window_timestamp_ms < window_start_ms {
+            self.window_height = Height(0);
+        }
+        let Some(retention_ms) = self.retention_ms else {
+            return;
+        };
+        self.record_old_block(tip.height, tip.timestamp_ms);
+        let retained_ms = window_start_ms.min(tip.timestamp_ms.saturating_sub(retention_ms));
+        if let Some((height, _)) = self
+            .oldest_known
+            .take_if(|(_, time_ms)| *time_ms < retained_ms)
         {
-            self.missing.retain(|range| *range.end() > header.height);
+            self.missing.retain(|range| *range.end() > height);
         }
     }
 }
@@ -210,6 +236,7 @@ impl Chain {
         let durable_height = self.get_durable_height();
         self.update_jump(context);
         let sync = &mut self.sync;
+        sync.expire_requests(context, &self.tip);
         while sync
             .unsynced
             .pop_front_if(|count| *count <= context.data.synced)
@@ -288,7 +315,7 @@ impl Chain {
                 .record_window_block(context, &self.tip, header.height, header.timestamp_ms);
         }
         self.sync.recent_block_bytes = header.transfer_bytes;
-        self.sync.store_history(context, &self.tip, block);
+        self.sync.store_history(context, block);
         true
     }
 
@@ -303,6 +330,7 @@ impl Chain {
             self.pending.clear();
             self.sync.add_missing(next_height..=header.height.minus(1));
             self.sync.window_height = header.height.minus(1);
+            self.sync.window_timestamp_ms = header.timestamp_ms;
         } else if header.previous != self.tip.digest {
             return context.emit(Event::Diverged {
                 height: header.height,
