@@ -4,7 +4,7 @@ Each entry gives the failed check, the cause and the fix. The shrunk schedules a
 `crates/morrow-sim/scenarios/`, and a test runs all of them.
 
 The first sweep ran 300 seeds each of seven scenarios on a core that had never run. Only `chaos`
-failed, at 4 seeds. Every bug below needs two kinds of fault at once, and none broke safety.
+failed, at 4 seeds. None of the bugs below broke safety.
 
 ## Voters refuse an honest leader's cut after reports are lost
 
@@ -48,6 +48,28 @@ run could end. A transfer that had been refused a few times kept its backoff whi
 `expired` from f + 1 validators, one at a time. With all 50 missing that is 80 s, beyond the client's
 default timeout. An `expired` now leads to the next validator at once. The regression test is in the
 client crate.
+
+## Hostile validators kept a transfer for ever by saying `busy`
+
+`unanswered-transfer`, `chaos` seed 8838 at n = 10, the only failure in its 10,000 seeds;
+`busy-validators.toml`.
+
+Faults had made a bank's client suspend the honest validators. The three hostile ones refused
+every request promptly, which is not an offense, so they stayed healthy. A suspended validator was used
+only when no untried one was healthy, and one of the three always was, although paused. The client then
+began a new round among them. After four attempts, any untried validator now goes before a new round.
+
+## A validator waited for ever for pruned blocks
+
+`not-caught-up`, 9 of 300 runs of 250 views with an 8 s transfer lifetime and 60 s of retention;
+`pruned-window.toml` and `pruned-history.toml`. No default sweep could find it, because 30 views never
+reach retention.
+
+A backfill ended when a block arrived that was too old to keep, and the duplicate window was complete
+when a block arrived that was older than the window. Peers prune exactly those blocks. In the second case
+the validator never sequenced again, and so counted toward f. Both now also end when the lowest block
+that is held has become old enough. After a restart, a validator may know no such block below its window,
+and then asks for up to one more retention period.
 
 ## Gaps in the simulator itself
 

@@ -63,14 +63,20 @@ impl<C> Submitter<C> {
             return Some(pending.preferred);
         }
         let untried = self.find_validator(now, pending.preferred, &pending.tried);
-        untried.or_else(|| {
+        let find_open = |is_tried: bool| {
             self.find_next(|index, link| {
                 !pending.expired_by.contains(index)
-                    && pending.tried.contains(index)
+                    && pending.tried.contains(index) == is_tried
                     && self.is_usable(now, link)
                     && link.has_capacity(now)
             })
-        })
+        };
+        // Validators that always refuse stay healthy. After a few attempts, a suspended one goes
+        // before another round of them, or they could keep the transfer for ever.
+        let has_failed_often = pending.attempt_count >= IMMEDIATE_ATTEMPT_COUNT;
+        untried
+            .or_else(|| has_failed_often.then(|| find_open(false)).flatten())
+            .or_else(|| find_open(true))
     }
 
     /// In order: `preferred`, a validator with a recent receipt, any healthy one. Suspended and
