@@ -47,7 +47,7 @@ above the noise, except that glibc is slow under load. jemalloc is as good but n
 `morrow_peer_polls_total` showed 1,100 to 10,500 polls a second with only a few hundred context switches. The
 machine's deadline was in the past: a finalized block repeated its request for a batch that was still being
 verified, and each repeat asked for a tick at once. The simulator had hidden it, because it rounds a timer up to
-its next tick. The fix is in the fetcher.
+its next tick. The fix is in the fetcher. Two later runs, at 60,000 transfers/s, showed 361 and 356 polls a second.
 
 ## Slow readers
 
