@@ -149,7 +149,7 @@ impl Chain {
     /// Takes every step that the state allows. It is idempotent.
     pub fn advance(&mut self, context: &mut Context, consensus: &mut Consensus, lanes: &mut Lanes) {
         while self.commit_certified(context, lanes) || self.apply_download(context, lanes) {}
-        lanes.is_behind = self.is_behind();
+        lanes.is_behind = self.is_behind() && !self.is_next_block_refused();
         self.start_sequencing(context, consensus, lanes);
         self.start_downloads(context);
         while let Some(step) = self

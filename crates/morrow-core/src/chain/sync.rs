@@ -26,6 +26,8 @@ const DOWNLOAD_BYTES: u64 = 192 << 20;
 const DOWNLOAD_COUNT: RangeInclusive<u64> = 2..=16;
 /// History is fetched more gently, because its writes share the disk with live batches.
 const MAX_BACKFILL_COUNT: usize = 6;
+/// After this many failed downloads of the next block, its batches are fetched too.
+const REFUSED_ATTEMPT_COUNT: u32 = 4;
 /// After this many refusals of the next block, peers are taken to have pruned it.
 const MAX_FORWARD_ATTEMPTS: u32 = 16;
 
@@ -202,6 +204,13 @@ impl Chain {
     /// Returns whether the validator depends on fetching whole blocks.
     pub fn is_behind(&self) -> bool {
         self.sync.network_height > self.tip.height.plus(self.sync.max_live_lag)
+    }
+
+    /// Hostile validators can certify later blocks and withhold the next one's certificate. No peer
+    /// can then serve that block, and a quorum needs this validator to sequence it from batches.
+    pub(super) fn is_next_block_refused(&self) -> bool {
+        let height = self.tip.height.plus(1);
+        self.sync.downloads.get_attempt_count(height) >= REFUSED_ATTEMPT_COUNT
     }
 
     pub fn is_caught_up(&self) -> bool {
