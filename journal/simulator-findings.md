@@ -71,11 +71,23 @@ the validator never sequenced again, and so counted toward f. Both now also end 
 that is held has become old enough. After a restart, a validator may know no such block below its window,
 and then asks for up to one more retention period.
 
+## A withheld durability certificate stopped the log for good
+
+`stall`, `chaos` seed 17574 at n = 6 with one `flood` validator; shrunk to 2 faults;
+`withheld-durability-certificate.toml`.
+
+While one honest validator was down, only the hostile one could form the durability certificate of
+height 35. It kept that one, and let later ones form. The honest validator came back, saw a
+certificate far ahead, and switched from batches to whole blocks. But no honest peer had block 35 as
+durable, and the only missing stored vote was its own. Views kept finalizing, and no receipt was ever
+issued again. A validator now also fetches batches once four downloads of its next block have failed.
+
 ## Gaps in the simulator itself
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | `quorum-2f-plus-1` did not fork at n = 150 | Twins are honest code. 11 of 98 processes learned of their twin's vote from a restart answer and stopped voting, and a side of exactly 99 needs all of them. | A twin never hears of its twin's votes. |
 | `vote-before-sync` gave conflicting votes at 38 of 100 seeds | Cuts at random steps seldom fall between the first vote of a view and its quorum. | `power-loss` starts with three cuts just after a vote: 100 of 100. |
+| `conflicting-votes` at `chaos` seed 18630 | A validator noticed an undeclared rollback, and was stopped before its slow disk had synced that. All peers then lost power and forgot its votes. The next run was an undetected rollback, which counts toward f, and no implementation can tell. | A rollback counts as detected once a vote floor is synced. |
 | `view_ms` had a p99 of 10.8 s in a mixed sweep | A view's time ran from any proposal that named it, also one that a hostile validator sent many views early. | Only the leader's or an honest validator's proposal counts. |
 | `chaos` spent its time on page faults and copies | One seed in eight used 4 KB memos, and their 80 KB bursts were still too small for erasure coding. | One seed in 100 has bursts above the owner's threshold for it. |

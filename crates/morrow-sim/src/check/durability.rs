@@ -11,40 +11,51 @@ use morrow_types::{
 
 /// The synced records of one disk that matter to P2.
 #[derive(Default)]
-pub(crate) struct SyncedRecords(pub Restored);
+pub(crate) struct SyncedRecords {
+    pub restored: Restored,
+    /// Whether this run has synced a vote floor, which records a loss of state for later runs.
+    pub has_vote_floor: bool,
+}
 
 impl SyncedRecords {
     /// Starts from what a start restored, all of which is synced.
     pub fn new(restored: &Restored) -> Self {
-        Self(Restored {
+        let restored = Restored {
             log: restored.log.clone(),
             checkpoint: restored.checkpoint.clone(),
             missing: restored.missing.clone(),
             batches: restored.batches.clone(),
             ..Restored::default()
-        })
+        };
+        Self {
+            restored,
+            has_vote_floor: false,
+        }
     }
 
     pub fn add_log_record(&mut self, record: LogRecord) {
         match record {
             LogRecord::PruneFloor(floor) => {
-                self.0.log.retain(|record| record.get_view() >= Some(floor));
+                self.restored
+                    .log
+                    .retain(|record| record.get_view() >= Some(floor));
             }
-            LogRecord::Proposal(_) | LogRecord::Certificate(_) => self.0.log.push(record),
-            LogRecord::VoteFloor(_) | LogRecord::Vote(_) => {}
+            LogRecord::Proposal(_) | LogRecord::Certificate(_) => self.restored.log.push(record),
+            LogRecord::VoteFloor(_) => self.has_vote_floor = true,
+            LogRecord::Vote(_) => {}
         }
     }
 
     pub fn add_data_record(&mut self, record: DataRecord) {
         match record {
-            DataRecord::Batch(batch) => self.0.batches.push(batch),
+            DataRecord::Batch(batch) => self.restored.batches.push(batch),
             DataRecord::Block(block) => self.add_block(&block),
             DataRecord::Evidence(_) => {}
         }
     }
 
     fn add_block(&mut self, block: &DurableBlock) {
-        let (synced, height) = (&mut self.0, block.certified.header.height);
+        let (synced, height) = (&mut self.restored, block.certified.header.height);
         let highest = synced
             .checkpoint
             .as_ref()

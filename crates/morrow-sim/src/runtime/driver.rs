@@ -221,11 +221,8 @@ impl World<'_, '_> {
                 describe_event(event)
             });
         let state = &mut self.processes[usize::from(process)];
-        match event {
-            Event::EnteredView { view, .. } => state.view = *view,
-            // An operator keeps `--recover` until the validator has reported its floor.
-            Event::VotingResumed { .. } => state.recover = false,
-            _ => {}
+        if let Event::EnteredView { view, .. } = event {
+            state.view = *view;
         }
         if state.role == Role::Honest {
             self.checkers
@@ -277,7 +274,7 @@ impl World<'_, '_> {
         let required_count = self.keys.network.quorum.saturating_sub(faulty.len());
         let (mut copy_count, mut example) = (0, None);
         for state in trusted {
-            let missing_part = find_missing_part(&state.synced.0, block).or_else(|| {
+            let missing_part = find_missing_part(&state.synced.restored, block).or_else(|| {
                 let disk = reopens_disks.then(|| state.disk.take_durable_snapshot())?;
                 let options = storage::get_options(self.scenario);
                 match morrow_storage::open(disk, &self.keys.network, state.validator, options) {

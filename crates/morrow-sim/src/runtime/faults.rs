@@ -138,9 +138,7 @@ impl<'a> World<'a, '_> {
                 state.disk.fail_operation(random.u64(..8), error);
             }
             FaultKind::Rollback { recover: true, .. } => state.recover = true,
-            FaultKind::Rollback { .. } => {
-                self.checkers.observe_undeclared_rollback(state.validator)
-            }
+            FaultKind::Rollback { .. } => state.is_on_backup = true,
             FaultKind::Wipe {} => state.disk.wipe(),
             FaultKind::Corruption { bit_count } => {
                 for _ in 0..bit_count {

@@ -42,6 +42,10 @@ impl World<'_, '_> {
             return;
         }
         self.running[usize::from(process)] = None;
+        // A loss of state that was noticed and never synced is unknown to the next run.
+        if state.synced.has_vote_floor {
+            (state.recover, state.is_on_backup) = (false, false);
+        }
         if state.role == Role::Honest {
             self.checkers.views.set_vote_floor(state.validator, None);
         }
@@ -87,6 +91,9 @@ impl World<'_, '_> {
             has_writeback: false,
         });
         self.running[usize::from(process)] = Some(state.validator);
+        if state.is_on_backup {
+            self.checkers.observe_undeclared_rollback(state.validator);
+        }
         true
     }
 

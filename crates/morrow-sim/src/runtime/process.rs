@@ -52,6 +52,8 @@ pub(super) struct Process {
     pub has_lost_state: bool,
     /// Whether the next start has `--recover`.
     pub recover: bool,
+    /// Whether the disk is a backup that nobody declared, and does not record that.
+    pub is_on_backup: bool,
     /// The last view entered.
     pub view: View,
 }
@@ -74,6 +76,7 @@ impl Process {
             synced: SyncedRecords::default(),
             has_lost_state: false,
             recover: false,
+            is_on_backup: false,
             view: View(0),
         }
     }
