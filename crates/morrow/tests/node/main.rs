@@ -6,5 +6,6 @@ mod client_support;
 mod commands;
 mod faults;
 mod load;
+mod signatures;
 mod submit;
 mod support;
