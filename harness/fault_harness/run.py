@@ -14,7 +14,7 @@ from threading import Event
 from .collect import RECOVERY_TIMEOUT_SECONDS, collect_evidence, collect_logs
 from .faults import inject_fault
 from .monitor import monitor_network
-from .network import Network
+from .network import POLL_INTERVAL_SECONDS, Network
 from .probe import probe_network
 from .processes import Processes, find_base_port
 from .records import HarnessError, write_json_line
@@ -78,7 +78,7 @@ def run_workload(processes: Processes, records: Path, options: RunOptions) -> No
         interval = options.sample_interval_seconds
         monitor = pool.submit(monitor_network, network, records, interval, load_finished)
         probe = pool.submit(probe_network, network, records, options.byzantine, load_finished)
-        load = pool.submit(run_load, network, records, options, faults_finished)
+        load = pool.submit(run_load, network, records, options, faults_finished, load_finished)
         try:
             inject_faults(processes, records, options)
             faults_finished.set()
@@ -90,8 +90,13 @@ def run_workload(processes: Processes, records: Path, options: RunOptions) -> No
         probe.result()
 
 
-def run_load(network: Network, records: Path, options: RunOptions, stop: Event) -> None:
-    """Runs `bench load`, and repeats it until `stop` is set, so that every fault meets load."""
+def run_load(
+    network: Network, records: Path, options: RunOptions, stop: Event, abort: Event
+) -> None:
+    """Runs `bench load`, and repeats it until `stop` is set, so that every fault meets load.
+
+    `abort` kills the current run.
+    """
     for number in count():
         command = [
             *(str(network.binary), "bench", "load", "--directory", str(network.directory)),
@@ -101,11 +106,18 @@ def run_load(network: Network, records: Path, options: RunOptions, stop: Event) 
             *("--timeout", str(options.load_timeout_seconds)),
             *("--history", str(records / f"history-{number}.jsonl")),
         ]
-        with (records / "load.log").open("ab") as log:
-            output = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, check=False).stdout
-        if not output:
+        report = records / f"load-{number}.json"
+        with (
+            report.open("wb") as output,
+            (records / "load.log").open("ab") as log,
+            subprocess.Popen(command, stdout=output, stderr=log) as process,
+        ):
+            while process.poll() is None:
+                if abort.wait(POLL_INTERVAL_SECONDS):
+                    process.kill()
+                    return
+        if report.stat().st_size == 0:
             raise HarnessError("bench load printed no report; see load.log")
-        (records / f"load-{number}.json").write_bytes(output)
         if stop.is_set():
             return
 
@@ -119,5 +131,6 @@ def inject_faults(processes: Processes, records: Path, options: RunOptions) -> N
             fault = inject_fault(name, processes, honest, options.fault_seconds, rng)
             write_json_line(file, fault)
             logger.info("ended the fault %s on validators %s", name, fault["validators"])
+            processes.check_running()
             # A recovering validator counts toward f, so the next fault has to wait for it.
             processes.network.wait_until_recovered(honest, RECOVERY_TIMEOUT_SECONDS)
