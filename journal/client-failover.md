@@ -1,0 +1,106 @@
+# When a client resends, and to whom
+
+## The problem
+
+The headline figure is p99 at the client with 49 of 150 validators faulty. A third of the traffic prefers a
+faulty validator, and half if the busiest bank's is among them. Every second that the client takes to
+notice is 0.8% of a 60 s run, so detection time decides p99.
+
+Fast resending is also how an overloaded network collapses: a resend takes block space although the
+sequencer drops it. From one timeout the client cannot tell a censor from a stalled or full network.
+
+## How it was measured
+
+`Submitter` has no socket or clock, so `crates/morrow-client/tests/client/support/model.rs` runs it in
+virtual time against first-in, first-out lanes, one-second blocks and 240 ms from cut to receipt. Without a
+fault p99 is 1,220 ms. All numbers are from this model unless stated, and are deterministic:
+
+    cargo test -p morrow-client --test client failover -- --nocapture --test-threads 1
+
+## Options not built
+
+| Option | Why not |
+|---|---|
+| Send every transfer to two validators | Doubles the load, and both are faulty for 11% of transfers |
+| A timeout that adapts to observed latency | A hostile validator supplies the samples and can raise it |
+| HTTP/2 pings for liveness | They say nothing of readiness or identity. A heartbeat on the stream carries both, and its index stops two addresses of one validator from counting twice toward f + 1. |
+| A status call as the probe | A censor answers it. Only a real transfer tests ordering. |
+| Blame a validator as soon as it misses one block | It would save a censored transfer about 0.3 s, but an honest lane misses a cut under ordinary load. Not measured. |
+
+## The design
+
+Blame needs a comparison: a validator is suspended when a transfer sent later, elsewhere, has its receipt on
+time. A stall produces no such evidence, so it suspends nobody. Resends without evidence draw on a small
+budget, and double as the probes that produce evidence for a client with only one active validator.
+
+## What went wrong on the way
+
+**Overload.** 16 validators, blocks of 1,000, lanes that hold 500, and 40,000 transfers at twice the capacity.
+The floor is 41 blocks.
+
+| Version | Blocks | Resends | `busy` answers | p99 |
+|---|---|---|---|---|
+| First: any later receipt is evidence; the window quadruples each block | 57 | 96,963 | 80,837 | 43 s |
+| Only receipts on time are evidence; slow window growth after `busy`; oldest transfer first | 70 | 49,176 | 21,078 | 49 s |
+| A delivering validator is left alone while transfers wait for capacity | 42 | 3,435 | 3,387 | 21 s |
+
+The second row was a wrong guess: it cut refusals and made goodput worse. One lane that had just drained
+delivered on time, which was evidence against all 15 others, and their queues were resent into it.
+
+**Censors.** 49 of 150, with the busiest, start to censor 5 s into a 60 s run.
+
+| Version | p99 |
+|---|---|
+| Each transfer is resent at its own timeout | 2,660 ms |
+| All of an overtaken validator's transfers move together | 2,330 ms |
+| A validator with no receipt in the latest block is not counted as having a backlog | 1,550 ms |
+
+Receipts from just before the attack had made the censor look busy for one more timeout.
+
+**Late refusals.** A validator that says `busy` after 1.5 s never times out and was never suspended: p99
+2,670 ms, with 10,703 refusals. Suspending for a late refusal gives 2,230 ms and 2,514. A validator that drops
+its stream every 1.5 s had the same opening, so losing a stream with transfers in flight now suspends too.
+
+**Missed heartbeats.** The model did not find this one. On real processes at 200,000/s, with the network
+behind, a shard made 2.1 million resends for 1.25 million transfers. The likely cause was starved validators
+missing heartbeats, since silence resent everything for free. With heartbeat gaps added to the model, for
+100,000 transfers:
+
+| Version | Resends |
+|---|---|
+| Silence always moves everything | 183,253 |
+| Only while most receipts are on time | 28,487 |
+| (Also require capacity for the size of the move; dropped, as it cost a single bank 530 ms of p99) | (27,755) |
+| A receipt from an abandoned attempt counts as late | 22,847 |
+| Budget of 5% of submissions, not 10% | 19,445 |
+
+About 14,000 of those come in the first 3.5 s, before receipts show that the network is late. The real
+overload run was not repeated.
+
+**Two faults of the model.** It dropped the admitted transfers of a validator that began to refuse, which made
+every refuser a censor. That combination is now its own case, `BusyCensor`, under the censors' limits. It
+also ordered a duplicate again instead of answering with the existing receipt, as a validator does.
+
+## Result
+
+| 49 of 150, from second 5 | p99 of the whole run | Maximum | Resends of 120,000 |
+|---|---|---|---|
+| Honest | 1,220 ms | 1,230 ms | 0 |
+| Crashed | 1,220 | 1,230 | 1,233 |
+| Frozen | 1,260 | 2,230 | 1,868 |
+| Always `busy` | 1,230 | 1,270 | 3,538 |
+| False `expired` | 1,230 | 1,240 | 251 |
+| False `invalid` | 1,230 | 1,240 | 1,728 |
+| Censoring | 1,550 | 3,220 | 3,064 |
+| Delaying by 4 s | 1,840 | 3,240 | 2,874 |
+| Late `busy` | 2,230 | 4,240 | 2,514 |
+| Dropping the stream | 1,300 | 2,680 | 2,992 |
+
+For the last four, p99 from second 10 on is at most 1,240 ms. A 15 s stall suspends nobody and resends 3,240 of
+60,000 transfers.
+
+## Open
+
+- A validator that keeps receipts just under the 1.8 s timeout is never suspended.
+- A hostile leader that omits an honest lane can get its validator suspended for some seconds.
+- A single bank learns more slowly than a client that speaks for all banks: 2,850 ms of p99 in a 20 s run.
