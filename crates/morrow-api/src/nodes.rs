@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
-use morrow_types::ValidatorIndex;
+use morrow_types::{FileErrorCause, ValidatorIndex, read_text_file};
 use serde::{Deserialize, Serialize};
 
 /// The name of the node list in a network directory.
@@ -55,7 +54,7 @@ pub struct ClientCredentials {
 #[allow(missing_docs)]
 pub enum NodeListError {
     #[error(transparent)]
-    Read(#[from] io::Error),
+    Read(#[from] FileErrorCause),
     #[error(transparent)]
     Syntax(#[from] serde_json::Error),
     #[error("node list format_version is {0}, expected {NODES_FORMAT_VERSION}")]
@@ -79,8 +78,8 @@ impl NodeList {
 
     /// Reads and validates the file at `path`, and resolves its relative credential paths.
     pub fn read_file(path: &Path) -> Result<Self, NodeListError> {
-        let text = fs::read_to_string(path)?;
-        let mut list: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+        let text = read_text_file(path).map_err(|error| error.cause)?;
+        let mut list: Self = serde_json::from_str(&text)?;
         list.validate()?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for tls in list.nodes.iter_mut().filter_map(|node| node.tls.as_mut()) {
