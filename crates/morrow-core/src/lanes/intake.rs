@@ -1,8 +1,4 @@
 //! Verification of received batches. Signatures are pooled across lanes, which take turns.
-//!
-//! A batch that f + 1 validators report has been verified by an honest one, so its signatures are
-//! skipped. For a large batch, a few more than f + 1 validators verify at once, and the others wait
-//! for their reports while there is time.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,13 +17,7 @@ use crate::job::Task;
 /// A job takes batches until it has this many transfer bytes. Larger pools gain little.
 const JOB_BYTES: usize = 256 << 10;
 /// The limit on running jobs. Beyond the first, a job starts only when it would be full.
-const MAX_JOB_COUNT: usize = 4;
-/// A smaller batch is cheaper to verify than to wait for.
-const MIN_DEFERRED_BYTES: usize = 32 << 10;
-/// The longest wait for other validators' reports, in percent of Δ.
-const DEFERRAL_DELAY: u32 = 300;
-/// From this long before a proposal, in percent of Δ, an idle worker takes a deferred batch.
-const DEFERRAL_MARGIN: u32 = 250;
+const MAX_JOB_COUNT: usize = 8;
 /// The longest wait for a fuller pool, in percent of Δ.
 const POOLING_DELAY: u32 = 100;
 /// From this long before a proposal, in percent of Δ, no batch waits.
@@ -43,8 +33,6 @@ pub(super) enum Source {
 
 pub(super) struct Intake {
     queues: Vec<VecDeque<(Arc<Batch>, Source)>>,
-    /// Batches that other validators verify first, oldest first, each with the end of its wait.
-    deferred: VecDeque<(Duration, Arc<Batch>)>,
     /// The lanes with a non-empty queue, in turn order.
     turns: VecDeque<ValidatorIndex>,
     /// Queued or running. A forged copy from one source must not hide another source's.
@@ -61,7 +49,6 @@ impl Intake {
     pub fn new(validator_count: usize) -> Self {
         Self {
             queues: vec![VecDeque::new(); validator_count],
-            deferred: VecDeque::new(),
             turns: VecDeque::new(),
             pending: BTreeSet::new(),
             usage: vec![Usage::default(); validator_count],
@@ -93,49 +80,19 @@ impl Intake {
             return false;
         }
         let (lane, byte_count) = (batch.id.lane, batch.transfers.as_bytes().len());
+        if self.turns.is_empty() {
+            self.start_at = context.now + context.get_delay(POOLING_DELAY);
+        }
         if source == Source::Owner {
             self.usage[lane.as_usize()].count += 1;
             self.usage[lane.as_usize()].bytes += byte_count;
         }
-        if source == Source::Owner
-            && byte_count >= MIN_DEFERRED_BYTES
-            && !is_first_verifier(context, &batch.id)
-        {
-            self.deferred
-                .push_back((context.now + context.get_delay(DEFERRAL_DELAY), batch));
-        } else {
-            self.enqueue(context, batch, source);
-        }
-        true
-    }
-
-    fn enqueue(&mut self, context: &Context, batch: Arc<Batch>, source: Source) {
-        let lane = batch.id.lane;
-        if self.turns.is_empty() {
-            self.start_at = context.now + context.get_delay(POOLING_DELAY);
-        }
         if self.queues[lane.as_usize()].is_empty() {
             self.turns.push_back(lane);
         }
-        self.queued_bytes += batch.transfers.as_bytes().len();
+        self.queued_bytes += byte_count;
         self.queues[lane.as_usize()].push_back((batch, source));
-    }
-
-    /// Queues the deferred batches that are vouched for or that can wait no longer.
-    fn release_deferred(&mut self, context: &mut Context, lanes: &[Lane], schedule: &Schedule) {
-        let latest = schedule.get_time_before(context.get_delay(DEFERRAL_MARGIN));
-        for (until, batch) in std::mem::take(&mut self.deferred) {
-            let is_idle = self.job_count + self.queued_bytes / JOB_BYTES < MAX_JOB_COUNT - 1;
-            if is_vouched(context, lanes, &batch.id)
-                || context.is_due(until)
-                || (context.is_due(latest) && is_idle)
-            {
-                self.enqueue(context, batch, Source::Owner);
-                self.expedite();
-            } else {
-                self.deferred.push_back((until, batch));
-            }
-        }
+        true
     }
 
     /// A signature costs a third less in a full pool, so batches wait for others while that
@@ -144,19 +101,27 @@ impl Intake {
         if self.queued_bytes >= JOB_BYTES {
             return self.job_count < MAX_JOB_COUNT;
         }
-        let latest = schedule.get_time_before(context.get_delay(POOLING_MARGIN));
+        let proposal_at = schedule
+            .proposal_at
+            .filter(|_| !schedule.is_urgent)
+            .unwrap_or_default();
+        let latest = proposal_at.saturating_sub(context.get_delay(POOLING_MARGIN));
         self.job_count == 0 && context.is_due(self.start_at.min(latest))
     }
 
     pub fn start_jobs(&mut self, context: &mut Context, lanes: &[Lane], schedule: &Schedule) {
-        self.release_deferred(context, lanes, schedule);
         while !self.turns.is_empty() && self.is_job_due(context, schedule) {
             let (mut entries, mut byte_count) = (Vec::new(), 0);
             while byte_count < JOB_BYTES
                 && let Some((batch, source)) = self.pop_next()
             {
                 byte_count += batch.transfers.as_bytes().len();
-                let is_vouched = source != Source::Owner || is_vouched(context, lanes, &batch.id);
+                // An honest validator has verified what f + 1 report, so a slow one can catch up.
+                let reporter_count = lanes[batch.id.lane.as_usize()]
+                    .get_reporters(&batch.id)
+                    .len();
+                let is_vouched = source != Source::Owner
+                    || reporter_count >= context.network.get_honest_threshold();
                 entries.push(Entry {
                     batch,
                     source,
@@ -189,18 +154,6 @@ impl Intake {
             }
         }
     }
-}
-
-/// The digest picks f + 1 + n / 10 consecutive validators. The choice only affects latency.
-fn is_first_verifier(context: &Context, id: &BatchId) -> bool {
-    let count = context.network.validator_count;
-    let offset = usize::from(u16::from_le_bytes([id.digest.0[0], id.digest.0[1]]));
-    (context.index.as_usize() + offset) % count
-        < context.network.get_honest_threshold() + count / 10
-}
-
-fn is_vouched(context: &Context, lanes: &[Lane], id: &BatchId) -> bool {
-    lanes[id.lane.as_usize()].get_reporters(id).len() >= context.network.get_honest_threshold()
 }
 
 struct Entry {

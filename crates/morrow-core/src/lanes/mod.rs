@@ -51,14 +51,6 @@ pub(crate) struct Schedule {
     pub is_urgent: bool,
 }
 
-impl Schedule {
-    /// Returns the time `margin` before the proposal, or a past time if the proposal is overdue.
-    fn get_time_before(&self, margin: Duration) -> Duration {
-        let proposal_at = self.proposal_at.filter(|_| !self.is_urgent);
-        proposal_at.unwrap_or_default().saturating_sub(margin)
-    }
-}
-
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     owner: Owner,

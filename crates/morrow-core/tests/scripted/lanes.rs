@@ -150,36 +150,3 @@ fn full_queue_refuses_at_once() {
         Answer::Refused(Refusal::Overloaded)
     );
 }
-
-#[test]
-fn large_forged_batch_is_refused_by_validators_that_first_wait_for_reports() {
-    let mut cluster = Cluster::new(7, Parameters::default());
-    (0..5).for_each(|index| cluster.start(index));
-    cluster.run_for(4300);
-    let mut transfers: Vec<Transfer> = (0..16)
-        .map(|_| create_large_transfer(&mut cluster))
-        .collect();
-    transfers.push(
-        cluster
-            .create_fields()
-            .sign_with(&cluster.network, |_| Signature([1; 64]))
-            .unwrap(),
-    );
-    let batch = create_batch(6, 1, Digest::ZERO, &transfers);
-    for to in 0..5 {
-        (5..7).for_each(|from| cluster.inject(from, to, Message::Report([batch.id].into())));
-        cluster.inject(6, to, Message::Batch(Arc::clone(&batch)));
-    }
-    let count_accusers = |cluster: &Cluster| {
-        (0..5)
-            .filter(|index| cluster.get_status(*index).offenders == [to_index(6)])
-            .count()
-    };
-    cluster.run_for(150);
-    assert!(
-        count_accusers(&cluster) <= 3,
-        "only the first verifiers have looked"
-    );
-    cluster.run_for(3000);
-    assert_eq!((count_accusers(&cluster), cluster.read_log(0)), (5, vec![]));
-}
