@@ -49,6 +49,7 @@ impl DataLog {
             unsynced_blocks: Vec::new(),
             unindexed_blocks: BTreeMap::new(),
             bytes_since_manifest: 0,
+            copied_bytes: 0,
             first_files: replay.first_files,
         };
         writer.write_manifest()?;
@@ -79,12 +80,20 @@ struct Writer {
     /// The synced blocks that are not in the index files yet.
     unindexed_blocks: BTreeMap<u64, IndexEntry>,
     bytes_since_manifest: u64,
+    /// The old batches at the start of `segment`. If they counted toward its size, enough of them
+    /// would start a new segment, and be copied again, at every append.
+    copied_bytes: u32,
     first_files: FirstFiles,
 }
 
 impl Writer {
     fn append(&mut self, record: &DataRecord) -> Result<()> {
-        if self.segment.get_end() >= self.store.options.segment_bytes.min(MAX_SEGMENT_BYTES) {
+        let limit = self
+            .store
+            .options
+            .segment_bytes
+            .saturating_add(self.copied_bytes);
+        if self.segment.get_end() >= limit.min(MAX_SEGMENT_BYTES) {
             self.start_segment()?;
         }
         let start = self.segment.get_end();
@@ -143,6 +152,7 @@ impl Writer {
         self.segment.sync()?;
         let number = self.segment.get_segment() + 1;
         self.segment = create_segment(&self.store, number, self.height, &self.batches)?;
+        let start = self.segment.get_end();
         let is_old = |location: &Location| number - location.segment > MAX_BATCH_AGE_SEGMENTS;
         let old_batches = self.batches.extract_if(.., |_, location| is_old(location));
         for (_, location) in old_batches.collect::<Vec<_>>() {
@@ -150,6 +160,7 @@ impl Writer {
                 self.append_batch(&batch)?;
             }
         }
+        self.copied_bytes = self.segment.get_end() - start;
         Ok(())
     }
 
