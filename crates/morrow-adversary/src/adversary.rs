@@ -108,6 +108,7 @@ impl Machine for Adversary {
                 }
                 self.validator.get_deadline() <= now.monotonic
             }
+            Input::Submit(_) => strategy.takes_submissions(),
             _ => true,
         };
         if is_passed {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use morrow_types::{Height, Message, Progress, ValidatorIndex, ValidatorSet, View};
+use morrow_types::{Height, Message, Progress, Subject, ValidatorIndex, ValidatorSet, View};
 
 use crate::member::{Member, subtract_set};
 
@@ -25,7 +25,8 @@ impl Withholding {
     /// honest validators forward, so that it never knows more than they do.
     pub fn is_passed(member: &Member, from: ValidatorIndex, message: &Message) -> bool {
         match message {
-            Message::Vote(_) => false,
+            // Durability certificates are not forwarded.
+            Message::Vote(vote) => matches!(vote.subject, Subject::Stored { .. }),
             Message::GetBlock { .. } => member.is_colluder(from),
             _ => true,
         }

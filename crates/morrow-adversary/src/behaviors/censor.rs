@@ -130,6 +130,10 @@ impl Censor {
 }
 
 impl Strategy for Censor {
+    fn takes_submissions(&self) -> bool {
+        false
+    }
+
     fn intercept_receive(
         &mut self,
         member: &mut Member,

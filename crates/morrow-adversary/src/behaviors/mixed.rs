@@ -43,6 +43,10 @@ fn draw_behavior(member: &mut Member, phase: u64) -> Option<Behavior> {
 }
 
 impl Strategy for Mixed {
+    fn takes_submissions(&self) -> bool {
+        self.strategy.takes_submissions()
+    }
+
     fn intercept_receive(
         &mut self,
         member: &mut Member,

@@ -183,6 +183,11 @@ pub(crate) trait Strategy: Send {
         member.send(to, message);
     }
 
+    /// Returns whether clients' transfers reach the wrapped validator. If not, they get no answer.
+    fn takes_submissions(&self) -> bool {
+        true
+    }
+
     fn observe_event(&mut self, _: &mut Member, _: &Event) {}
 
     fn observe_block(&mut self, _: &mut Member, _: &DurableBlock) {}

@@ -37,6 +37,10 @@ fn select_fast_validators(member: &Member) -> ValidatorSet {
 }
 
 impl Strategy for Overtake {
+    fn takes_submissions(&self) -> bool {
+        false
+    }
+
     fn intercept_receive(
         &mut self,
         member: &mut Member,

@@ -8,6 +8,10 @@ use crate::member::Member;
 pub(super) struct Silent;
 
 impl Strategy for Silent {
+    fn takes_submissions(&self) -> bool {
+        false
+    }
+
     /// The driver answers a block request by itself, so the request must not get that far.
     fn intercept_receive(&mut self, _: &mut Member, _: ValidatorIndex, _: &Message) -> bool {
         false

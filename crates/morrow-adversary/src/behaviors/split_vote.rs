@@ -179,6 +179,10 @@ impl SplitVote {
 }
 
 impl Strategy for SplitVote {
+    fn takes_submissions(&self) -> bool {
+        false
+    }
+
     fn intercept_receive(
         &mut self,
         member: &mut Member,

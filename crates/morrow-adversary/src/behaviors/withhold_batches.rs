@@ -167,6 +167,10 @@ fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()>
 }
 
 impl Strategy for WithholdBatches {
+    fn takes_submissions(&self) -> bool {
+        false
+    }
+
     fn intercept_receive(
         &mut self,
         member: &mut Member,
