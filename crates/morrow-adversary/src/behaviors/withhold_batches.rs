@@ -1,6 +1,7 @@
 //! `withhold-batches`: hostile lanes get data ordered that many validators lack, and the members
 //! claim to hold it and never serve it. No receipt is issued until every honest validator has it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use crate::withholding::Withholding;
 const CHAIN_LENGTH: usize = 60;
 /// With this many transfers in each batch, a chain is near the 2 MiB that a lane may have pending.
 const LARGE_BATCH_TRANSFERS: usize = 180;
+/// Of each 64 views, those that can have such a chain. A simulation keeps n copies of it in memory.
+const LARGE_VIEWS: Range<u64> = 8..12;
 /// How long before the pace time a chain is sent, in percent of Δ: just in time for the leader.
 const CHAIN_LEAD: u32 = 70;
 /// How long a leader waits for the reports of its scarce chain, in percent of Δ.
@@ -80,9 +83,13 @@ impl WithholdBatches {
         member.draw_shared("withhold-batches", member.view.0, self.tactics)
     }
 
+    fn is_large(&self, member: &Member) -> bool {
+        self.draw_tactic(member) == Tactic::Large && LARGE_VIEWS.contains(&(member.view.0 % 64))
+    }
+
     /// Sends a new chain to the honest validators among `holders`, and has every member report it.
     fn send_chain(&self, member: &mut Member, holders: ValidatorSet, length: usize) -> BatchId {
-        let is_large = self.draw_tactic(member) == Tactic::Large;
+        let is_large = self.is_large(member);
         let transfer_count = if is_large { LARGE_BATCH_TRANSFERS } else { 1 };
         let contents: Vec<_> = (0..length)
             .map(|_| self.lane.draw_transfers(member, transfer_count))
@@ -117,7 +124,7 @@ impl WithholdBatches {
         let cut = &mut Arc::make_mut(&mut proposal).cut;
         cut.retain(|other| other.lane != tip.lane);
         cut.insert(cut.partition_point(|other| other.lane < tip.lane), tip);
-        let is_large = self.draw_tactic(member) == Tactic::Large;
+        let is_large = self.is_large(member);
         let time = member.now.monotonic
             + member.get_delay(if is_large {
                 LARGE_REPORT_WAIT

@@ -1,0 +1,131 @@
+//! Each hostile action happens, and breaks no promise.
+
+mod common;
+
+use common::{generate, run_without_violation, sweep_without_violation};
+use morrow_sim::{Weakening, run};
+
+const ACTIONS: &[(&str, &[&str])] = &[
+    ("silent", &["dropped-message"]),
+    ("invalid-shares", &["invalid-share"]),
+    (
+        "offset-shares",
+        &["offset-across-signers", "offset-within-vote"],
+    ),
+    ("offset-seed", &["shifted-seed"]),
+    (
+        "forge-certificate",
+        &[
+            "forged-finalization",
+            "forged-distant-view",
+            "forged-durability",
+            "replayed-signature",
+        ],
+    ),
+    (
+        "equivocate",
+        &[
+            "conflicting-proposal",
+            "conflicting-vote",
+            "nullify-after-finalize",
+        ],
+    ),
+    (
+        "split-vote",
+        &[
+            "silent-leader",
+            "proposal-at-timeout",
+            "proposal-to-minimal-quorum",
+            "unfinalized-block",
+            "two-certificates",
+            "late-finalization",
+            "skewed-entry",
+            "candidate-at-deadline",
+            "withheld-vote",
+            "withheld-ready",
+        ],
+    ),
+    ("overtake", &["overtaking-certificate"]),
+    (
+        "censor",
+        &[
+            "empty-cut",
+            "censored-bank",
+            "stale-cut",
+            "late-stale-cut",
+            "early-proposal",
+        ],
+    ),
+    (
+        "withhold-batches",
+        &[
+            "partial-chain",
+            "scarce-chain",
+            "forked-lane",
+            "missing-batch",
+            "invalid-batch",
+            "inconsistent-fragments",
+            "false-report",
+        ],
+    ),
+    ("replay-transfers", &["replayed-batch", "altered-transfer"]),
+    (
+        "flood",
+        &[
+            "flood-message",
+            "false-fetch-answer",
+            "false-restart-answer",
+        ],
+    ),
+    ("mixed", &["changed-behavior"]),
+];
+
+#[test]
+fn every_action_happens_and_breaks_no_promise() {
+    for (behavior, actions) in ACTIONS {
+        let views = if *behavior == "split-vote" { 400 } else { 60 };
+        let summary = sweep_without_violation(4, |seed| generate(behavior, seed, 7, views));
+        let counts = summary.counters.attacks;
+        for action in *actions {
+            assert!(
+                counts.contains_key(action),
+                "{behavior} never did {action}: {counts:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn shifted_seeds_give_the_coalition_most_views_if_certificates_are_summed() {
+    let mut scenario = generate("offset-seed", 1, 16, 40);
+    scenario.weaken = Some(Weakening::SummedCertificate);
+    let report = run(&scenario).unwrap();
+    let steered_count = report.counters.attacks["steered-leader"] / report.byzantine.len() as u64;
+    assert!(
+        steered_count > report.views * 3 / 4,
+        "{steered_count} of {} views",
+        report.views
+    );
+}
+
+/// Fetching the 60 batches one at a time, from random reporters, takes about 9 s.
+#[test]
+fn chain_with_one_honest_holder_delays_receipts_by_less_than_a_block() {
+    let report = run_without_violation(&generate("withhold-scarce", 0, 16, 60));
+    assert!(report.counters.attacks["scarce-chain"] > 10);
+    assert!(
+        report.max_block_gap_ms < 2_000.0,
+        "{}",
+        report.max_block_gap_ms
+    );
+}
+
+#[test]
+fn censored_bank_waits_less_than_two_and_a_half_seconds() {
+    let mut scenario = generate("censor-bank", 0, 7, 300);
+    scenario.load.busiest_bank_percent = 100;
+    let latency = run_without_violation(&scenario)
+        .latency_ms
+        .get_percentiles();
+    assert!(latency.p99 < 2_500.0, "{latency:?}");
+}

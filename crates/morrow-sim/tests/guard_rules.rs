@@ -1,0 +1,127 @@
+//! Removes each rule of a guarded view in turn. The same attack must then break P4, and must fail
+//! against the complete protocol.
+
+mod common;
+
+use common::{generate, run_without_violation};
+use morrow_sim::{Promise, Scenario, Timing, run};
+
+const SEED_COUNT: u64 = 40;
+const VIEW_COUNT: u64 = 1_500;
+
+/// The worst network that the protocol allows: each honest validator is nearly Δ from every other,
+/// and the adversary is next to all of them.
+fn create_slow_network(behavior: &str, seed: u64, validators: usize) -> Scenario {
+    let mut scenario = generate(behavior, seed, validators, VIEW_COUNT);
+    let create_row = |from| {
+        (0..validators)
+            .map(|to| if from == to { 0 } else { 180 })
+            .collect()
+    };
+    scenario.network.round_trip_ms = (0..validators).map(create_row).collect();
+    scenario.load.rate = 0;
+    scenario
+}
+
+fn assert_rule_is_needed(behavior: &str, validators: usize, remove_rule: impl Fn(&mut Scenario)) {
+    let is_broken = |seed: &u64| {
+        let mut scenario = create_slow_network(behavior, *seed, validators);
+        remove_rule(&mut scenario);
+        let violations = run(&scenario).unwrap().violations;
+        assert!(
+            violations.iter().all(|v| v.promise == Promise::P4),
+            "{violations:?}"
+        );
+        !violations.is_empty()
+    };
+    let seed = (0..SEED_COUNT)
+        .find(is_broken)
+        .expect("no seed breaks P4 without the rule");
+    run_without_violation(&create_slow_network(behavior, seed, validators));
+}
+
+fn change_timing(change: impl Fn(&mut Timing)) -> impl Fn(&mut Scenario) {
+    move |scenario| change(scenario.timing.get_or_insert_default())
+}
+
+fn disable_message(label: &str) -> impl Fn(&mut Scenario) {
+    move |scenario| scenario.network.disabled_messages = vec![label.to_owned()]
+}
+
+#[test]
+fn member_must_propose_the_latest_candidate_again() {
+    assert_rule_is_needed("split-vote-guard", 4, disable_message("repropose"));
+}
+
+#[test]
+fn endorsement_must_require_the_closures_of_earlier_ranks() {
+    assert_rule_is_needed(
+        "split-vote-guard",
+        7,
+        change_timing(|timing| timing.requires_closures = false),
+    );
+}
+
+#[test]
+fn vote_window_must_end_two_delays_before_the_close_timeout() {
+    assert_rule_is_needed(
+        "split-vote-guard",
+        4,
+        change_timing(|timing| timing.guard_vote_window = 450),
+    );
+}
+
+#[test]
+fn vote_window_must_allow_for_entry_skew() {
+    assert_rule_is_needed(
+        "split-vote-guard",
+        4,
+        change_timing(|timing| timing.guard_vote_window = 200),
+    );
+}
+
+#[test]
+fn close_timeout_must_allow_for_entry_skew() {
+    assert_rule_is_needed(
+        "split-vote-guard",
+        4,
+        change_timing(|timing| timing.guard_close_timeout = 400),
+    );
+}
+
+#[test]
+fn candidates_must_be_forwarded() {
+    assert_rule_is_needed("split-vote-guard", 4, disable_message("candidate"));
+}
+
+#[test]
+fn closures_must_be_forwarded() {
+    assert_rule_is_needed("split-vote-guard", 4, disable_message("closure"));
+}
+
+#[test]
+fn nullify_must_wait_after_the_last_rank() {
+    assert_rule_is_needed(
+        "split-vote-guard",
+        4,
+        change_timing(|timing| timing.guard_final_timeout = 100),
+    );
+}
+
+#[test]
+fn timeout_must_restart_when_a_finalization_ends_the_guard() {
+    assert_rule_is_needed(
+        "split-vote-guard",
+        4,
+        change_timing(|timing| timing.restarts_timer_after_guard = false),
+    );
+}
+
+#[test]
+fn view_of_age_five_must_wait_for_earlier_finalizations() {
+    assert_rule_is_needed(
+        "overtake",
+        4,
+        change_timing(|timing| timing.guard_start_delay = 0),
+    );
+}
