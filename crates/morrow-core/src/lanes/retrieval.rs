@@ -108,10 +108,19 @@ impl Lanes {
     pub fn poll_fetcher(&mut self, context: &mut Context) {
         let (intake, dispersal, lanes) = (&self.intake, &self.dispersal, &self.lanes);
         let dispersal_wait = context.get_delay(150);
+        let (answers, answer_wait) = (&self.answers, context.get_delay(20));
+        // Otherwise each batch of an answer would cause another request for the rest of it.
+        let is_in_answer = |id: &BatchId| {
+            answers
+                .iter()
+                .flatten()
+                .any(|(next, byte_count)| next == id && *byte_count < ANSWER_BYTES)
+        };
         // A copy that is being verified or assembled makes the request unnecessary.
         let estimate_bytes = |id: &BatchId, age: Duration| {
-            let is_arriving =
-                intake.contains(id) || (age < dispersal_wait && dispersal.is_assembling(id.lane));
+            let is_arriving = intake.contains(id)
+                || (age < answer_wait && is_in_answer(id))
+                || (age < dispersal_wait && dispersal.is_assembling(id.lane));
             (!is_arriving).then(|| lanes[id.lane.as_usize()].estimate_batch_bytes())
         };
         // One missing batch is the common case. Two in a row suggest that more are.
