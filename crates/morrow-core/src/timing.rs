@@ -29,6 +29,9 @@ pub struct Timing {
     pub strict_finalization_wait: u32,
     /// For how many block intervals after a late block the strict timings apply.
     pub strict_interval_count: u32,
+    /// While they apply, the longest time between a lane's batches, and twice the longest wait of
+    /// a report. Most transfers are then overdue, and cannot be left out. 0 turns this off.
+    pub strict_flush_period: u32,
     /// A block restarts the pace only if it orders every tip that was available for this long.
     pub overdue_age: u32,
     /// From entering a view of age 5 or more to its rank 0: entry skew and the finalize votes.
@@ -53,6 +56,7 @@ impl Default for Timing {
             finalization_wait: 400,
             strict_finalization_wait: 150,
             strict_interval_count: 30,
+            strict_flush_period: 200,
             overdue_age: 200,
             guard_start_delay: 200,
             guard_vote_window: 300,

@@ -1,9 +1,10 @@
-//! Removes each rule of a guarded view in turn. The same attack must then break P4, and must fail
-//! against the complete protocol.
+//! Removes each rule of a guarded view in turn. The attack must then make a guarded view fail, and
+//! must not against the complete protocol. At these sizes every committee has an honest member.
 
 mod common;
 
 use common::{generate, run_without_violation};
+use morrow_core::GUARD_AGE;
 use morrow_sim::{Promise, Scenario, Timing, run};
 
 const SEED_COUNT: u64 = 40;
@@ -27,17 +28,19 @@ fn assert_rule_is_needed(behavior: &str, validators: usize, remove_rule: impl Fn
     let is_broken = |seed: &u64| {
         let mut scenario = create_slow_network(behavior, *seed, validators);
         remove_rule(&mut scenario);
-        let violations = run(&scenario).unwrap().violations;
+        let report = run(&scenario).unwrap();
+        let violations = report.violations;
         assert!(
             violations.iter().all(|v| v.promise == Promise::P4),
             "{violations:?}"
         );
-        !violations.is_empty()
+        !violations.is_empty() || report.max_views_to_finalize > GUARD_AGE
     };
     let seed = (0..SEED_COUNT)
         .find(is_broken)
-        .expect("no seed breaks P4 without the rule");
-    run_without_violation(&create_slow_network(behavior, seed, validators));
+        .expect("no guarded view fails without the rule");
+    let report = run_without_violation(&create_slow_network(behavior, seed, validators));
+    assert!(report.max_views_to_finalize <= GUARD_AGE);
 }
 
 fn change_timing(change: impl Fn(&mut Timing)) -> impl Fn(&mut Scenario) {

@@ -2,7 +2,8 @@
 //!
 //! 1. Every validator but one, the victim, gets the certificate that opens a rank as early as the
 //!    coalition can form it. The victim enters up to Δ later.
-//! 2. The victim alone gets a hostile member's candidate, at the end of its vote window.
+//! 2. The victim alone gets a hostile member's candidate, at the end of its vote window, or
+//!    just before it would close the rank.
 //! 3. The others get the rank's closure, if one forms, and would then vote for another block.
 //!
 //! A withheld finalization is released in the middle of an honest leader's view, which ends the
@@ -138,7 +139,11 @@ impl GuardAttack {
             && let Some(candidate) = state.candidate.take()
         {
             let age = rank.0.0.saturating_sub(self.finalized_view.0);
-            let window = scale_timeout(member.timing.guard_vote_window, age, rank.1);
+            let deadline = match member.random.u8(..3) {
+                0 => member.timing.guard_close_timeout,
+                _ => member.timing.guard_vote_window,
+            };
+            let window = scale_timeout(deadline, age, rank.1);
             let margin = member.random.u32(3..8);
             let time = entered_at + member.get_delay(window.saturating_sub(margin));
             member.count_action("candidate-at-deadline");

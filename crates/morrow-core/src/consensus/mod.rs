@@ -113,6 +113,8 @@ impl Consensus {
         Schedule {
             proposal_at: self.pace.get_expected_time(context.now),
             leader: self.get_leader(),
+            flush_period: Some(context.get_delay(context.timing.strict_flush_period))
+                .filter(|period| self.pace.is_strict(context) && !period.is_zero()),
             is_urgent: self.is_guarded() || self.readiness.has_sent(self.current.view),
         }
     }

@@ -48,7 +48,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    fn is_strict(&self, context: &Context) -> bool {
+    pub fn is_strict(&self, context: &Context) -> bool {
         context.now < self.strict_until
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use morrow_types::BatchId;
 
+use super::Schedule;
 use crate::context::Context;
 
 /// Bounds and start value of the lead, in percent of Δ.
@@ -48,10 +49,10 @@ impl FlushTimer {
     pub fn get_flush_time(
         &self,
         context: &Context,
-        proposal_at: Option<Duration>,
+        schedule: &Schedule,
         is_busy: bool,
     ) -> Duration {
-        let proposal_at = proposal_at.unwrap_or_default();
+        let proposal_at = schedule.proposal_at.unwrap_or_default();
         let middle = if is_busy {
             self.lead * 4 / 3
         } else {
@@ -64,6 +65,11 @@ impl FlushTimer {
             .into_iter()
             .find(|time| *time > self.flushed_at)
             .unwrap_or(overdue)
+            .min(
+                schedule
+                    .flush_period
+                    .map_or(Duration::MAX, |period| self.flushed_at + period),
+            )
     }
 
     /// Records a flush whose last batch will have `index`.

@@ -47,6 +47,8 @@ pub(crate) struct Schedule {
     /// The time of the next proposal, if this run has seen a block.
     pub proposal_at: Option<Duration>,
     pub leader: ValidatorIndex,
+    /// The longest time between batches, while leaders may be leaving recent ones out.
+    pub flush_period: Option<Duration>,
     /// Whether a view timeout may be running.
     pub is_urgent: bool,
 }

@@ -164,11 +164,10 @@ impl Lanes {
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
         let limit = owner.get_batch_limit(context);
         while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
-            let flush_at = owner.flush.get_flush_time(
-                context,
-                self.schedule.proposal_at,
-                owner.is_busy(context),
-            );
+            let flush_at =
+                owner
+                    .flush
+                    .get_flush_time(context, &self.schedule, owner.is_busy(context));
             let is_flush_due = context.is_due(flush_at);
             if !is_flush_due && owner.queued_bytes < limit {
                 return;

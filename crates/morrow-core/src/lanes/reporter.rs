@@ -50,7 +50,10 @@ impl Reporter {
         } else if self.pending_bytes >= LARGE_BACKLOG_BYTES {
             self.broadcast_at + context.get_delay(50)
         } else {
-            self.pending_since + context.get_delay(200)
+            self.pending_since
+                + schedule
+                    .flush_period
+                    .map_or(context.get_delay(200), |period| period / 2)
         };
         if context.is_due(broadcast_at) {
             self.broadcast(context);

@@ -161,3 +161,16 @@ fn a_part_whose_batch_was_not_written_is_stored_inline() {
     write_records(&mut opened, &[written, chain.add_block(1_000)]);
     check_block(&opened.reader, chain.get_block(1)).unwrap();
 }
+
+#[test]
+fn unordered_batches_are_not_copied_at_every_append() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    // 1,000 batches of about 260 bytes are 32 segments of new data.
+    write_records(
+        &mut opened,
+        &(0..1_000).map(create_stray_batch).collect::<Vec<_>>(),
+    );
+    let file_count = morrow_storage::Disk::list_files(&disk).unwrap().len();
+    assert!(file_count < 60, "{file_count} files");
+}
