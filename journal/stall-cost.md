@@ -1,0 +1,71 @@
+# What a stall may cost clients
+
+## Problem
+
+The guard bounds views, not time. The target is a p99 of 2.5 s under the worst sustained attack.
+`pace.md` has the design that these measurements started from. All figures are simulated, on the
+reference network, from submission to receipt, in ms.
+
+## Each mechanism alone
+
+31 validators, 10 hostile, 4,200 views per row, 5 transfers/s. Each row changes one field of
+`[timing]` in the output of `sim run --print-scenario`.
+
+| Attack | Turned off | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| `censor-empty` | nothing | 805 | 2,032 | 2,258 |
+| | overdue rule (`overdue_age = 1000000`) | 974 | 4,323 | 6,867 |
+| `censor-stall` | nothing | 793 | 2,192 | 3,664 |
+| | overdue rule | 829 | 2,536 | 3,866 |
+| | strict flush (`strict_flush_period = 0`) | 834 | 2,483 | 3,763 |
+| | all strict timings (`strict_interval_count = 0`) | 844 | 2,613 | 3,782 |
+| `split-vote-silent` | nothing | 749 | 2,242 | 3,224 |
+| | strict flush | 755 | 2,248 | 3,261 |
+| | all strict timings | 809 | 2,381 | 3,158 |
+| `split-vote-unfinalized` | nothing | 779 | 1,890 | 2,867 |
+| | all strict timings | 887 | 2,323 | 3,232 |
+
+## Censoring inside the overdue age
+
+Lanes flush two leads and one lead before the proposal, and reports wait up to 2Δ. So no batch of the
+current interval was overdue when a proposal arrived. One hostile leader could omit them all and earn
+a whole interval, and the hostile leaders after it stalled those transfers further. `censor-stall`
+had a p99 of 2,546 at n = 31 and 2,590 at n = 150.
+
+| Candidate | Result |
+|---|---|
+| After a late block, flush every 2Δ and report within Δ | Kept: 2,546 to 2,251 on the same seeds. It costs up to five batches per lane and interval, only while blocks are late. It first measured 1,984 against 1,957, because the attacker was broken (`attackers.md`). |
+| Always flush early | Not built. Every fault-free block would pay n² more messages. |
+| Judge by when a batch was received, not by when it was available | Not built. Honest blocks would look incomplete once delays exceed about Δ / 2, and the pace would be lost. |
+| Take the pace from the voter's clock, so that timestamps cannot move it | Not built. I expected early and late blocks with false timestamps to be the worst attacks, but they reach only 1,842 and 1,453. |
+
+An attacker that never stalls stays outside the strict timings, and gains one interval: `censor-stale`
+has a p99 of 2,098 and a maximum of 2,334.
+
+## Scarce data
+
+| Step | Attack | p99 |
+|---|---|---|
+| Fetch one batch at a time from random reporters | 60 small batches, n = 16 | 9,274 |
+| An urgent retry asks up to f + 1 reporters, and the peer that answers sends the ancestors | the same | 1,440 |
+| | 2 MB, n = 31, 12 views | 4,282 |
+| Answers of 384 KiB instead of 1 MiB | the same | 4,563 |
+| Wait 0.2Δ for the rest of an answer before asking for a parent | the same | 1,898 |
+
+I first blamed the holder's uplink for the 2 MB case. In fact each batch was verified before the next
+one arrived, and caused a new request for all the rest. The uplink is still a floor: 100 copies of
+2 MB take 1.6 s at 1 Gbit/s, unless early fetchers serve the others.
+
+Having the holder push the chain was rejected on paper. It cannot tell 49 false reports from 49 true
+ones, so either nobody pushes or 52 holders all do.
+
+## What remains
+
+Silent leaders are the worst attack. Each costs about 340 ms in an ordinary view. A hostile rank of a
+guarded view costs 540 ms, because it gets 52 validators to endorse and wait 5Δ, and that doubles at
+ranks 3 and 6. Runs of four or more hostile leaders decide the p99, so it converges slowly: one gap
+of 8.6 s moved the p99 of 1,800 views at n = 150 to 3,107.
+
+Two candidates were not built. Dropping the doubling by rank would cut that gap to about 5 s, and slow
+the recovery when real delays exceed Δ. Skipping leaders that failed before gives nothing against
+members that behave until they strike.
