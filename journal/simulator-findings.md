@@ -4,7 +4,8 @@ Each entry gives the failed check, the cause and the fix. The shrunk schedules a
 `crates/morrow-sim/scenarios/`, and a test runs all of them.
 
 The first sweep ran 300 seeds each of seven scenarios on a core that had never run. Only `chaos`
-failed, at 4 seeds. None of the bugs below broke safety.
+failed, at 4 seeds. A later sweep of all scenarios failed 7 of 50,000 seeds, all in `chaos`, for three
+causes. After their fixes, 100,000 seeds and 200 at n = 150 passed. None of the bugs below broke safety.
 
 ## Voters refuse an honest leader's cut after reports are lost
 
@@ -51,7 +52,7 @@ client crate.
 
 ## Hostile validators kept a transfer for ever by saying `busy`
 
-`unanswered-transfer`, `chaos` seed 8838 at n = 10, the only failure in its 10,000 seeds;
+`unanswered-transfer`, `chaos` seed 8838 at n = 10;
 `busy-validators.toml`.
 
 Faults had made a bank's client suspend the honest validators. The three hostile ones refused
@@ -88,6 +89,6 @@ issued again. A validator now also fetches batches once four downloads of its ne
 |---|---|---|
 | `quorum-2f-plus-1` did not fork at n = 150 | Twins are honest code. 11 of 98 processes learned of their twin's vote from a restart answer and stopped voting, and a side of exactly 99 needs all of them. | A twin never hears of its twin's votes. |
 | `vote-before-sync` gave conflicting votes at 38 of 100 seeds | Cuts at random steps seldom fall between the first vote of a view and its quorum. | `power-loss` starts with three cuts just after a vote: 100 of 100. |
-| `conflicting-votes` at `chaos` seed 18630 | A validator noticed an undeclared rollback, and was stopped before its slow disk had synced that. All peers then lost power and forgot its votes. The next run was an undetected rollback, which counts toward f, and no implementation can tell. | A rollback counts as detected once a vote floor is synced. |
+| `conflicting-votes` at `chaos` seeds 18630 and 40806 | A validator noticed an undeclared rollback, and was stopped before its slow disk had synced that. All peers then lost power and forgot its votes. The next run was an undetected rollback, which counts toward f, and no implementation can tell. | A rollback counts as detected once a vote floor is synced. |
 | `view_ms` had a p99 of 10.8 s in a mixed sweep | A view's time ran from any proposal that named it, also one that a hostile validator sent many views early. | Only the leader's or an honest validator's proposal counts. |
 | `chaos` spent its time on page faults and copies | One seed in eight used 4 KB memos, and their 80 KB bursts were still too small for erasure coding. | One seed in 100 has bursts above the owner's threshold for it. |

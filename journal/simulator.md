@@ -62,5 +62,8 @@ raised. The failures just after it were real bugs; see `simulator-findings.md`.
 The first build, on a loaded machine, ran 2,500 views per CPU second at n = 4 over 10,000 views, and 8.9 at
 n = 150. The profile at n = 4 had one avoidable entry: the duplicate window counted its keys by
 visiting 300 groups per block, 3.4% of the time. It now keeps a count. The rest is flat, with no function
-above 6%. Later runs gave 3,600 to 4,900 over 3,000 views and 9.3 to 12.8; the spread comes from other
+above 6%. Later runs gave 3,100 to 4,900 over 3,000 views and 9.0 to 12.8; the spread comes from other
 processes, and is larger than that change.
+
+No run had an idle machine, so 10 views/s at n = 150 is met in some runs and missed in others. The next
+gain is in the tally: adding a vote takes 19% of the time, and dropping a known certificate 6%.
