@@ -2,7 +2,7 @@
 
 ## Problem
 
-The requirement says "2f + 1". With 150 validators and f = 49 that is 99, and the usual intersection
+The customary quorum is 2f + 1. With 150 validators and f = 49 that is 99, and the usual intersection
 argument silently assumes n = 3f + 1, which would be 148.
 
 ## Options
