@@ -16,6 +16,9 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{Config, Event, Job, Now, Output, Timing};
 
+/// In percent of Δ.
+const MAX_OVERLOAD_SLACK: u32 = 2000;
+
 /// How many records were handed to a log in this run, and how many of them are synced.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LogCounts {
@@ -37,6 +40,8 @@ pub(crate) struct Context {
     /// The earliest time that any component asked for since the last tick.
     pub deadline: Duration,
     pub last_broadcast_at: Duration,
+    /// A moving average of the time from starting a round's share job to its result.
+    share_job_time: Duration,
     signer: Arc<dyn Signer>,
     rng: ChaCha20Rng,
 }
@@ -56,6 +61,7 @@ impl Context {
             data: LogCounts::default(),
             deadline: now.monotonic,
             last_broadcast_at: now.monotonic,
+            share_job_time: Duration::ZERO,
             signer,
             rng: ChaCha20Rng::from_seed(config.seed),
         }
@@ -64,6 +70,19 @@ impl Context {
     /// Returns `percent` of Δ.
     pub fn get_delay(&self, percent: u32) -> Duration {
         Duration::from_micros(self.network.parameters.delay_bound_ms * 10 * u64::from(percent))
+    }
+
+    pub fn record_share_job(&mut self, started_at: Duration) {
+        self.share_job_time = (self.share_job_time * 3 + (self.now - started_at)) / 4;
+    }
+
+    /// Returns what the pace and the ordinary timeout add while this machine is short of CPU time.
+    /// Hurrying and timing out would add work to it. The measure is local and the work per round is
+    /// bounded, so peers cannot raise it: it is zero while a share job takes under Δ / 8.
+    pub fn get_overload_slack(&self) -> Duration {
+        (self.share_job_time * 8)
+            .saturating_sub(self.get_delay(100))
+            .min(self.get_delay(MAX_OVERLOAD_SLACK))
     }
 
     pub fn get_block_interval(&self) -> Duration {

@@ -257,7 +257,8 @@ impl Consensus {
         if self.readiness.get_count() >= context.network.quorum {
             self.current.started_at.get_or_insert(context.now);
         }
-        let timeout = self.scale_delay(context, context.timing.view_timeout, 0);
+        let timeout = self.scale_delay(context, context.timing.view_timeout, 0)
+            + context.get_overload_slack();
         let is_timed_out = self
             .current
             .started_at

@@ -64,10 +64,10 @@ impl Pace {
         notarized: Option<Option<BlockTiming>>,
         started_at: Option<Duration>,
     ) {
-        if self
-            .next_at
-            .is_some_and(|next_at| context.now > next_at + context.get_delay(LATE_BLOCK_DELAY))
-        {
+        let slack = context.get_overload_slack();
+        if self.next_at.is_some_and(|next_at| {
+            context.now > next_at + context.get_delay(LATE_BLOCK_DELAY) + slack
+        }) {
             self.strict_until =
                 context.now + context.get_block_interval() * context.timing.strict_interval_count;
         }
@@ -78,11 +78,11 @@ impl Pace {
         let strict_wait = context.get_delay(context.timing.strict_finalization_wait);
         let wait = match started_at {
             _ if !self.is_strict(context) => context.get_delay(context.timing.finalization_wait),
-            Some(started_at) if context.now > started_at + strict_wait => Duration::ZERO,
+            Some(started_at) if context.now > started_at + strict_wait + slack => Duration::ZERO,
             _ => strict_wait,
         };
         let limit = timing.map_or(Duration::MAX, |timing| timing.next_at.unwrap_or_default());
-        self.awaited = Some((view, limit.min(context.now + wait)));
+        self.awaited = Some((view, limit.min(context.now + wait + slack)));
     }
 
     /// Applies the highest finalized block, whose `timing` is known once its proposal is held.
@@ -121,7 +121,9 @@ impl Pace {
         } else {
             context.timing.ready_delay
         };
-        let ready_at = self.next_at.unwrap_or(entered_at) + context.get_delay(delay);
+        let ready_at = self.next_at.unwrap_or(entered_at)
+            + context.get_delay(delay)
+            + context.get_overload_slack();
         context.is_due(ready_at.max(self.get_due_time()))
     }
 

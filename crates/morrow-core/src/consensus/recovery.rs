@@ -34,7 +34,9 @@ impl Consensus {
         } else {
             since
         };
-        if !is_overdue || context.now < since + context.get_resend_period() {
+        if !is_overdue
+            || context.now < since + context.get_resend_period() + context.get_overload_slack()
+        {
             return false;
         }
         if let Some(certificate) = self.store.get_entry_certificate() {

@@ -187,7 +187,7 @@ impl Tally {
         let progress = self
             .rounds
             .get_mut(&slot)?
-            .complete_job(&subject, outcome)?;
+            .complete_job(context, &subject, outcome)?;
         for rejected in progress.rejected {
             let (signer, vote) = (
                 ValidatorIndex(rejected.signer),

@@ -70,6 +70,8 @@ pub(super) struct Round {
     /// Peers' certificates that wait for the running job, at most one per peer.
     deferred: Vec<(ValidatorIndex, Arc<Certificate>)>,
     opened_at: Duration,
+    /// When the running job that combines was started.
+    combining_since: Option<Duration>,
     job_count: usize,
     is_closed: bool,
 }
@@ -82,6 +84,7 @@ impl Round {
             collectors: Vec::new(),
             deferred: Vec::new(),
             opened_at: context.now,
+            combining_since: None,
             job_count: 0,
             is_closed,
         }
@@ -123,6 +126,7 @@ impl Round {
                 && let Some(job) = collector.take_job(context.draw_bytes())
             {
                 self.job_count += 1;
+                self.combining_since = Some(context.now);
                 context.start_job(Task::Shares(*subject, job));
             }
         }
@@ -145,10 +149,14 @@ impl Round {
 
     pub fn complete_job(
         &mut self,
+        context: &mut Context,
         subject: &Subject,
         outcome: ShareOutcome,
     ) -> Option<RoundProgress> {
         self.job_count = self.job_count.saturating_sub(1);
+        if let Some(started_at) = self.combining_since.take() {
+            context.record_share_job(started_at);
+        }
         let (_, collector) = self
             .collectors
             .iter_mut()

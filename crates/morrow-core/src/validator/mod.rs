@@ -282,7 +282,10 @@ impl Validator {
             // A validator that cannot sequence hears of durable blocks only by asking.
             let durable_at = self.chain.get_durable_at().unwrap_or(self.started_at);
             let is_durable_late = context.now
-                > durable_at + context.get_block_interval() + context.get_resend_period();
+                > durable_at
+                    + context.get_block_interval()
+                    + context.get_resend_period()
+                    + context.get_overload_slack();
             if is_stalled || is_durable_late {
                 context.broadcast(Message::Heartbeat(progress));
             }
