@@ -159,21 +159,21 @@ impl<K: Copy + Ord> Fetcher<K> {
         estimate_bytes: impl Fn(&K, Duration) -> Option<usize>,
         to_message: impl Fn(K, bool) -> Message,
     ) {
-        let mut expected_bytes: usize = self
-            .requests
-            .values()
-            .map(|request| request.expected_bytes)
-            .sum();
+        // Peers can cause requests that nobody answers, so urgent ones have a budget of their own.
+        let mut budgets = [0; 2];
+        for request in self.requests.values() {
+            budgets[usize::from(request.is_urgent)] += request.expected_bytes;
+        }
         let timeout =
             (self.response_time * 3).clamp(context.get_delay(150), context.get_delay(1000));
         for (key, request) in &mut self.requests {
             if !context.is_due(request.retry_at) {
                 continue;
             }
-            // A timeout frees the budget, so that requests take turns.
-            expected_bytes -= std::mem::take(&mut request.expected_bytes);
+            let expected_bytes = &mut budgets[usize::from(request.is_urgent)];
+            *expected_bytes -= std::mem::take(&mut request.expected_bytes);
             let estimate = estimate_bytes(key, context.now - request.created_at);
-            let estimate = estimate.filter(|_| expected_bytes < MAX_EXPECTED_BYTES);
+            let estimate = estimate.filter(|_| *expected_bytes < MAX_EXPECTED_BYTES);
             request.is_postponed = estimate.is_none();
             request.retry_at = match estimate {
                 None => context.now + context.get_delay(25),
@@ -183,7 +183,7 @@ impl<K: Copy + Ord> Fetcher<K> {
                     context.now + timeout * (1 + request.attempt_count.min(5)) / 2
                 }
             };
-            expected_bytes += request.expected_bytes;
+            *expected_bytes += request.expected_bytes;
             context.is_due(request.retry_at);
         }
     }
@@ -243,10 +243,9 @@ mod tests {
     use morrow_types::{Genesis, Parameters, View};
 
     use super::*;
-    use crate::{Config, Now};
+    use crate::{Config, Now, Output};
 
-    #[test]
-    fn repeating_a_postponed_request_leaves_the_deadline_in_the_future() -> Result<(), KeyError> {
+    fn create_context() -> Result<Context, KeyError> {
         let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [0; 32]);
         let signer =
             ShareSigner::<Model>::new(&genesis.threshold, 0, &keys.shares[0], &keys.identities[0])?;
@@ -257,7 +256,32 @@ mod tests {
             recover: false,
             retention_ms: None,
         };
-        let mut context = Context::new(&config, Arc::new(signer), Now::default());
+        Ok(Context::new(&config, Arc::new(signer), Now::default()))
+    }
+
+    #[test]
+    fn unanswered_requests_do_not_starve_an_urgent_one() -> Result<(), KeyError> {
+        let mut context = create_context()?;
+        let mut fetcher = Fetcher::new();
+        for view in (1..6).map(View) {
+            fetcher.request(&mut context, view, None, Duration::ZERO);
+        }
+        fetcher.request_urgently(&mut context, View(6), None, None);
+        fetcher.poll_sized(
+            &mut context,
+            |_, _| Some(512 << 10),
+            |view, _| Message::Ready(view),
+        );
+        let is_sent = |view| {
+            context.outputs.iter().any(|output| matches!(output, Output::Send { message, .. } if *message == Message::Ready(view)))
+        };
+        assert_eq!([4, 5, 6].map(View).map(is_sent), [true, false, true]);
+        Ok(())
+    }
+
+    #[test]
+    fn repeating_a_postponed_request_leaves_the_deadline_in_the_future() -> Result<(), KeyError> {
+        let mut context = create_context()?;
         let mut fetcher = Fetcher::new();
         for _ in 0..2 {
             context.deadline = Duration::MAX;

@@ -217,6 +217,12 @@ impl Chain {
         !self.is_behind() && self.sync.is_window_complete()
     }
 
+    /// A jump to a sequenced height would rewind the tip, but not the lanes or the window.
+    fn get_jump_height(&self) -> Option<Height> {
+        let lowest = self.get_durable_height().plus(1).max(self.tip.height);
+        self.sync.jump_height.filter(|height| *height > lowest)
+    }
+
     /// Decides whether to skip ahead. A signer of a certificate is at most `MAX_PENDING_BLOCKS`
     /// above its durable height, so every skipped height has a certificate of its own.
     fn update_jump(&mut self, context: &Context) {
@@ -227,18 +233,19 @@ impl Chain {
         let window_length =
             (parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS) / parameters.block_interval_ms;
         let target = self.sync.network_height.minus(MAX_PENDING_BLOCKS);
-        let awaited = self.sync.jump_height.filter(|height| *height > next_height);
+        let awaited = self.get_jump_height();
         let is_refused = self
             .sync
             .downloads
             .get_attempt_count(awaited.unwrap_or(next_height))
             >= MAX_FORWARD_ATTEMPTS;
         let is_far = awaited.is_none() && target > next_height.plus(window_length);
-        self.sync.jump_height = if (is_far || is_refused) && target > next_height {
-            Some(target)
-        } else {
-            awaited
-        };
+        self.sync.jump_height =
+            if (is_far || is_refused) && target > next_height.max(self.tip.height) {
+                Some(target)
+            } else {
+                awaited
+            };
     }
 
     pub(super) fn start_downloads(&mut self, context: &mut Context) {
@@ -294,7 +301,7 @@ impl Chain {
     pub(super) fn apply_download(&mut self, context: &mut Context, lanes: &mut Lanes) -> bool {
         let (next_height, window_height) =
             (self.get_durable_height().plus(1), self.sync.window_height);
-        let forward_height = self.sync.jump_height.unwrap_or(next_height);
+        let forward_height = self.get_jump_height().unwrap_or(next_height);
         if forward_height == next_height && !self.pending.is_empty() {
             // The block is already sequenced here, so only its certificate is needed.
             if let Some(certified) = self.sync.downloads.get_verified_header(next_height) {
