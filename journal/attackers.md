@@ -87,3 +87,13 @@ A guarded view with an honest member always finalized, so the measured maximum i
 - Reports sent to voters and not to the leader, to make honest blocks look incomplete and so raise
   the block rate.
 - One strike per 30 intervals, which stays outside the strict timings.
+
+## About the long runs
+
+The million views at n = 31 ran before the strict flush, the wait for the rest of an answer, and the
+attack on the close timeout were added. The voting rules were final. The 50,684 views at n = 150 ran
+with all three.
+
+With a committee of 2, `split-vote` gave 134 finalizations of over 4 views where the formula predicts
+about 212, and `split-vote-silent` gave 203 on the same seeds. The former releases withheld
+finalizations, which splits runs of failed views after the fact, so only the latter tests the formula.
