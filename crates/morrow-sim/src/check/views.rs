@@ -28,6 +28,8 @@ pub(crate) struct ViewRecord {
     /// Whether the leader was honest and allowed to vote when the view opened.
     has_honest_leader: bool,
     has_honest_nullify: bool,
+    /// The honest validators that accepted the notarization before any later finalization.
+    notarization_holders: ValidatorSet,
     /// The distinct certificates that honest validators accepted.
     pub certificates: Vec<Arc<Certificate>>,
     /// The senders of each distinct vote.
@@ -37,6 +39,15 @@ pub(crate) struct ViewRecord {
 }
 
 impl ViewRecord {
+    fn has_skipped_finalize_vote(&self) -> bool {
+        let has_voted = |holder| {
+            self.votes.iter().any(|(subject, senders)| {
+                matches!(subject, Subject::Finalize { .. }) && senders.contains(holder)
+            })
+        };
+        !self.notarization_holders.iter().all(has_voted)
+    }
+
     pub fn is_finalized(&self) -> bool {
         let is_finalization = |c: &Arc<Certificate>| matches!(c.subject, Subject::Finalize { .. });
         self.certificates.iter().any(is_finalization)
@@ -193,6 +204,9 @@ impl<'a> ViewChecker<'a> {
         let Some(record) = self.get_record(view) else {
             return;
         };
+        if matches!(subject, Subject::Notarize { .. }) {
+            record.notarization_holders.insert(observer);
+        }
         if record.certificates.contains(certificate) {
             return;
         }
@@ -289,7 +303,9 @@ impl<'a> ViewChecker<'a> {
         let (view, time) = (record.view, record.entered.unwrap_or(self.stabilization));
         // With no honest nullify the view cannot be skipped, so a later finalization covers its
         // block. The adversary can deliver that one first, and the view's own is then never formed.
-        let is_overtaken = !record.has_honest_nullify && view < self.highest_finalized_view;
+        let is_overtaken = !record.has_honest_nullify
+            && view < self.highest_finalized_view
+            && !record.has_skipped_finalize_vote();
         if let Some(leader) = record
             .leader
             .filter(|_| record.has_honest_leader && !is_overtaken)
