@@ -79,7 +79,9 @@ overload run was not repeated.
 
 **Two faults of the model.** It dropped the admitted transfers of a validator that began to refuse, which made
 every refuser a censor. That combination is now its own case, `BusyCensor`, under the censors' limits. It
-also ordered a duplicate again instead of answering with the existing receipt, as a validator does.
+was also changed to answer a duplicate at once. A review showed that a validator does not: the duplicate takes a
+slot in the next block. With that undone, a false `invalid` cost 1,260 ms at p99, because the client ignored the
+liar's valid receipts too. It now ignores a validator only for a false proof. The figures above predate this.
 
 ## Result
 

@@ -64,7 +64,7 @@ impl<C> Submitter<C> {
             {
                 self.finish(tag, Outcome::Invalid);
             }
-            Answer::Invalid(_) | Answer::NotYetKnown => self.reject_answer(now, from),
+            Answer::Invalid(_) | Answer::NotYetKnown => self.reject_answer(now, from, false),
             Answer::Pruned => {
                 if now < pending.expires_at {
                     self.suspend(now, from, now, false);
@@ -85,7 +85,7 @@ impl<C> Submitter<C> {
             && ordered.get_id() == submitted.get_id();
         let has_same_contents = ordered.get_contents() == submitted.get_contents();
         if !has_same_key || self.verifier.verify(&receipt).is_err() {
-            return self.reject_answer(now, from);
+            return self.reject_answer(now, from, true);
         }
         let height = receipt.certified.header.height;
         self.known_height = self.known_height.max(height);
@@ -162,10 +162,11 @@ impl<C> Submitter<C> {
         }
     }
 
-    /// Handles an answer that no honest validator gives.
-    fn reject_answer(&mut self, now: Duration, from: ValidatorIndex) {
+    /// Handles an answer that no honest validator gives. Only a false proof is costly enough to
+    /// ignore its sender for: otherwise its valid receipts still beat a resend by one block.
+    fn reject_answer(&mut self, now: Duration, from: ValidatorIndex, is_false_proof: bool) {
         self.statistics.false_answer_count += 1;
-        self.suspend(now, from, now, true);
+        self.suspend(now, from, now, is_false_proof);
         self.retry_all(now, from);
     }
 
@@ -174,10 +175,10 @@ impl<C> Submitter<C> {
         now: Duration,
         validator: ValidatorIndex,
         sent_at: Duration,
-        has_lied: bool,
+        has_false_proof: bool,
     ) {
         let base = 2 * self.config.attempt_timeout;
-        let is_new = self.links[validator.as_usize()].suspend(now, sent_at, base, has_lied);
+        let is_new = self.links[validator.as_usize()].suspend(now, sent_at, base, has_false_proof);
         self.statistics.suspension_count += u64::from(is_new);
     }
 }

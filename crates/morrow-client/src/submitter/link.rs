@@ -31,8 +31,8 @@ pub struct Attempt {
 struct Suspension {
     since: Duration,
     until: Duration,
-    /// It gave a provably false answer. Until the period ends, its answers are not even verified.
-    has_lied: bool,
+    /// It gave a false proof. Until the period ends, its answers are not even verified.
+    has_false_proof: bool,
 }
 
 /// The state of the stream to one validator.
@@ -94,7 +94,7 @@ impl Link {
 
     pub fn is_ignored(&self, now: Duration) -> bool {
         self.suspension
-            .is_some_and(|suspension| suspension.has_lied && now < suspension.until)
+            .is_some_and(|suspension| suspension.has_false_proof && now < suspension.until)
     }
 
     pub fn is_probe_due(&self, now: Duration) -> bool {
@@ -136,14 +136,14 @@ impl Link {
         now: Duration,
         sent_at: Duration,
         base: Duration,
-        has_lied: bool,
+        has_false_proof: bool,
     ) -> bool {
         match &mut self.suspension {
             Some(suspension) if now < suspension.until => {
-                suspension.has_lied |= has_lied;
+                suspension.has_false_proof |= has_false_proof;
                 return false;
             }
-            Some(suspension) if sent_at <= suspension.since && !has_lied => return false,
+            Some(suspension) if sent_at <= suspension.since && !has_false_proof => return false,
             None if now > self.restored_at + base * SUSPENSION_MEMORY => self.suspension_count = 0,
             _ => {}
         }
@@ -151,7 +151,7 @@ impl Link {
         self.suspension = Some(Suspension {
             since: now,
             until,
-            has_lied,
+            has_false_proof,
         });
         self.suspension_count = self.suspension_count.saturating_add(1);
         true

@@ -199,13 +199,6 @@ impl Model {
         let lane = &mut self.lanes[from.as_usize()];
         let mut due_ms = self.now_ms + ROUND_TRIP_MS;
         let answer = match self.behaviors[from.as_usize()] {
-            Behavior::Honest
-                if let Some(receipt) = self.log.find_receipt(transfer.to_ref().compute_key()) =>
-            {
-                due_ms =
-                    due_ms.max(receipt.certified.header.timestamp_ms - START_UNIX_MS + COMMIT_MS);
-                Answer::Receipt(receipt)
-            }
             Behavior::Crashed | Behavior::Frozen | Behavior::Censor | Behavior::Flapping => return,
             Behavior::LateBusy => {
                 due_ms += 1500;
