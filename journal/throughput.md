@@ -53,3 +53,23 @@ p99 was 770 ms against a target of 600, and 748 ms after the changes above and i
 checks take about 320 ms here, and a transfer waits up to 200 ms for its batch, so the floor is near 520 ms for a direct lane
 and 560 ms for a coded one. The rest is misses: a batch that misses its cut waits another 200 ms, and at five blocks a second a
 miss rate of one in 40 is enough to reach p99. A longer lead trades that tail for the median.
+
+## 150 processes on one machine
+
+On an idle 32-core machine, 150 validators with the default Δ settled into a state with a p50 of 5 s and every core
+busy, although a view needs well under a second of the machine. Start-up made the first blocks late. Late blocks turn
+on the strict timings, hurried and guarded views overlap, and their extra rounds keep every block late. One validator
+showed 2 guarded views and 3 nullifications in a few seconds, with share jobs taking 150 ms instead of 6.
+
+Lengthening timeouts after failed views was not an option, since hostile leaders cause those. The turnaround of a
+validator's own share jobs is a signal that peers cannot raise, so the pace and the ordinary timeout now stretch with
+it. The same network then made one block per second with no failed view, also with 49 validators sending offsetting
+shares: 31 blocks in 30.9 s at 2,000 transfers/s, p99 1,509 ms, and all 101 honest validators listed exactly the 49
+(`morrow devnet --validators 150 --byzantine 49 --behavior offset-shares`, data on tmpfs). Guarded views keep their
+fixed timings, on which validators must agree.
+
+## Open: censors lengthen the flush lead
+
+Under `censor-stall` every lane's lead rose to its limit of 4Δ, because a censored batch counts as a miss. That adds
+about 270 ms to every transfer while the attack lasts. Ignoring misses after a late block would remove it, but an
+overloaded network also has late blocks and does need the longer lead. No rule for telling them apart has been tried.
