@@ -127,3 +127,44 @@ fn wrong_block_is_dropped_and_requested_elsewhere() {
         assert_eq!(cluster.get_status(0).offenders, [to_index(asked)]);
     }
 }
+
+#[test]
+fn jump_never_rewinds_the_sequenced_height() {
+    let mut cluster = Cluster::new(
+        4,
+        Parameters {
+            block_interval_ms: 1500,
+            ..Parameters::default()
+        },
+    );
+    (0..4).for_each(|index| cluster.start(index));
+    // Validator 0 never gets the certificate of height 2, so it sequences up to the pending limit.
+    // Its downloads of that block have failed often enough before the target passes that limit.
+    cluster.set_filter(|_, to, message| {
+        let height = match message {
+            Message::Vote(Vote {
+                subject: Subject::Stored { height, .. },
+                ..
+            }) => *height,
+            Message::Certificate(certificate)
+                if let Subject::Stored { height, .. } = certificate.subject =>
+            {
+                height
+            }
+            Message::BlockChunk(chunk) => chunk.certified.header.height,
+            _ => return true,
+        };
+        to != 0 || height != Height(2)
+    });
+    let mut previous = Height(0);
+    for _ in 0..150_000 {
+        cluster.run_for(1);
+        let height = cluster.get_status(0).finalized_height;
+        assert!(height >= previous, "{height} follows {previous}");
+        previous = height;
+    }
+    assert!(
+        cluster.get_status(0).durable_height > Height(33),
+        "it has jumped"
+    );
+}
