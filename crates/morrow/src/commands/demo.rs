@@ -23,7 +23,7 @@ const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const LOAD_RATE: &str = "1000";
 const LOAD_SECONDS: &str = "5";
 /// Below the ephemeral range, from which the kernel gives ports to outgoing connections.
-const PORT_RANGE: std::ops::Range<u16> = 10_000..31_000;
+const PORT_RANGE: std::ops::Range<u16> = 10_000..20_000;
 const MAX_PORT_ATTEMPTS: usize = 100;
 
 /// Start a local network, send transfers, verify their receipts and clean up

@@ -73,11 +73,11 @@ pub struct TestNetwork {
 }
 
 impl TestNetwork {
-    /// Reserves ports and a directory, but writes nothing.
+    /// Reserves ports above those that `demo` picks, and a directory, but writes nothing.
     pub fn reserve() -> Self {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let (base_port, reservation) =
-            std::iter::repeat_with(|| rand::random_range(640..2000) * 16)
+            std::iter::repeat_with(|| rand::random_range(1280..2000) * 16)
                 .filter_map(|first: u16| Some((first, bind(first + PORT_COUNT)?)))
                 .find(|(first, _)| (*first..first + PORT_COUNT).all(|port| bind(port).is_some()))
                 .unwrap();
