@@ -64,7 +64,7 @@ pub async fn run_node(
     )?;
     let result = tokio::select! {
         Some(error) = failures.recv() => return Err(error),
-        result = node.reader.monitor_space() => result,
+        result = node.reader.maintain_storage() => result,
         () = stop_signal => Ok(()),
     };
     node.stop();

@@ -17,13 +17,19 @@ struct Contents<K, V> {
     total_weight: usize,
 }
 
-impl<K: Copy + Ord, V: Clone> Cache<K, V> {
-    pub fn new(capacity: usize) -> Self {
-        let contents = Mutex::new(Contents {
+impl<K, V> Default for Contents<K, V> {
+    fn default() -> Self {
+        Self {
             values: BTreeMap::new(),
             queue: VecDeque::new(),
             total_weight: 0,
-        });
+        }
+    }
+}
+
+impl<K: Copy + Ord, V: Clone> Cache<K, V> {
+    pub fn new(capacity: usize) -> Self {
+        let contents = Mutex::default();
         Self { capacity, contents }
     }
 
@@ -48,10 +54,9 @@ impl<K: Copy + Ord, V: Clone> Cache<K, V> {
     }
 
     pub fn clear(&self) {
-        let mut contents = self.lock();
-        contents.values.clear();
-        contents.queue.clear();
-        contents.total_weight = 0;
+        let contents = std::mem::take(&mut *self.lock());
+        // Closing a deleted file can be slow, so the values are dropped without the lock.
+        drop(contents);
     }
 
     fn lock(&self) -> MutexGuard<'_, Contents<K, V>> {

@@ -52,6 +52,12 @@ impl BlockReader {
         Ok((self.store.options.get_space_level(space), space))
     }
 
+    /// Closes the readers' files and frees their cached blocks. A driver calls this periodically,
+    /// so that descriptors and memory follow the current reads, not the length of the history.
+    pub fn clear_caches(&self) {
+        self.store.clear_caches();
+    }
+
     /// Returns all stored evidence.
     pub fn read_evidence(&self) -> Result<Vec<Evidence>> {
         evidence::read_evidence(&self.store.directory)

@@ -18,7 +18,7 @@ use crate::receipt::LoadedGroup;
 use crate::{Options, StorageError};
 
 /// The limit on the file descriptors of readers.
-const MAX_OPEN_FILES: usize = 32;
+const MAX_OPEN_FILES: usize = 8;
 
 /// A block's head, with the Merkle tree over its page roots.
 pub(crate) struct LoadedHead {
@@ -68,6 +68,12 @@ impl Store {
     /// Closes the cached descriptors, which would keep the space of deleted files allocated.
     pub fn close_files(&self) {
         self.files.clear();
+    }
+
+    pub fn clear_caches(&self) {
+        self.close_files();
+        self.heads.clear();
+        self.groups.clear();
     }
 
     /// Runs `read` on the block at `height`, and marks the block if that finds damage. Returns

@@ -12,7 +12,7 @@ use crate::MIB;
 use crate::driver::InputSender;
 use crate::metrics::Metrics;
 
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Without this pause, a short history would be scrubbed continuously.
@@ -63,10 +63,11 @@ impl Reader {
         }
     }
 
-    /// Warns while space is low, and fails once it is exhausted.
-    pub async fn monitor_space(&self) -> Result<()> {
+    /// Clears the read caches periodically, warns while space is low, and fails once it is exhausted.
+    pub async fn maintain_storage(&self) -> Result<()> {
         let mut warned_at: Option<Instant> = None;
         loop {
+            self.blocks.clear_caches();
             let (level, space) = self.blocks.check_space()?;
             self.metrics.disk_free_bytes.set(space.free_bytes as i64);
             self.metrics.disk_total_bytes.set(space.total_bytes as i64);
@@ -84,7 +85,7 @@ impl Reader {
                      limits.disk_stop_mib; add space or set retention_hours, then restart"
                 ),
             }
-            tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }
     }
 }

@@ -57,6 +57,31 @@ fn a_deleted_directory_fails_the_next_sync_and_its_successor_is_untouched() {
     assert!(successor.list_files().unwrap().is_empty());
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn descriptors_do_not_grow_with_the_history() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().canonicalize().unwrap();
+    let count_descriptors = || {
+        let entries = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let targets = entries.filter_map(|entry| entry.path().read_link().ok());
+        targets.filter(|target| target.starts_with(&path)).count()
+    };
+    let disk = FileDisk::open(&path).unwrap();
+    let mut opened = open(disk, &create_network(), VALIDATOR, create_small_options()).unwrap();
+    let initial_count = count_descriptors();
+    let mut chain = Chain::new(create_network());
+    for _ in 0..4 {
+        write_records(&mut opened, &chain.add_blocks(10, 50, 1_000));
+        for block in &chain.blocks {
+            check_block(&opened.reader, block).unwrap();
+        }
+        assert!((initial_count + 1..=initial_count + 8).contains(&count_descriptors()));
+        opened.reader.clear_caches();
+        assert_eq!(count_descriptors(), initial_count);
+    }
+}
+
 fn read_files(disk: &MemoryDisk) -> Vec<(Vec<u8>, String)> {
     let names = disk.list_files().unwrap().into_iter();
     names.map(|name| (read_file(disk, &name), name)).collect()
