@@ -74,8 +74,6 @@ pub struct Status {
     pub has_twin: bool,
     /// The number of submissions that await an answer.
     pub pending_transfer_count: usize,
-    /// How long before a proposal the own lane closes its last batch. It adds to latency.
-    pub flush_lead_ms: u64,
     /// The number of keys in the duplicate window.
     pub window_key_count: usize,
     /// Validators with at least one offense, ascending.

@@ -23,6 +23,14 @@ pub struct Timing {
     /// How long past the pace time `Ready` is held back while blocks are on time. It saves n^2
     /// messages per block.
     pub ready_delay: u32,
+    /// How long before the pace time every lane flushes. The leader must hear of a batch by then.
+    pub flush_lead: u32,
+    /// How long before that a lane flushes the bulk of an interval's transfers.
+    pub early_flush_lead: u32,
+    /// How long past the pace time the leader waits for reports of the batches that it has heard of.
+    pub batch_wait: u32,
+    /// How long a report waits for others before it is broadcast.
+    pub report_delay: u32,
     /// How long a notarized block can hold back the next one before it is finalized.
     pub finalization_wait: u32,
     /// The same wait after a late block. A slower notarization then earns no wait at all.
@@ -32,6 +40,11 @@ pub struct Timing {
     /// While they apply, the longest time between a lane's batches, and twice the longest wait of
     /// a report. Most transfers are then overdue, and cannot be left out. 0 turns this off.
     pub strict_flush_period: u32,
+    /// From the third late block on, the block interval is divided into parts of at least this
+    /// length. 0 turns this off.
+    pub strict_interval: u32,
+    /// The flush lead while the strict timings apply, when the leader does not wait for reports.
+    pub strict_flush_lead: u32,
     /// A block restarts the pace only if it orders every tip that was available for this long.
     pub overdue_age: u32,
     /// From entering a view of age 5 or more to its rank 0: entry skew and the finalize votes.
@@ -53,10 +66,16 @@ impl Default for Timing {
         Self {
             view_timeout: 300,
             ready_delay: 200,
+            flush_lead: 70,
+            early_flush_lead: 130,
+            batch_wait: 100,
+            report_delay: 400,
             finalization_wait: 400,
             strict_finalization_wait: 150,
             strict_interval_count: 30,
             strict_flush_period: 200,
+            strict_interval: 500,
+            strict_flush_lead: 130,
             overdue_age: 200,
             guard_start_delay: 200,
             guard_vote_window: 300,

@@ -94,13 +94,17 @@ impl HashedBatch {
     }
 }
 
-/// One Reed-Solomon shard of an encoded [`Batch`]. Any quorum of shards restores the batch.
+/// One Reed-Solomon shard of an encoded [`Batch`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fragment {
     /// The validator that owns the batch.
     pub lane: ValidatorIndex,
+    /// The batch's index in its lane. It only tells the leader what to wait for.
+    pub batch_index: u64,
     /// The Merkle root over all n shards.
     pub root: Digest,
+    /// The number of shards that restore the batch, from f + 1 to the quorum.
+    pub threshold: u16,
     /// The shard's index, which is also the validator that echoes it.
     pub index: ValidatorIndex,
     /// The Merkle path of the shard.

@@ -112,7 +112,9 @@ fn create_echo(member: &mut Member) -> Fragment {
     let tree = MerkleTree::new(vec![hash_leaf(&data); member.network.validator_count]);
     Fragment {
         lane: draw_lane(member),
+        batch_index: 1,
         root: tree.get_root(),
+        threshold: member.network.quorum as u16,
         index: member.index,
         path: tree.get_path(member.index.as_usize()),
         data,

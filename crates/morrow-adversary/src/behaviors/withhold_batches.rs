@@ -147,7 +147,8 @@ fn report_falsely(member: &mut Member, tip: BatchId) {
 
 /// Half of the shards come from each of two batches, so a validator decodes either or neither.
 fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()> {
-    let [first, second] = batches.map(|batch| encode_fragments(&member.network, batch));
+    let [first, second] =
+        batches.map(|batch| encode_fragments(&member.network, batch, member.network.quorum));
     let mut fragments = first?;
     for (fragment, other) in fragments
         .iter_mut()

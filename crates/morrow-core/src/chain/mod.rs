@@ -259,7 +259,7 @@ impl Chain {
             .get(context.index.as_usize())
             .copied()
             .unwrap_or(0);
-        let settlement = lanes.settle(own_index, placements);
+        let settlement = lanes.settle(context.now, own_index, placements);
         lanes.release(&std::mem::replace(
             &mut self.durable_lane_indexes,
             block.lane_indexes.clone(),

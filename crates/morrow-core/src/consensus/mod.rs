@@ -240,11 +240,15 @@ impl Consensus {
         }
     }
 
+    fn should_propose(&self, context: &mut Context, lanes: &Lanes) -> bool {
+        self.readiness.has_sent(self.current.view)
+            || (self.pace.is_proposal_due(context)
+                && (self.pace.is_batch_wait_over(context) || !lanes.is_awaiting_reports(context)))
+    }
+
     fn advance_ordinary(&mut self, context: &mut Context, lanes: &Lanes) {
         let view = self.current.view;
-        if self.get_leader() == context.index
-            && (self.readiness.has_sent(view) || self.pace.is_proposal_due(context))
-        {
+        if self.get_leader() == context.index && self.should_propose(context, lanes) {
             self.propose(context, lanes, 0);
         }
         if let Some(&proposal) = self.current.offers.get(&0)

@@ -12,6 +12,9 @@ use crate::context::Context;
 /// A block this long after the pace time, in percent of Δ, turns on the strict timings.
 const LATE_BLOCK_DELAY: u32 = 300;
 
+/// From this many late blocks without a break in the strict timings, the interval is shortened.
+const SUSTAINED_LATE_COUNT: u32 = 3;
+
 /// What a proposal means for the pace, judged when it arrived.
 #[derive(Clone, Copy)]
 pub(super) struct BlockTiming {
@@ -22,8 +25,12 @@ pub(super) struct BlockTiming {
 impl BlockTiming {
     /// Blocks aim at multiples of the interval on the proposer's clock, so an early or a late
     /// block does not move later ones. A wrong clock can shorten the wait, but never lengthen it.
-    pub fn new(context: &Context, proposal: &Proposal, is_complete: bool) -> Self {
-        let interval_ms = context.network.parameters.block_interval_ms;
+    pub fn new(
+        context: &Context,
+        proposal: &Proposal,
+        interval_ms: u64,
+        is_complete: bool,
+    ) -> Self {
         let tolerance_ms = interval_ms / 8;
         let phase_ms = proposal.timestamp_ms.saturating_add(tolerance_ms) % interval_ms;
         let wait_ms = interval_ms - phase_ms.saturating_sub(tolerance_ms);
@@ -45,11 +52,31 @@ pub(super) struct Pace {
     /// The pace time that the latest proposal would set, while it can still be finalized in time.
     provisional_at: Option<Duration>,
     strict_until: Duration,
+    /// The pace time of the latest late block.
+    late_at: Option<Duration>,
+    /// The late blocks since the strict timings began.
+    late_count: u32,
 }
 
 impl Pace {
     pub fn is_strict(&self, context: &Context) -> bool {
         context.now < self.strict_until
+    }
+
+    /// Returns the block interval. While blocks keep coming late, a shorter one leaves fewer
+    /// transfers waiting when a stall begins. A machine that is short of CPU time keeps the full one.
+    pub fn get_interval_ms(&self, context: &Context) -> u64 {
+        let interval_ms = context.network.parameters.block_interval_ms;
+        let short_ms = context
+            .get_delay(context.timing.strict_interval)
+            .as_millis() as u64;
+        let is_shortened = self.is_strict(context)
+            && self.late_count >= SUSTAINED_LATE_COUNT
+            && context.get_overload_slack().is_zero();
+        match interval_ms.checked_div(short_ms) {
+            Some(divisor) if is_shortened => interval_ms / divisor.max(1),
+            _ => interval_ms,
+        }
     }
 
     pub fn observe_proposal(&mut self, timing: BlockTiming) {
@@ -68,6 +95,13 @@ impl Pace {
         if self.next_at.is_some_and(|next_at| {
             context.now > next_at + context.get_delay(LATE_BLOCK_DELAY) + slack
         }) {
+            let earlier_count = if self.is_strict(context) {
+                self.late_count
+            } else {
+                0
+            };
+            self.late_count = earlier_count.saturating_add(u32::from(self.late_at != self.next_at));
+            self.late_at = self.next_at;
             self.strict_until =
                 context.now + context.get_block_interval() * context.timing.strict_interval_count;
         }
@@ -112,6 +146,14 @@ impl Pace {
 
     pub fn is_proposal_due(&self, context: &mut Context) -> bool {
         context.is_due(self.get_due_time())
+    }
+
+    /// The wait is short enough that the block still counts for its own interval.
+    pub fn is_batch_wait_over(&self, context: &mut Context) -> bool {
+        let wait = context
+            .get_delay(context.timing.batch_wait)
+            .min(context.get_block_interval() * 3 / 4);
+        context.is_due(self.next_at.unwrap_or_default() + wait)
     }
 
     /// The delay runs from the pace time, so views that follow a failure do not pay it again.

@@ -99,6 +99,7 @@ impl Consensus {
         let timing = BlockTiming::new(
             context,
             &proposal,
+            self.pace.get_interval_ms(context),
             !lanes.omits_overdue_tip(context, &proposal.cut),
         );
         self.store.insert_proposal(digest, proposal, timing);

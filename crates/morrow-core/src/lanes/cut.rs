@@ -69,11 +69,6 @@ impl Lanes {
         if !self.fetch_cut(context, &proposal.cut) {
             return None;
         }
-        self.owner.flush.observe_block(
-            context,
-            proposal.timestamp_ms,
-            find_tip(&proposal.cut, context.index),
-        );
         let (mut batches, mut write_count) = (Vec::new(), 0);
         for index in shuffle_lanes(&proposal.seed, self.lanes.len()) {
             let lane = &mut self.lanes[index.as_usize()];

@@ -1,7 +1,7 @@
 //! Erasure-coded broadcast of large batches.
 //!
-//! The owner sends shard i to validator i, who echoes it to all. Any quorum of shards restores the
-//! batch, so every link carries about 1.5 times the data, however unevenly the lanes are loaded.
+//! The owner sends shard i to validator i, who echoes it to all. Any `threshold` shards restore the
+//! batch, so every link carries n / `threshold` times the data, however uneven the lanes are.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,23 +28,63 @@ const SHARD_OVERHEAD_BYTES: usize = 1024;
 /// How long an assembly is kept, in percent of Δ. The owner's resend starts a new one.
 const ASSEMBLY_LIFETIME: u32 = 1000;
 
-/// The lane and the Merkle root of its shards.
-pub(crate) type AssemblyKey = (ValidatorIndex, Digest);
+/// Up to this many ordered bytes per second, links have room for more redundancy than f needs.
+const LIGHT_LOAD_BYTES_PER_SECOND: u64 = 8 << 20;
 
-/// The codec works on 64-byte blocks.
-fn get_shard_length(network: &Network, byte_count: usize) -> usize {
-    byte_count.div_ceil(network.quorum).next_multiple_of(64)
+/// What the fragments of one batch have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct AssemblyKey {
+    lane: ValidatorIndex,
+    root: Digest,
+    threshold: usize,
 }
 
-/// Splits `batch` into one fragment per validator. `None` if the codec refuses the network's size.
-pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment>> {
+impl AssemblyKey {
+    fn new(fragment: &Fragment) -> Self {
+        Self {
+            lane: fragment.lane,
+            root: fragment.root,
+            threshold: fragment.threshold.into(),
+        }
+    }
+}
+
+/// The codec works on 64-byte blocks.
+fn get_shard_length(threshold: usize, byte_count: usize) -> usize {
+    byte_count.div_ceil(threshold).next_multiple_of(64)
+}
+
+fn get_max_shard_length(network: &Network) -> usize {
+    get_shard_length(network.quorum, MAX_BATCH_BYTES + BATCH_HEADER_BYTES)
+}
+
+/// Returns how many shards should restore `batch`. A quorum costs the fewest bytes, but includes
+/// distant validators. Under light load a smaller batch needs only the nearest ones.
+pub(super) fn choose_threshold(context: &Context, batch: &Batch, block_bytes: usize) -> usize {
+    let network = &context.network;
+    let bytes_per_second = block_bytes as u64 * 1000 / network.parameters.block_interval_ms;
+    if bytes_per_second > LIGHT_LOAD_BYTES_PER_SECOND {
+        return network.quorum;
+    }
+    let byte_count = batch.transfers.as_bytes().len() + BATCH_HEADER_BYTES;
+    byte_count
+        .div_ceil(get_max_shard_length(network))
+        .max(network.get_honest_threshold())
+}
+
+/// Splits `batch` into one fragment per validator, of which any `threshold` restore it. `None` if
+/// the codec refuses those numbers.
+pub fn encode_fragments(
+    network: &Network,
+    batch: &Batch,
+    threshold: usize,
+) -> Option<Vec<Fragment>> {
     let mut bytes = encode(batch);
-    let shard_length = get_shard_length(network, bytes.len());
-    bytes.resize(shard_length * network.quorum, 0);
-    let recovery_count = network.validator_count - network.quorum;
+    let shard_length = get_shard_length(threshold, bytes.len());
+    bytes.resize(shard_length * threshold, 0);
+    let recovery_count = network.validator_count - threshold;
     let recovery =
-        reed_solomon_simd::encode(network.quorum, recovery_count, bytes.chunks(shard_length))
-            .ok()?;
+        reed_solomon_simd::encode(threshold, recovery_count, bytes.chunks(shard_length)).ok()?;
     let shards: Vec<Vec<u8>> = bytes
         .chunks(shard_length)
         .map(<[u8]>::to_vec)
@@ -54,7 +94,9 @@ pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment
     let (lane, root) = (batch.id.lane, tree.get_root());
     let to_fragment = |(index, data): (ValidatorIndex, Vec<u8>)| Fragment {
         lane,
+        batch_index: batch.id.index,
         root,
+        threshold: threshold as u16,
         index,
         path: tree.get_path(index.as_usize()),
         data,
@@ -112,7 +154,7 @@ impl Dispersal {
         let Some(assembly) = self.assemblies.get_mut(key) else {
             return;
         };
-        let usage = &mut self.usage[key.0.as_usize()];
+        let usage = &mut self.usage[key.lane.as_usize()];
         match assembly.phase {
             Phase::Unconfirmed => {
                 for fragment in &assembly.fragments {
@@ -153,9 +195,9 @@ impl Dispersal {
         }
     }
 
-    /// Adds a checked fragment, and starts decoding at a quorum.
+    /// Adds a checked fragment, and starts decoding at the threshold.
     fn insert(&mut self, context: &mut Context, fragment: Arc<Fragment>, is_from_owner: bool) {
-        let key = (fragment.lane, fragment.root);
+        let key = AssemblyKey::new(&fragment);
         let assembly = self.assemblies.entry(key).or_insert_with(|| Assembly {
             phase: Phase::Unconfirmed,
             indexes: ValidatorSet::default(),
@@ -174,14 +216,11 @@ impl Dispersal {
         }
         assembly.fragments.push(fragment);
         if is_unconfirmed && is_from_owner {
-            self.set_phase(
-                &key,
-                Phase::Collecting(shard_length * context.network.quorum),
-            );
+            self.set_phase(&key, Phase::Collecting(shard_length * key.threshold));
         }
         if let Some(assembly) = self.assemblies.get_mut(&key)
             && let Phase::Collecting(bytes) = assembly.phase
-            && assembly.fragments.len() >= context.network.quorum
+            && assembly.fragments.len() >= key.threshold
         {
             assembly.phase = Phase::Decoding(bytes);
             let fragments = std::mem::take(&mut assembly.fragments);
@@ -201,8 +240,9 @@ impl Lanes {
         let is_own_shard = from == lane && fragment.index == context.index;
         if !network.contains(lane)
             || (fragment.index != from && !is_own_shard)
-            || fragment.data.len()
-                > get_shard_length(&network, MAX_BATCH_BYTES + BATCH_HEADER_BYTES)
+            || fragment.data.len() > get_max_shard_length(&network)
+            || !(network.get_honest_threshold()..=network.quorum)
+                .contains(&fragment.threshold.into())
         {
             return context.blame(from, Offense::MalformedMessage);
         }
@@ -216,6 +256,8 @@ impl Lanes {
             return context.blame(from, Offense::InvalidFragment);
         }
         if is_own_shard {
+            let byte_count = fragment.data.len() * usize::from(fragment.threshold);
+            self.record_arrival(context, lane, fragment.batch_index, byte_count);
             context.broadcast(Message::Fragment(Arc::clone(&fragment)));
         }
         self.dispersal.insert(context, fragment, from == lane);
@@ -223,7 +265,7 @@ impl Lanes {
 
     fn needs_fragment(&self, context: &Context, from: ValidatorIndex, fragment: &Fragment) -> bool {
         let lane = fragment.lane;
-        let assembly = self.dispersal.assemblies.get(&(lane, fragment.root));
+        let assembly = self.dispersal.assemblies.get(&AssemblyKey::new(fragment));
         if lane == context.index
             || assembly.is_some_and(|assembly| assembly.indexes.contains(fragment.index))
             || context
@@ -259,8 +301,8 @@ impl Lanes {
     ) {
         self.dispersal.set_phase(&key, Phase::Done);
         match batch {
-            Some(batch) => self.receive_batch(context, key.0, Arc::new(batch)),
-            None => context.blame(key.0, Offense::InvalidBatch),
+            Some(batch) => self.receive_batch(context, key.lane, Arc::new(batch)),
+            None => context.blame(key.lane, Offense::InvalidBatch),
         }
     }
 }
@@ -272,26 +314,28 @@ pub(crate) struct DecodeTask {
 
 impl DecodeTask {
     pub fn run(self, network: &Network, work: &mut Work) -> Option<Batch> {
-        let quorum = network.quorum;
+        let threshold = self.key.threshold;
         let shards = self
             .fragments
             .iter()
             .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
         let originals: BTreeMap<usize, &[u8]> = shards
             .clone()
-            .filter(|(index, _)| *index < quorum)
+            .filter(|(index, _)| *index < threshold)
             .collect();
-        let recovery = shards.filter_map(|(index, data)| Some((index.checked_sub(quorum)?, data)));
-        let recovery_count = network.validator_count - quorum;
+        let recovery =
+            shards.filter_map(|(index, data)| Some((index.checked_sub(threshold)?, data)));
+        let recovery_count = network.validator_count - threshold;
         let restored =
-            reed_solomon_simd::decode(quorum, recovery_count, originals.clone(), recovery).ok()?;
+            reed_solomon_simd::decode(threshold, recovery_count, originals.clone(), recovery)
+                .ok()?;
         let get_shard = |index| {
             originals
                 .get(&index)
                 .copied()
                 .or(restored.get(&index).map(Vec::as_slice))
         };
-        let bytes = (0..quorum)
+        let bytes = (0..threshold)
             .map(get_shard)
             .collect::<Option<Vec<&[u8]>>>()?
             .concat();

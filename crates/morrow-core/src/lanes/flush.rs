@@ -1,114 +1,100 @@
-//! When the owner closes a batch that is not full: just in time for the next proposal.
+//! When an owner closes a batch that is not full, and how long the leader waits for such batches.
 //!
-//! A batch is flushed one *lead* before the proposal, and another one two leads before, so that a
-//! miss delays few transfers. The lead follows the network: it grows after each miss and shrinks
-//! after each hit, which settles at about one miss in 40 blocks.
+//! All lanes flush at the same fixed lead before the pace time. The leader proposes as soon as a
+//! quorum reports what it has heard of by the pace time, so a block is as early as the network
+//! allows, and nothing is estimated that a hostile leader could distort.
 
 use std::time::Duration;
 
-use morrow_types::BatchId;
+use morrow_types::ValidatorIndex;
 
-use super::Schedule;
+use super::{Lanes, Schedule};
 use crate::context::Context;
 
-/// Bounds and start value of the lead, in percent of Δ.
-const MIN_LEAD: u32 = 30;
-const INITIAL_LEAD: u32 = 130;
-const MAX_LEAD: u32 = 400;
-/// What a first miss adds, in percent of Δ. It doubles while misses continue.
-const MISS_STEP: u32 = 10;
-const HITS_PER_MISS: u32 = 40;
+/// The longest time between flushes while a proposal is overdue, in percent of Δ.
+const OVERDUE_FLUSH_PERIOD: u32 = 300;
+/// A batch that is not available this long after its arrival, in percent of Δ, is not awaited.
+const MAX_AWAITED_AGE: u32 = 300;
+/// The leader does not wait for stragglers that hold less than this fraction of a block's bytes.
+const STRAGGLER_FRACTION: usize = 256;
 
-/// The last batch that was flushed with a full lead.
-#[derive(Clone, Copy)]
-struct Probe {
-    index: u64,
-    /// The expected timestamp of the proposal that should order it.
-    proposal_ms: u64,
+/// The newest batch that a lane's owner has sent, whole or as a shard. It is not verified.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Arrival {
+    pub index: u64,
+    pub byte_count: usize,
+    pub time: Duration,
 }
 
-pub(super) struct FlushTimer {
-    pub lead: Duration,
-    consecutive_miss_count: u32,
-    flushed_at: Duration,
-    probe: Option<Probe>,
+/// Returns the first flush time at or after `queued_at`, the time of the oldest queued transfer.
+pub(super) fn get_flush_time(
+    context: &Context,
+    schedule: &Schedule,
+    queued_at: Duration,
+) -> Duration {
+    let timing = &context.timing;
+    let Some(proposal_at) = schedule.proposal_at else {
+        return queued_at + context.get_delay(timing.flush_lead);
+    };
+    // In strict mode the leader cannot wait, so the lead must cover the batch and its reports.
+    let (lead, period) = match schedule.flush_period {
+        Some(period) => (timing.strict_flush_lead, period),
+        None => (timing.flush_lead, context.get_delay(OVERDUE_FLUSH_PERIOD)),
+    };
+    let period = period.min(context.get_block_interval());
+    let last = proposal_at.saturating_sub(context.get_delay(lead));
+    if queued_at > last {
+        let period_count = (queued_at - last).as_nanos().div_ceil(period.as_nanos());
+        return last + period * period_count as u32;
+    }
+    if schedule.flush_period.is_some() {
+        return last - period * ((last - queued_at).as_nanos() / period.as_nanos()) as u32;
+    }
+    // Most of an interval's transfers go earlier, so that the last batches are quick to verify.
+    let early_lead = context.get_delay(timing.early_flush_lead);
+    Some(last.saturating_sub(early_lead))
+        .filter(|early| *early >= queued_at && early_lead * 2 < context.get_block_interval())
+        .unwrap_or(last)
 }
 
-impl FlushTimer {
-    pub fn new(context: &Context) -> Self {
-        Self {
-            lead: context.get_delay(INITIAL_LEAD),
-            consecutive_miss_count: 0,
-            flushed_at: Duration::ZERO,
-            probe: None,
-        }
-    }
+fn get_oldest_awaited(context: &Context) -> Duration {
+    context
+        .now
+        .saturating_sub(context.get_delay(MAX_AWAITED_AGE))
+}
 
-    /// Returns the first flush time after the previous flush. While the proposal is overdue, that
-    /// is once per Δ. A busy lane flushes once more, so that its last batch is quick to verify.
-    pub fn get_flush_time(
-        &self,
-        context: &Context,
-        schedule: &Schedule,
-        is_busy: bool,
-    ) -> Duration {
-        let proposal_at = schedule.proposal_at.unwrap_or_default();
-        let middle = if is_busy {
-            self.lead * 4 / 3
-        } else {
-            self.lead
-        };
-        let timely =
-            [2 * self.lead, middle, self.lead].map(|lead| proposal_at.saturating_sub(lead));
-        let overdue = proposal_at.max(self.flushed_at) + context.get_delay(100);
-        timely
-            .into_iter()
-            .find(|time| *time > self.flushed_at)
-            .unwrap_or(overdue)
-            .min(
-                schedule
-                    .flush_period
-                    .map_or(Duration::MAX, |period| self.flushed_at + period),
-            )
-    }
-
-    /// Records a flush whose last batch will have `index`.
-    pub fn record_flush(&mut self, context: &Context, proposal_at: Option<Duration>, index: u64) {
-        self.flushed_at = context.now;
-        let remaining = proposal_at.unwrap_or_default().saturating_sub(context.now);
-        if remaining <= self.lead && remaining > self.lead * 7 / 8 {
-            self.probe = Some(Probe {
-                index,
-                proposal_ms: context.unix_ms + remaining.as_millis() as u64,
-            });
-        }
-    }
-
-    /// Adjusts the lead if the block with `timestamp_ms` is the one that the probe aimed at.
-    pub fn observe_block(
+impl Lanes {
+    /// Notes a batch that the leader may wait for. The wait is bounded, so a claim needs no proof.
+    pub(super) fn record_arrival(
         &mut self,
         context: &Context,
-        timestamp_ms: u64,
-        own_tip: Option<BatchId>,
+        lane: ValidatorIndex,
+        index: u64,
+        byte_count: usize,
     ) {
-        let tolerance_ms = context.network.parameters.delay_bound_ms / 4;
-        let Some(probe) = self
-            .probe
-            .take_if(|probe| timestamp_ms + tolerance_ms >= probe.proposal_ms)
-        else {
-            return;
-        };
-        let is_hit = own_tip.is_some_and(|tip| tip.index >= probe.index);
-        let step = context.get_delay(MISS_STEP);
-        let lead = match is_hit {
-            true => self.lead - step / HITS_PER_MISS,
-            false => self.lead + step * (1 << self.consecutive_miss_count),
-        };
-        self.consecutive_miss_count = if is_hit {
-            0
-        } else {
-            (self.consecutive_miss_count + 1).min(2)
-        };
-        self.lead = lead.clamp(context.get_delay(MIN_LEAD), context.get_delay(MAX_LEAD));
+        let arrival = &mut self.arrivals[lane.as_usize()];
+        let is_before_pace_time = (self.schedule.proposal_at).is_some_and(|at| context.now <= at);
+        // A decoded batch was already noted with its shard.
+        if is_before_pace_time
+            && (index > arrival.index || arrival.time < get_oldest_awaited(context))
+        {
+            *arrival = Arrival {
+                index,
+                byte_count,
+                time: context.now,
+            };
+        }
+    }
+
+    /// Returns whether a cut would now leave out batches that are about to become available.
+    pub fn is_awaiting_reports(&self, context: &Context) -> bool {
+        let oldest = get_oldest_awaited(context);
+        let awaited_bytes: usize = (self.arrivals.iter().zip(&self.lanes))
+            .filter(|(arrival, lane)| {
+                arrival.time >= oldest && arrival.index > lane.get_available_index()
+            })
+            .map(|(arrival, _)| arrival.byte_count)
+            .sum();
+        awaited_bytes > self.estimate_block_bytes() / STRAGGLER_FRACTION
     }
 }

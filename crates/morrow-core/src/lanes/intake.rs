@@ -21,7 +21,7 @@ const MAX_JOB_COUNT: usize = 8;
 /// The longest wait for a fuller pool, in percent of Δ.
 const POOLING_DELAY: u32 = 100;
 /// From this long before a proposal, in percent of Δ, no batch waits.
-const POOLING_MARGIN: u32 = 180;
+const POOLING_MARGIN: u32 = 130;
 
 /// Who supplied a batch.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,7 +105,9 @@ impl Intake {
             .proposal_at
             .filter(|_| !schedule.is_urgent)
             .unwrap_or_default();
-        let latest = proposal_at.saturating_sub(context.get_delay(POOLING_MARGIN));
+        let latest = proposal_at.saturating_sub(
+            context.get_delay(POOLING_MARGIN) + schedule.flush_period.unwrap_or_default() / 2,
+        );
         self.job_count == 0 && context.is_due(self.start_at.min(latest))
     }
 

@@ -60,7 +60,7 @@ pub(super) struct Lane {
     available: BTreeMap<Key, Duration>,
     introduced_counts: Vec<u16>,
     /// A decaying maximum of the lane's bytes per block.
-    recent_bytes: usize,
+    pub recent_bytes: usize,
     /// When the ordered index last rose, or reports were last repeated. `None` while idle.
     waiting_since: Option<Duration>,
 }
@@ -227,6 +227,13 @@ impl Lane {
                 index,
                 digest,
             })
+    }
+
+    /// Returns the highest index that is available or ordered.
+    pub fn get_available_index(&self) -> u64 {
+        self.available
+            .last_key_value()
+            .map_or(self.ordered_index, |(key, _)| key.0)
     }
 
     /// Returns whether a batch above `index` has been available since `time`.

@@ -30,6 +30,7 @@ pub(crate) use self::cut::Expansion;
 use self::dispersal::Dispersal;
 pub use self::dispersal::encode_fragments;
 pub(crate) use self::dispersal::{AssemblyKey, DecodeTask};
+use self::flush::Arrival;
 pub(crate) use self::intake::{BatchOutcome, BatchTask};
 use self::intake::{Intake, Source};
 use self::lane::Lane;
@@ -55,6 +56,7 @@ pub(crate) struct Schedule {
 
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
+    arrivals: Vec<Arrival>,
     owner: Owner,
     intake: Intake,
     dispersal: Dispersal,
@@ -82,6 +84,7 @@ impl Lanes {
             lanes: (0..count)
                 .map(|lane| Lane::new(count, get_index(lane).unwrap_or(0)))
                 .collect(),
+            arrivals: vec![Arrival::default(); count],
             owner: Owner::new(context),
             intake: Intake::new(count),
             dispersal: Dispersal::new(count),
@@ -139,12 +142,23 @@ impl Lanes {
                 .is_penalized(owner, Offense::InvalidBatch, context.now)
         {
             let is_requested = self.fetcher.contains(&batch.id);
+            self.record_arrival(
+                context,
+                owner,
+                batch.id.index,
+                batch.transfers.as_bytes().len(),
+            );
             self.intake.push(context, batch, Source::Owner);
             if is_requested {
                 self.intake.expedite();
             }
             self.intake.start_jobs(context, &self.lanes, &self.schedule);
         }
+    }
+
+    /// Returns the transfer bytes of a recent block.
+    fn estimate_block_bytes(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.recent_bytes).sum()
     }
 
     fn is_full(&self) -> bool {
@@ -200,7 +214,7 @@ impl Lanes {
         }
     }
 
-    /// Returns whether a vote or the own lane's window may have been waiting for one of `ids`.
+    /// Returns whether a vote, a proposal or the own lane's window may have waited for one of `ids`.
     pub fn receive_report(
         &mut self,
         context: &mut Context,
@@ -220,7 +234,8 @@ impl Lanes {
             let Some(count) = lane.record_report(context, from, id) else {
                 continue;
             };
-            is_relevant |= count == quorum && id.lane == context.index;
+            is_relevant |=
+                count == quorum && [id.lane, self.schedule.leader].contains(&context.index);
             if (count == honest_threshold || count == quorum) && !lane.is_reported(id) {
                 is_relevant = true;
                 self.fetch_vouched(context, *id);

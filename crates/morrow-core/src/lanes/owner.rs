@@ -7,7 +7,8 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, HashedBatch, MAX_BATCH_BYTES, Message, Transfer, TransferList};
 
-use super::flush::FlushTimer;
+use super::dispersal::choose_threshold;
+use super::flush::get_flush_time;
 use super::lane::Usage;
 use super::{AdmissionOutcome, AdmissionTask, Lanes, encode_fragments};
 use crate::chain::Placement;
@@ -40,22 +41,52 @@ pub(crate) struct Settlement {
     pub lookups: Vec<(Ticket, Transfer)>,
 }
 
+/// Submitted bytes in the current and the previous second.
+#[derive(Default)]
+struct SubmissionRate {
+    second: u64,
+    current_bytes: usize,
+    previous_bytes: usize,
+}
+
+impl SubmissionRate {
+    fn count_bytes(&mut self, now: Duration, byte_count: usize) {
+        if now.as_secs() != self.second {
+            let is_next_second = now.as_secs() == self.second + 1;
+            self.previous_bytes = if is_next_second {
+                self.current_bytes
+            } else {
+                0
+            };
+            (self.second, self.current_bytes) = (now.as_secs(), 0);
+        }
+        self.current_bytes += byte_count;
+    }
+
+    fn get_bytes_per_second(&self) -> usize {
+        self.current_bytes.max(self.previous_bytes)
+    }
+}
+
 pub(super) struct Owner {
     pub tip: BatchId,
-    pub flush: FlushTimer,
+
     queue: VecDeque<(Ticket, Transfer)>,
     queued_bytes: usize,
+    /// When the queue last stopped being empty.
+    queued_at: Duration,
     /// Admission jobs by number, with their size and their result. Batches keep this order.
     jobs: BTreeMap<u64, (usize, Option<AdmissionOutcome>)>,
     next_job_number: u64,
     /// Batches that are not yet durable, by index, with the ticket of each transfer.
     sent: BTreeMap<u64, (Arc<Batch>, Vec<Ticket>)>,
-    /// Submitted bytes in the current and the previous second.
-    rate: (u64, usize, usize),
+    rate: SubmissionRate,
     /// The tip index at the previous resend period.
     resend_index: u64,
-    /// The ordered index at the previous resend period, and for how many periods it was stuck.
-    stuck: (u64, u32),
+    /// The ordered index at the previous resend period.
+    stuck_index: u64,
+    /// For how many resend periods the lane has waited at that index.
+    stuck_period_count: u32,
 }
 
 impl Owner {
@@ -66,40 +97,32 @@ impl Owner {
                 index: 0,
                 digest: Digest::ZERO,
             },
-            flush: FlushTimer::new(context),
+
             queue: VecDeque::new(),
             queued_bytes: 0,
+            queued_at: Duration::ZERO,
             jobs: BTreeMap::new(),
             next_job_number: 0,
             sent: BTreeMap::new(),
-            rate: (0, 0, 0),
+            rate: SubmissionRate::default(),
             resend_index: 0,
-            stuck: (0, 0),
+            stuck_index: 0,
+            stuck_period_count: 0,
         }
     }
 
-    fn enqueue(&mut self, ticket: Ticket, transfer: Transfer) {
+    fn enqueue(&mut self, now: Duration, ticket: Ticket, transfer: Transfer) {
+        if self.queue.is_empty() {
+            self.queued_at = now;
+        }
         self.queued_bytes += transfer.to_ref().as_bytes().len();
         self.queue.push_back((ticket, transfer));
-    }
-
-    fn count_bytes(&mut self, now: Duration, byte_count: usize) {
-        let (second, current, previous) = &mut self.rate;
-        if now.as_secs() != *second {
-            *previous = if now.as_secs() == *second + 1 {
-                *current
-            } else {
-                0
-            };
-            (*second, *current) = (now.as_secs(), 0);
-        }
-        *current += byte_count;
     }
 
     /// Returns whether the lane is too busy for direct broadcast.
     fn is_busy(&self, context: &Context) -> bool {
         let count = context.network.validator_count;
-        let upload_rate = self.rate.1.max(self.rate.2).max(self.queued_bytes) * (count - 1);
+        let upload_rate = self.rate.get_bytes_per_second().max(self.queued_bytes) * (count - 1);
         count >= MIN_DISPERSAL_VALIDATORS && upload_rate > DIRECT_BYTES_PER_SECOND
     }
 
@@ -143,10 +166,6 @@ impl Lanes {
                 .sum::<usize>()
     }
 
-    pub fn get_flush_lead(&self) -> Duration {
-        self.owner.flush.lead
-    }
-
     pub fn submit(&mut self, context: &mut Context, ticket: Ticket, transfer: Transfer) {
         if self.owner.queued_bytes >= MAX_QUEUED_BYTES {
             return context.outputs.push_back(Output::Refuse {
@@ -155,8 +174,9 @@ impl Lanes {
             });
         }
         self.owner
+            .rate
             .count_bytes(context.now, transfer.to_ref().as_bytes().len());
-        self.owner.enqueue(ticket, transfer);
+        self.owner.enqueue(context.now, ticket, transfer);
     }
 
     /// Starts the admission of every batch that is full or due and that fits the window.
@@ -164,12 +184,8 @@ impl Lanes {
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
         let limit = owner.get_batch_limit(context);
         while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
-            let flush_at =
-                owner
-                    .flush
-                    .get_flush_time(context, &self.schedule, owner.is_busy(context));
-            let is_flush_due = context.is_due(flush_at);
-            if !is_flush_due && owner.queued_bytes < limit {
+            let flush_at = get_flush_time(context, &self.schedule, owner.queued_at);
+            if !context.is_due(flush_at) && owner.queued_bytes < limit {
                 return;
             }
             let running = Usage {
@@ -181,11 +197,6 @@ impl Lanes {
                 return;
             }
             owner.start_job(context, limit);
-            if is_flush_due && owner.queue.is_empty() {
-                owner
-                    .flush
-                    .record_flush(context, self.schedule.proposal_at, index);
-            }
         }
     }
 
@@ -233,7 +244,13 @@ impl Lanes {
         self.owner
             .sent
             .insert(index, (Arc::clone(&hashed.batch), tickets));
-        transmit_batch(context, &hashed.batch);
+        transmit_batch(context, &hashed.batch, self.estimate_block_bytes());
+        self.record_arrival(
+            context,
+            context.index,
+            index,
+            hashed.batch.transfers.as_bytes().len(),
+        );
         self.store_batch(context, hashed);
     }
 
@@ -242,6 +259,7 @@ impl Lanes {
     /// fetched whole. In the last case it comes back as a duplicate.
     pub fn settle(
         &mut self,
+        now: Duration,
         ordered_index: u64,
         placements: &[(BatchId, Vec<Placement>)],
     ) -> Settlement {
@@ -266,7 +284,7 @@ impl Lanes {
                         settlement.lookups.push((ticket, transfer.to_transfer()))
                     }
                     Some(Placement::TooEarly) | None => {
-                        self.owner.enqueue(ticket, transfer.to_transfer())
+                        self.owner.enqueue(now, ticket, transfer.to_transfer())
                     }
                 }
             }
@@ -276,11 +294,12 @@ impl Lanes {
 
     /// Repeats the oldest own batches that no quorum has reported for a whole resend period.
     pub(super) fn resend_own_batches(&mut self, context: &mut Context) {
+        let block_bytes = self.estimate_block_bytes();
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
         let is_old = |batch: &&Arc<Batch>| batch.id.index <= owner.resend_index;
         // What f + 1 validators report, the others fetch. But f of those may have reported to the
         // owner alone, or have lost the batch, so a lane that is stuck relies on no report.
-        let threshold = match owner.stuck.1 >= DISTRUST_PERIOD_COUNT {
+        let threshold = match owner.stuck_period_count >= DISTRUST_PERIOD_COUNT {
             true => context.network.quorum,
             false => context.network.get_honest_threshold(),
         };
@@ -292,7 +311,7 @@ impl Lanes {
             .filter(is_scarce)
             .filter(|_| !self.is_behind)
         {
-            transmit_batch(context, batch);
+            transmit_batch(context, batch, block_bytes);
             byte_count += batch.transfers.as_bytes().len();
             if byte_count > lane.get_window().bytes / 2 {
                 break;
@@ -301,33 +320,36 @@ impl Lanes {
         owner.resend_index = owner.tip.index;
         let is_waiting = lane.iter_unavailable().next().is_some()
             && lane.get_available_tip(context.index).is_none();
-        let is_stuck = is_waiting && owner.stuck.0 == lane.ordered_index;
-        owner.stuck = (
-            lane.ordered_index,
-            if is_stuck {
-                owner.stuck.1.saturating_add(1)
-            } else {
-                0
-            },
-        );
-        if owner.stuck.1 >= STUCK_PERIOD_COUNT {
+        let is_stuck = is_waiting && owner.stuck_index == lane.ordered_index;
+        owner.stuck_index = lane.ordered_index;
+        owner.stuck_period_count = if is_stuck {
+            owner.stuck_period_count.saturating_add(1)
+        } else {
+            0
+        };
+        if owner.stuck_period_count >= STUCK_PERIOD_COUNT {
             let filler = HashedBatch::new(
                 context.index,
                 lane.ordered_index + 1,
                 Digest::ZERO,
                 TransferList::default(),
             );
-            transmit_batch(context, &filler.batch);
+            transmit_batch(context, &filler.batch, block_bytes);
             self.store_batch(context, filler);
         }
     }
 }
 
-fn transmit_batch(context: &mut Context, batch: &Arc<Batch>) {
+fn transmit_batch(context: &mut Context, batch: &Arc<Batch>, block_bytes: usize) {
     let count = context.network.validator_count;
     let is_large = batch.transfers.as_bytes().len() * (count - 1) > DIRECT_BURST_BYTES;
-    let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS)
-        .then(|| encode_fragments(&context.network, batch));
+    let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS).then(|| {
+        encode_fragments(
+            &context.network,
+            batch,
+            choose_threshold(context, batch, block_bytes),
+        )
+    });
     let Some(fragments) = fragments.flatten() else {
         return context.broadcast(Message::Batch(Arc::clone(batch)));
     };

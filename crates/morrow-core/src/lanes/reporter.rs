@@ -53,7 +53,9 @@ impl Reporter {
             self.pending_since
                 + schedule
                     .flush_period
-                    .map_or(context.get_delay(200), |period| period / 2)
+                    .map_or(context.get_delay(context.timing.report_delay), |period| {
+                        period / 2
+                    })
         };
         if context.is_due(broadcast_at) {
             self.broadcast(context);
@@ -61,11 +63,12 @@ impl Reporter {
             && self.leader_count < self.pending.len()
             && schedule.leader != context.index
         {
-            let window_start = schedule
-                .proposal_at
-                .unwrap_or_default()
-                .saturating_sub(context.get_delay(200));
-            if context.is_due(window_start.max(self.leader_sent_at + context.get_delay(10))) {
+            let window_start = schedule.proposal_at.unwrap_or_default().saturating_sub(
+                schedule
+                    .flush_period
+                    .unwrap_or(context.get_delay(context.timing.flush_lead)),
+            );
+            if context.is_due(window_start.max(self.leader_sent_at + context.get_delay(5))) {
                 for ids in self.pending[self.leader_count..].chunks(MAX_REPORT_ENTRIES) {
                     context.send(schedule.leader, Message::Report(ids.into()));
                 }

@@ -58,7 +58,6 @@ impl Validator {
             voting: self.get_voting_state(),
             has_twin: self.restart.has_twin(),
             pending_transfer_count: self.lanes.get_pending_transfer_count(),
-            flush_lead_ms: self.lanes.get_flush_lead().as_millis() as u64,
             window_key_count: self.chain.get_window_key_count(),
             offenders: context
                 .network

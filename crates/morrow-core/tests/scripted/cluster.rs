@@ -49,6 +49,9 @@ pub struct Cluster {
     pub sent: Vec<(usize, Option<usize>, Message)>,
     pub answers: BTreeMap<Ticket, Answer>,
     pub job_count: usize,
+    /// How long every job takes.
+    pub job_duration: Duration,
+    running_jobs: VecDeque<(Duration, usize, morrow_core::Job)>,
     filter: Filter,
     in_flight: VecDeque<(Duration, usize, usize, Message)>,
     time: Duration,
@@ -94,6 +97,8 @@ impl Cluster {
             sent: Vec::new(),
             answers: BTreeMap::new(),
             job_count: 0,
+            job_duration: Duration::ZERO,
+            running_jobs: VecDeque::new(),
             filter: Box::new(|_, _, _| true),
             in_flight: VecDeque::new(),
             time: Duration::ZERO,
@@ -319,6 +324,11 @@ impl Cluster {
         {
             self.inject(from, to, message);
         }
+        while let Some((_, index, job)) =
+            self.running_jobs.pop_front_if(|entry| entry.0 <= self.time)
+        {
+            self.handle(index, Input::JobDone(job.run(&self.verifier)));
+        }
         for index in 0..self.nodes.len() {
             self.sync_logs(index);
             if self.nodes[index]
@@ -372,7 +382,12 @@ impl Cluster {
         }
         for job in jobs {
             self.job_count += 1;
-            self.handle(index, Input::JobDone(job.run(&self.verifier)));
+            if self.job_duration.is_zero() {
+                self.handle(index, Input::JobDone(job.run(&self.verifier)));
+            } else {
+                self.running_jobs
+                    .push_back((self.time + self.job_duration, index, job));
+            }
         }
     }
 

@@ -56,7 +56,7 @@ fn hostile_fragments_name_their_sender() {
     let transfer = cluster.create_transfer();
     let mut batch = Arc::unwrap_or_clone(create_batch(6, 1, Digest::ZERO, &[transfer]));
     batch.id.digest = Digest::ZERO;
-    let fragments = encode_fragments(&cluster.network, &batch).unwrap();
+    let fragments = encode_fragments(&cluster.network, &batch, 5).unwrap();
     let mut altered = fragments[5].clone();
     altered.data[0] ^= 1;
     for (to, fragment) in fragments.iter().enumerate().take(5) {
@@ -77,6 +77,28 @@ fn hostile_fragments_name_their_sender() {
             vec![Offense::InvalidFragment],
             vec![Offense::InvalidBatch]
         ]
+    );
+}
+
+#[test]
+fn echo_with_another_threshold_neither_blocks_nor_blames_the_owner() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (0..5).for_each(|index| cluster.start(index));
+    let transfer = cluster.create_transfer();
+    let batch = create_batch(6, 1, Digest::ZERO, std::slice::from_ref(&transfer));
+    let fragments = encode_fragments(&cluster.network, &batch, 4).unwrap();
+    let altered = Fragment {
+        threshold: 3,
+        ..fragments[5].clone()
+    };
+    for (to, fragment) in fragments.iter().enumerate().take(5) {
+        cluster.inject(5, to, Message::Fragment(Arc::new(altered.clone())));
+        cluster.inject(6, to, Message::Fragment(Arc::new(fragment.clone())));
+    }
+    cluster.run_for(8000);
+    assert_eq!(
+        (cluster.read_log(0), cluster.get_status(0).offenders),
+        (vec![transfer], vec![])
     );
 }
 

@@ -5,5 +5,6 @@ mod catch_up;
 mod cluster;
 mod consensus;
 mod lanes;
+mod pace;
 mod restart;
 mod transfers;

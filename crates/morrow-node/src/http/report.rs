@@ -124,7 +124,6 @@ impl Reporter {
             ("missing_blocks", "Older blocks to be fetched or repaired.", status.missing_block_count as f64),
             ("pending_transfers", "Submissions that await a result.", status.pending_transfer_count as f64),
             ("lane_pending_bytes", "Bytes in all lanes that are not yet durable.", lane_bytes as f64),
-            ("flush_lead_seconds", "Time from the own lane's last batch to the proposal.", status.flush_lead_ms as f64 / 1000.0),
             ("window_keys", "Keys in the duplicate window.", status.window_key_count as f64),
             ("offenders", "Validators with at least one offense.", status.offenders.len() as f64),
             ("connected_peers", "Peers with both connections open.", connected.count() as f64),

@@ -1,0 +1,110 @@
+use std::time::Duration;
+
+use morrow_core::Event;
+use morrow_crypto::Digest;
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_index};
+
+/// A batch and its reports take 20 ms, which is more than the flush lead of 14 ms.
+fn start_with_short_lead() -> Cluster {
+    let parameters = Parameters {
+        delay_bound_ms: 20,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(3500);
+    cluster
+}
+
+fn run_to_phase(cluster: &mut Cluster, phase_ms: u64) {
+    cluster.run_until(|cluster| cluster.get_now().unix_ms % 1000 == phase_ms);
+}
+
+fn list_timestamps(cluster: &Cluster) -> Vec<u64> {
+    let to_timestamp = |event: &Event| match event {
+        Event::Sequenced { header, .. } => Some(header.timestamp_ms),
+        _ => None,
+    };
+    cluster.nodes[0]
+        .events
+        .iter()
+        .filter_map(to_timestamp)
+        .collect()
+}
+
+fn count_blocks(cluster: &mut Cluster, milliseconds: u64) -> usize {
+    let initial_count = list_timestamps(cluster).len();
+    cluster.run_for(milliseconds);
+    list_timestamps(cluster).len() - initial_count
+}
+
+#[test]
+fn leader_waits_for_the_reports_of_the_last_flush() {
+    let mut cluster = start_with_short_lead();
+    for lane in 0..4 {
+        run_to_phase(&mut cluster, 980);
+        let (transfer, submitted_ms) = (cluster.create_transfer(), cluster.get_now().unix_ms);
+        let ticket = cluster.submit(lane, &transfer);
+        let timestamp_ms = cluster
+            .wait_for_receipt(ticket)
+            .certified
+            .header
+            .timestamp_ms;
+        let wait_ms = timestamp_ms - submitted_ms;
+        assert!((21..32).contains(&wait_ms), "lane={lane} wait_ms={wait_ms}");
+    }
+}
+
+#[test]
+fn batch_that_only_the_leader_receives_delays_one_block_by_the_bound() {
+    let mut cluster = start_with_short_lead();
+    run_to_phase(&mut cluster, 995);
+    let leader = cluster.get_status(0).leader.as_usize();
+    let (owner, transfer) = ((leader + 1) % 4, cluster.create_transfer());
+    let transfers = [transfer.to_ref()].into_iter().collect();
+    let hashed = HashedBatch::new(to_index(owner), 1, Digest::ZERO, transfers);
+    cluster.inject(owner, leader, Message::Batch(hashed.batch));
+    cluster.run_for(1500);
+    let phases: Vec<u64> = list_timestamps(&cluster)
+        .iter()
+        .map(|ms| ms % 1000)
+        .collect();
+    assert_eq!(phases[phases.len() - 3..], [0, 20, 0]);
+}
+
+#[test]
+fn interval_is_halved_only_while_blocks_keep_coming_late() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3500);
+    let stall_one_view = |cluster: &mut Cluster| {
+        let view = cluster.get_status(0).view;
+        cluster.set_filter(move |_, _, message| {
+            !matches!(message, Message::Propose { proposal, .. } if proposal.view == view)
+        });
+        cluster.run_for(3000);
+    };
+    stall_one_view(&mut cluster);
+    stall_one_view(&mut cluster);
+    assert_eq!(count_blocks(&mut cluster, 5000), 5);
+    stall_one_view(&mut cluster);
+    assert_eq!(count_blocks(&mut cluster, 5000), 10);
+    cluster.run_for(30_000);
+    assert_eq!(count_blocks(&mut cluster, 5000), 5);
+}
+
+#[test]
+fn slow_share_jobs_stretch_the_timeout_instead_of_failing_views() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.job_duration = Duration::from_millis(600);
+    cluster.run_for(15_000);
+    cluster.sent.clear();
+    assert!(count_blocks(&mut cluster, 20_000) >= 10);
+    let is_nullify = |subject: &Subject| matches!(subject, Subject::Nullify { .. });
+    assert!(
+        !(0..4)
+            .flat_map(|index| cluster.list_votes(index))
+            .any(|vote| is_nullify(&vote))
+    );
+}
