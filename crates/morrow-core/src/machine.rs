@@ -28,6 +28,17 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+impl Ticket {
+    /// The bits from here up are the index of the client. Clients take turns in the own lane.
+    pub const CLIENT_SHIFT: u32 = 56;
+    /// The number of clients that tickets can tell apart.
+    pub const MAX_CLIENT_COUNT: usize = 1 << (u64::BITS - Self::CLIENT_SHIFT);
+
+    pub(crate) fn get_client(self) -> u8 {
+        (self.0 >> Self::CLIENT_SHIFT) as u8
+    }
+}
+
 /// Something that happened outside the validator.
 #[allow(missing_docs)]
 pub enum Input {

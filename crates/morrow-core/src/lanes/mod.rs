@@ -14,6 +14,7 @@ mod flush;
 mod intake;
 mod lane;
 mod owner;
+mod queue;
 mod reporter;
 mod retrieval;
 

@@ -1,6 +1,6 @@
 //! This validator's own lane: from a submission to a batch, and from a durable block to an answer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +10,13 @@ use morrow_types::{Batch, BatchId, HashedBatch, MAX_BATCH_BYTES, Message, Transf
 use super::dispersal::choose_threshold;
 use super::flush::get_flush_time;
 use super::lane::Usage;
+use super::queue::SubmissionQueue;
 use super::{AdmissionOutcome, AdmissionTask, Lanes, encode_fragments};
 use crate::chain::Placement;
 use crate::context::Context;
 use crate::job::Task;
 use crate::{Output, Refusal, Ticket};
 
-/// The limit on submitted bytes that are in no batch yet.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The limit on the own lane's bytes that are not yet durable.
 const MAX_OWN_HELD_BYTES: usize = 96 << 20;
 /// The limit on running admission jobs.
@@ -71,8 +70,7 @@ impl SubmissionRate {
 pub(super) struct Owner {
     pub tip: BatchId,
 
-    queue: VecDeque<(Ticket, Transfer)>,
-    queued_bytes: usize,
+    queue: SubmissionQueue,
     /// When the queue last stopped being empty.
     queued_at: Duration,
     /// Admission jobs by number, with their size and their result. Batches keep this order.
@@ -98,8 +96,7 @@ impl Owner {
                 digest: Digest::ZERO,
             },
 
-            queue: VecDeque::new(),
-            queued_bytes: 0,
+            queue: SubmissionQueue::default(),
             queued_at: Duration::ZERO,
             jobs: BTreeMap::new(),
             next_job_number: 0,
@@ -115,14 +112,17 @@ impl Owner {
         if self.queue.is_empty() {
             self.queued_at = now;
         }
-        self.queued_bytes += transfer.to_ref().as_bytes().len();
-        self.queue.push_back((ticket, transfer));
+        self.queue.push(ticket, transfer);
     }
 
     /// Returns whether the lane is too busy for direct broadcast.
     fn is_busy(&self, context: &Context) -> bool {
         let count = context.network.validator_count;
-        let upload_rate = self.rate.get_bytes_per_second().max(self.queued_bytes) * (count - 1);
+        let upload_rate = self
+            .rate
+            .get_bytes_per_second()
+            .max(self.queue.get_byte_count())
+            * (count - 1);
         count >= MIN_DISPERSAL_VALIDATORS && upload_rate > DIRECT_BYTES_PER_SECOND
     }
 
@@ -136,14 +136,10 @@ impl Owner {
 
     fn start_job(&mut self, context: &mut Context, limit: usize) {
         let (mut submissions, mut byte_count) = (Vec::new(), 0);
-        while let Some(submission) = self
-            .queue
-            .pop_front_if(|(_, t)| byte_count + t.to_ref().as_bytes().len() <= limit)
-        {
+        while let Some(submission) = self.queue.pop(limit - byte_count) {
             byte_count += submission.1.to_ref().as_bytes().len();
             submissions.push(submission);
         }
-        self.queued_bytes -= byte_count;
         let (number, entropy) = (self.next_job_number, context.draw_bytes());
         self.next_job_number += 1;
         self.jobs.insert(number, (byte_count, None));
@@ -167,7 +163,7 @@ impl Lanes {
     }
 
     pub fn submit(&mut self, context: &mut Context, ticket: Ticket, transfer: Transfer) {
-        if self.owner.queued_bytes >= MAX_QUEUED_BYTES {
+        if !self.owner.queue.check_room(context.now, ticket) {
             return context.outputs.push_back(Output::Refuse {
                 ticket,
                 refusal: Refusal::Overloaded,
@@ -185,7 +181,7 @@ impl Lanes {
         let limit = owner.get_batch_limit(context);
         while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
             let flush_at = get_flush_time(context, &self.schedule, owner.queued_at);
-            if !context.is_due(flush_at) && owner.queued_bytes < limit {
+            if !context.is_due(flush_at) && owner.queue.get_byte_count() < limit {
                 return;
             }
             let running = Usage {
