@@ -5,6 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use morrow_core::Ticket;
 use morrow_types::read_text_file;
 use serde::{Deserialize, Serialize};
 
@@ -85,10 +86,16 @@ pub struct HttpConfig {
 pub struct Limits {
     /// Open connections per client.
     pub client_connections: NonZeroU32,
-    /// Open streams and unary submissions per client.
+    /// Open calls per client.
     pub client_streams: NonZeroU32,
     /// The memory of one client's submissions that await a result.
     pub client_pending_mib: NonZeroU32,
+    /// The memory of one client's connections, calls, messages and pending submissions.
+    pub client_memory_mib: NonZeroU32,
+    /// The same for all clients together. Half of it is reserved for them in equal shares.
+    pub api_memory_mib: NonZeroU32,
+    /// The time in which a client must finish a request message, read a result or answer a ping.
+    pub client_timeout_seconds: NonZeroU32,
     /// Storage lookups per second and client.
     pub client_lookups_per_second: NonZeroU32,
     /// The rate at which blocks are read from disk for all clients.
@@ -110,6 +117,9 @@ impl Default for Limits {
             client_connections: limit(2_048),
             client_streams: limit(16_384),
             client_pending_mib: limit(128),
+            client_memory_mib: limit(768),
+            api_memory_mib: limit(1_536),
+            client_timeout_seconds: limit(30),
             client_lookups_per_second: limit(20_000),
             client_block_mib_per_second: limit(512),
             peer_block_mib_per_second: limit(64),
@@ -154,7 +164,11 @@ impl Config {
             self.api.listen
         );
         if let Some(tls) = &self.api.tls {
-            ensure!(!tls.clients.is_empty(), "api.tls.clients is empty");
+            let (count, max_count) = (tls.clients.len(), Ticket::MAX_CLIENT_COUNT);
+            ensure!(
+                (1..=max_count).contains(&count),
+                "api.tls.clients has {count} entries, expected 1 to {max_count}"
+            );
         }
         let thread_count = self.worker_threads.map_or(1, NonZeroUsize::get);
         ensure!(

@@ -60,7 +60,8 @@ define_metrics! {
     handshake_failures: IntCounterVec = create_counters("morrow_handshake_failures_total", "Inbound connections closed before authentication.", &["listener"]);
     pending_handshakes: IntGaugeVec = create_gauges("morrow_pending_handshakes", "Inbound connections that are not yet authenticated.", &["listener"]);
     client_connections: IntGauge = create_gauge("morrow_client_connections", "Open gRPC connections.");
-    client_streams: IntGauge = create_gauge("morrow_client_streams", "Open gRPC streams and unary submissions.");
+    client_streams: IntGauge = create_gauge("morrow_client_streams", "Open gRPC calls.");
+    client_memory_bytes: IntGauge = create_gauge("morrow_client_memory_bytes", "Memory reserved for gRPC clients.");
     disk_free_bytes: IntGauge = create_gauge("morrow_disk_free_bytes", "Free space on the data directory's volume.");
     disk_total_bytes: IntGauge = create_gauge("morrow_disk_total_bytes", "Size of the data directory's volume.");
 }

@@ -98,12 +98,14 @@ impl Observer {
 
     pub fn observe_status(&mut self, status: &Status) {
         let (height, network_height) = (status.durable_height.0, status.network_height.0);
-        match (self.is_caught_up, status.is_caught_up) {
+        // Until a block becomes durable in this run, the network's height is unknown.
+        let is_caught_up = status.is_caught_up && status.durable_age_ms.is_some();
+        match (self.is_caught_up, is_caught_up) {
             (false, true) => tracing::info!(height, "caught up"),
             (true, false) => tracing::warn!(height, network_height, "catching up"),
             _ => {}
         }
-        self.is_caught_up = status.is_caught_up;
+        self.is_caught_up = is_caught_up;
     }
 
     fn observe_certificate(&mut self, now: Now, subject: Subject) {

@@ -2,16 +2,21 @@
 //! chunks that all streams share. A reader that stops therefore holds no block.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
 use morrow_api::proto;
 use morrow_types::{BlockChunk, Height};
 use parking_lot::Mutex;
 use prometheus::IntCounter;
 use tokio::sync::{OnceCell, Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
+use super::client::Client;
 use crate::rate::RateLimiter;
 use crate::storage::Reader;
 use crate::{Limits, MIB};
@@ -20,7 +25,7 @@ use crate::{Limits, MIB};
 const PIECE_BYTES: usize = 32 * 1024;
 /// Each chunk has at most 1 MiB.
 const MAX_CACHED_CHUNKS: usize = 32;
-const MAX_CONCURRENT_READS: usize = 2;
+pub const MAX_CONCURRENT_READS: usize = 2;
 /// The cost of reading a block's head, in bytes of the rate limit.
 const READ_COST: usize = 8 * 1024;
 
@@ -29,21 +34,22 @@ type ChunkKey = (Height, u32);
 type CacheEntry = Arc<OnceCell<Arc<BlockChunk>>>;
 
 /// The next piece of a stream.
-pub struct Cursor {
+#[derive(Clone, Copy)]
+struct Cursor {
     chunk: ChunkKey,
     /// The number of the chunk's transfers that were sent.
     sent_count: usize,
 }
 
 impl Cursor {
-    pub fn new(height: Height) -> Self {
+    fn new(height: Height) -> Self {
         Self {
             chunk: (height, 0),
             sent_count: 0,
         }
     }
 
-    pub fn get_height(&self) -> Height {
+    fn get_height(&self) -> Height {
         self.chunk.0
     }
 }
@@ -53,7 +59,7 @@ pub struct BlockSource {
     stored_height: watch::Receiver<Height>,
     /// The most recently used entry is first.
     cache: Mutex<VecDeque<(ChunkKey, CacheEntry)>>,
-    reads: Semaphore,
+    reads: Arc<Semaphore>,
     limiter: Mutex<RateLimiter>,
     read_bytes: IntCounter,
 }
@@ -66,13 +72,39 @@ impl BlockSource {
             reader,
             stored_height,
             cache: Mutex::default(),
-            reads: Semaphore::new(MAX_CONCURRENT_READS),
+            reads: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             limiter: Mutex::new(RateLimiter::new(bytes_per_second)),
         }
     }
 
-    /// Waits until the cursor's block is stored, returns its next piece and advances the cursor.
-    pub async fn read_piece(&self, cursor: &mut Cursor) -> Result<proto::BlockChunk, Status> {
+    /// Each piece is read by a task of its own. The stream may stop being polled at any await, and
+    /// must not hold a permit or an unfinished cache entry then.
+    pub fn open_stream(
+        self: Arc<Self>,
+        client: Arc<Client>,
+        heights: RangeInclusive<Height>,
+    ) -> BoxStream<'static, Result<proto::BlockChunk, Status>> {
+        let (first_height, last_height) = heights.into_inner();
+        let read_next = move |cursor: Cursor| {
+            let (source, client) = (self.clone(), client.clone());
+            async move {
+                if cursor.get_height() > last_height {
+                    return Ok(None);
+                }
+                let task = tokio::spawn(async move { source.read_piece(&client, cursor).await });
+                let result = AbortOnDropHandle::new(task).await;
+                (result.map_err(|error| Status::from_error(error.into()))?).map(Some)
+            }
+        };
+        stream::try_unfold(Cursor::new(first_height), read_next).boxed()
+    }
+
+    /// Waits until the cursor's block is stored, and returns its next piece and the next cursor.
+    async fn read_piece(
+        self: &Arc<Self>,
+        client: &Client,
+        mut cursor: Cursor,
+    ) -> Result<(proto::BlockChunk, Cursor), Status> {
         let height = cursor.get_height();
         let mut stored_height = self.stored_height.clone();
         if stored_height
@@ -82,10 +114,7 @@ impl BlockSource {
         {
             return Err(Status::unavailable("the validator is stopping"));
         }
-        let entry = self.get_cache_entry(cursor.chunk);
-        let chunk = entry
-            .get_or_try_init(|| self.read_chunk(cursor.chunk))
-            .await?;
+        let chunk = self.get_chunk(client, cursor.chunk).await?;
 
         let (transfers, start) = (&chunk.transfers, cursor.sent_count);
         let is_full = |end: &usize| transfers.get_byte_range(start..*end).len() >= PIECE_BYTES;
@@ -94,18 +123,35 @@ impl BlockSource {
             .unwrap_or(transfers.len());
         let next_position = chunk.first_position + end as u32;
         if next_position >= chunk.certified.header.transfer_count {
-            *cursor = Cursor::new(height.plus(1));
+            cursor = Cursor::new(height.plus(1));
         } else if end == transfers.len() {
             (cursor.chunk.1, cursor.sent_count) = (next_position, 0);
         } else {
             cursor.sent_count = end;
         }
-        Ok(proto::BlockChunk {
+        // A slice would keep the whole chunk allocated while the client does not read.
+        let bytes = &transfers.as_bytes()[transfers.get_byte_range(start..end)];
+        let piece = proto::BlockChunk {
             certified: Some((&chunk.certified).into()),
             lane_indexes: chunk.lane_indexes.clone(),
             first_position: chunk.first_position + start as u32,
-            transfers: (transfers.as_bytes()).slice(transfers.get_byte_range(start..end)),
-        })
+            transfers: Bytes::copy_from_slice(bytes),
+        };
+        Ok((piece, cursor))
+    }
+
+    async fn get_chunk(
+        self: &Arc<Self>,
+        client: &Client,
+        key: ChunkKey,
+    ) -> Result<Arc<BlockChunk>, Status> {
+        if let Some(chunk) = self.get_cache_entry(key).get() {
+            return Ok(chunk.clone());
+        }
+        // Clients take turns in the queue for `reads`, however many streams each has.
+        let _permit = client.block_reads.acquire().await;
+        let entry = self.get_cache_entry(key);
+        (entry.get_or_try_init(|| self.read_chunk(key)).await).cloned()
     }
 
     fn get_cache_entry(&self, key: ChunkKey) -> CacheEntry {
@@ -118,21 +164,27 @@ impl BlockSource {
         entry
     }
 
-    async fn read_chunk(&self, (height, position): ChunkKey) -> Result<Arc<BlockChunk>, Status> {
-        let _permit = self.reads.acquire().await;
+    async fn read_chunk(
+        self: &Arc<Self>,
+        (height, position): ChunkKey,
+    ) -> Result<Arc<BlockChunk>, Status> {
+        let permit = self.reads.clone().acquire_owned().await;
         let delay = self.limiter.lock().get_delay(Instant::now());
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
-        let reader = self.reader.clone();
-        let read = move || reader.read(|blocks| blocks.read_chunk(height, position));
-        let Ok(Some(Some(chunk))) = tokio::task::spawn_blocking(read).await else {
-            return Err(self.describe_missing_block(height));
+        // Cancelling the stream does not stop the read, so the read keeps the permit and pays.
+        let source = self.clone();
+        let read = move || {
+            let _permit = permit;
+            let chunk = (source.reader).read(|blocks| blocks.read_chunk(height, position))??;
+            let byte_count = chunk.transfers.as_bytes().len();
+            (source.limiter.lock()).charge(Instant::now(), READ_COST + byte_count);
+            source.read_bytes.inc_by(byte_count as u64);
+            Some(Arc::new(chunk))
         };
-        let byte_count = chunk.transfers.as_bytes().len();
-        (self.limiter.lock()).charge(Instant::now(), READ_COST + byte_count);
-        self.read_bytes.inc_by(byte_count as u64);
-        Ok(Arc::new(chunk))
+        let chunk = tokio::task::spawn_blocking(read).await.ok().flatten();
+        chunk.ok_or_else(|| self.describe_missing_block(height))
     }
 
     fn describe_missing_block(&self, height: Height) -> Status {

@@ -1,61 +1,104 @@
 //! The quotas of one client, over all of its connections.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use prometheus::IntGauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
+use super::blocks::MAX_CONCURRENT_READS;
+use super::memory::MemoryAccount;
 use crate::metrics::{GaugeGuard, Metrics};
 use crate::rate::RateLimiter;
 use crate::{Limits, MIB};
 
+/// The connections of one client that get large flow-control windows.
+const MAX_LARGE_CONNECTIONS: usize = 16;
+/// After the machine finds a client's queue full, the API refuses for it for this long, which
+/// keeps a flood off the consensus thread. A full queue takes longer than this to drain.
+const PAUSE_DURATION: Duration = Duration::from_millis(50);
+
 pub struct Client {
     /// The position in `api.tls.clients`, or 0 without TLS.
     pub index: usize,
+    pub timeout: Duration,
+    pub memory: Arc<MemoryAccount>,
     /// One permit per byte.
-    pub pending_bytes: Semaphore,
-    connections: Arc<Semaphore>,
-    streams: Arc<Semaphore>,
+    pub pending_bytes: Arc<Semaphore>,
+    pub large_connections: Arc<Semaphore>,
+    pub block_reads: Semaphore,
+    connections: CountLimit,
+    calls: CountLimit,
     lookups: Mutex<RateLimiter>,
+    paused_until: Mutex<Instant>,
 }
 
-/// Counts a connection or a stream until it is dropped.
+struct CountLimit(Arc<Semaphore>, IntGauge);
+
+/// Counts a connection or a call until it is dropped.
 pub struct Permit {
     _permit: OwnedSemaphorePermit,
     _gauge: GaugeGuard,
 }
 
-impl Client {
-    pub fn new(index: usize, limits: &Limits) -> Self {
-        let lookups_per_second = limits.client_lookups_per_second.get() as usize;
-        Self {
-            index,
-            pending_bytes: Semaphore::new(limits.client_pending_mib.get() as usize * MIB),
-            connections: Arc::new(Semaphore::new(limits.client_connections.get() as usize)),
-            streams: Arc::new(Semaphore::new(limits.client_streams.get() as usize)),
-            lookups: Mutex::new(RateLimiter::new(lookups_per_second)),
-        }
+impl CountLimit {
+    fn new(max_count: u32, gauge: &IntGauge) -> Self {
+        Self(Arc::new(Semaphore::new(max_count as usize)), gauge.clone())
     }
 
-    pub fn admit_connection(&self, metrics: &Metrics) -> Option<Permit> {
+    fn try_acquire(&self) -> Option<Permit> {
         Some(Permit {
-            _permit: self.connections.clone().try_acquire_owned().ok()?,
-            _gauge: GaugeGuard::new(&metrics.client_connections),
+            _permit: self.0.clone().try_acquire_owned().ok()?,
+            _gauge: GaugeGuard::new(&self.1),
         })
     }
+}
 
-    pub fn admit_stream(&self, metrics: &Metrics) -> Result<Permit, Status> {
-        let permit = self.streams.clone().try_acquire_owned();
+impl Client {
+    pub fn create_all(count: usize, limits: &Limits, metrics: &Metrics) -> Vec<Arc<Self>> {
+        let pending_bytes = limits.client_pending_mib.get() as usize * MIB;
+        let lookups_per_second = limits.client_lookups_per_second.get() as usize;
+        let create_client = |(index, memory)| {
+            Arc::new(Self {
+                index,
+                timeout: Duration::from_secs(limits.client_timeout_seconds.get().into()),
+                memory,
+                pending_bytes: Arc::new(Semaphore::new(pending_bytes)),
+                large_connections: Arc::new(Semaphore::new(MAX_LARGE_CONNECTIONS)),
+                block_reads: Semaphore::new(MAX_CONCURRENT_READS),
+                connections: CountLimit::new(
+                    limits.client_connections.get(),
+                    &metrics.client_connections,
+                ),
+                calls: CountLimit::new(limits.client_streams.get(), &metrics.client_streams),
+                lookups: Mutex::new(RateLimiter::new(lookups_per_second)),
+                paused_until: Mutex::new(Instant::now()),
+            })
+        };
+        let accounts = MemoryAccount::create_all(count, limits, &metrics.client_memory_bytes);
+        (0..).zip(accounts).map(create_client).collect()
+    }
+
+    pub fn admit_connection(&self) -> Option<Permit> {
+        self.connections.try_acquire()
+    }
+
+    pub fn admit_call(&self) -> Result<Permit, Status> {
         let message = "the client has reached limits.client_streams";
-        Ok(Permit {
-            _permit: permit.map_err(|_| Status::resource_exhausted(message))?,
-            _gauge: GaugeGuard::new(&metrics.client_streams),
-        })
+        (self.calls.try_acquire()).ok_or_else(|| Status::resource_exhausted(message))
     }
 
     pub fn admit_lookup(&self) -> bool {
         self.lookups.lock().try_charge(Instant::now(), 1)
+    }
+
+    pub fn pause_submissions(&self) {
+        *self.paused_until.lock() = Instant::now() + PAUSE_DURATION;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        Instant::now() < *self.paused_until.lock()
     }
 }

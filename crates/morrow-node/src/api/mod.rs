@@ -1,12 +1,18 @@
 //! The gRPC API. It runs on its own runtime and reaches the machine through two queues.
 
 mod blocks;
+mod call;
 mod client;
+mod connection;
 mod lookup;
+mod memory;
+mod request_body;
+mod response_body;
 mod router;
 mod server;
 mod service;
 mod session;
+mod submit_stream;
 mod tls;
 
 use std::sync::Arc;
@@ -23,6 +29,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::blocks::BlockSource;
+use self::client::Client;
 use self::lookup::Lookups;
 use self::router::Router;
 pub use self::router::{Reply, ReplySender};
@@ -33,9 +40,6 @@ use crate::peer::Wakeup;
 use crate::snapshot::SnapshotCell;
 use crate::storage::Reader;
 use crate::threads::Supervisor;
-
-/// Requests that the consensus thread has not yet taken. The clients' quotas bound their bytes.
-const MAX_QUEUED_REQUESTS: usize = 16_384;
 
 /// The parts of the node that the API uses.
 pub struct ApiParts {
@@ -51,12 +55,13 @@ pub struct ApiParts {
 struct Api {
     network_id: Digest,
     index: ValidatorIndex,
+    clients: Vec<Arc<Client>>,
     snapshot: SnapshotCell,
     submissions: Sender<Vec<(Ticket, Transfer)>>,
     wakeup: Arc<Wakeup>,
     router: Arc<Router>,
     lookups: Lookups,
-    blocks: BlockSource,
+    blocks: Arc<BlockSource>,
     metrics: Arc<Metrics>,
     results: ResultCounters,
 }
@@ -72,7 +77,9 @@ pub fn spawn_api(
     parts: ApiParts,
 ) -> Result<ApiQueues> {
     let _runtime_guard = runtime.enter();
-    let (submissions, submission_receiver) = crossbeam_channel::bounded(MAX_QUEUED_REQUESTS);
+    // Each queued transfer holds part of its client's quota. A shared limit would let one client
+    // exclude the others.
+    let (submissions, submission_receiver) = crossbeam_channel::unbounded();
     let (router, replies) = Router::spawn();
     let (client_count, reader) = (parts.authenticator.get_client_count(), parts.reader);
     let metrics = reader.metrics.clone();
@@ -80,7 +87,8 @@ pub fn spawn_api(
         network_id: setup.network.id,
         index: setup.index,
         lookups: Lookups::spawn(supervisor, client_count, &reader, &parts.snapshot)?,
-        blocks: BlockSource::new(reader, parts.stored_height, &setup.config.limits),
+        blocks: BlockSource::new(reader, parts.stored_height, &setup.config.limits).into(),
+        clients: Client::create_all(client_count, &setup.config.limits, &metrics),
         snapshot: parts.snapshot,
         submissions,
         wakeup: parts.wakeup,

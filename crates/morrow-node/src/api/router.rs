@@ -2,19 +2,22 @@
 //!
 //! The queues have no limit of their own: each entry answers a submission within a client's quota.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use morrow_api::{Answer, BusyReason};
+use morrow_api::Answer;
 use morrow_core::{Refusal, Ticket};
-use morrow_types::{DurableBlock, TransferError};
+use morrow_types::DurableBlock;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// A ticket is a session id followed by the index of a slot in that session.
-const SLOT_BITS: u32 = 22;
+const SLOT_BITS: u32 = 19;
 pub const MAX_SESSION_SLOTS: usize = 1 << SLOT_BITS;
+/// A session id is the client's index followed by a serial number.
+const SERIAL_BITS: u32 = Ticket::CLIENT_SHIFT - SLOT_BITS;
 
 /// An output of the machine that concerns clients.
 pub enum Reply {
@@ -46,13 +49,14 @@ pub enum SessionEvent {
     /// Each slot with its position in the block.
     Ordered(Arc<DurableBlock>, Vec<(usize, u32)>),
     Answered(usize, Box<Answer>),
+    Refused(usize, Refusal),
     NeedsLookup(usize),
 }
 
 #[derive(Default)]
 pub struct Router {
     sessions: Mutex<HashMap<u64, UnboundedSender<SessionEvent>>>,
-    next_session_id: AtomicU64,
+    next_serial: AtomicU64,
 }
 
 pub fn create_ticket(session_id: u64, slot: usize) -> Ticket {
@@ -71,11 +75,18 @@ impl Router {
         (router, ReplySender(sender))
     }
 
-    /// Returns an id that is never reused, so a late reply cannot reach another session.
-    pub fn add_session(&self, events: UnboundedSender<SessionEvent>) -> u64 {
-        let id = self.next_session_id.fetch_add(1, Ordering::Relaxed);
-        self.sessions.lock().insert(id, events);
-        id
+    /// Returns an id that was not used in the last 2^37 sessions, so that a late reply cannot
+    /// reach another session.
+    pub fn add_session(&self, client_index: usize, events: UnboundedSender<SessionEvent>) -> u64 {
+        let mut sessions = self.sessions.lock();
+        loop {
+            let serial = self.next_serial.fetch_add(1, Ordering::Relaxed) % (1 << SERIAL_BITS);
+            let id = (client_index as u64) << SERIAL_BITS | serial;
+            if let Entry::Vacant(entry) = sessions.entry(id) {
+                entry.insert(events);
+                return id;
+            }
+        }
     }
 
     pub fn remove_session(&self, id: u64) {
@@ -106,7 +117,7 @@ impl Router {
             }
             Reply::Refusal(ticket, refusal) => {
                 let (id, slot) = split_ticket(ticket);
-                self.deliver(id, SessionEvent::Answered(slot, to_answer(refusal).into()));
+                self.deliver(id, SessionEvent::Refused(slot, refusal));
             }
         }
     }
@@ -116,14 +127,5 @@ impl Router {
         if let Some(events) = self.sessions.lock().get(&session_id) {
             let _ = events.send(event);
         }
-    }
-}
-
-fn to_answer(refusal: Refusal) -> Answer {
-    match refusal {
-        Refusal::InvalidSignature => Answer::Invalid(TransferError::InvalidSignature.to_string()),
-        Refusal::Overloaded => Answer::Busy(BusyReason::Overloaded),
-        Refusal::Behind => Answer::Busy(BusyReason::Behind),
-        Refusal::TooEarly => Answer::Busy(BusyReason::TooEarly),
     }
 }

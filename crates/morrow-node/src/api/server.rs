@@ -3,10 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use hyper::server::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use anyhow::Result;
 use morrow_api::proto::validator_server::{SERVICE_NAME, ValidatorServer};
 use morrow_api::{FILE_DESCRIPTOR_SET, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use tokio::net::TcpListener;
@@ -14,19 +11,11 @@ use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
+use super::connection::Connection;
 use super::service::Service;
-use super::tls::Transport;
 use super::{Api, Authenticator};
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connections};
 
-/// At a round trip of 80 ms, one stream can carry 26 MB/s: 150,000 transfers a second.
-const STREAM_WINDOW_BYTES: u32 = 2 * 1024 * 1024;
-const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
-const MAX_FRAME_BYTES: u32 = 128 * 1024;
-/// With one block piece, this is all that a stream holds for a client that does not read.
-const SEND_BUFFER_BYTES: usize = 32 * 1024;
-const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
-const PING_INTERVAL: Duration = Duration::from_secs(30);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn spawn_server(
@@ -43,16 +32,8 @@ pub fn spawn_server(
         let shared = shared.clone();
         async move {
             let (api, authenticator, routes) = &*shared;
-            let (transport, client) = authenticator.authenticate(socket).await?;
-            let permit = (client.admit_connection(&api.metrics))
-                .context("the client has reached limits.client_connections")?;
-            let routes = routes.clone().layer(axum::Extension(client));
-            tokio::spawn(async move {
-                let _permit = permit;
-                if let Err(error) = serve_connection(transport, routes).await {
-                    tracing::debug!(%error, "client connection failed");
-                }
-            });
+            let connection = Connection::accept(socket, authenticator, &api.clients).await?;
+            tokio::spawn(connection.serve(routes.clone()));
             Ok(())
         }
     };
@@ -81,23 +62,6 @@ fn create_routes(api: &Arc<Api>) -> Result<axum::Router> {
         .add_service(create_reflection().build_v1()?)
         .add_service(create_reflection().build_v1alpha()?);
     Ok(routes.prepare().into_axum_router())
-}
-
-async fn serve_connection(
-    transport: Box<dyn Transport>,
-    routes: axum::Router,
-) -> hyper::Result<()> {
-    http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(MAX_FRAME_BYTES)
-        .max_send_buf_size(SEND_BUFFER_BYTES)
-        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-        .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_INTERVAL)
-        .serve_connection(TokioIo::new(transport), TowerToHyperService::new(routes))
-        .await
 }
 
 /// The health service mirrors `/readyz`, for the server and for the validator service.

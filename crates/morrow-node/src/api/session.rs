@@ -5,14 +5,16 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use morrow_api::{Answer, BusyReason, OrderedSubmission, proto};
-use morrow_types::{DurableBlock, Transfer};
+use morrow_core::Refusal;
+use morrow_types::{DurableBlock, Transfer, TransferError};
 use slab::Slab;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tonic::Status;
 
 use super::Api;
-use super::client::{Client, Permit};
+use super::client::Client;
 use super::lookup::Query;
+use super::memory::{Reservation, attach_guard};
 use super::router::{MAX_SESSION_SLOTS, SessionEvent, create_ticket};
 
 /// The bookkeeping of one pending submission, here and in the machine.
@@ -37,26 +39,23 @@ pub struct Session {
     api: Arc<Api>,
     client: Arc<Client>,
     pending: Slab<Pending>,
-    /// The part of the client's quota that `pending` holds.
-    reserved_bytes: usize,
+    slab_reservation: Reservation,
     events: UnboundedReceiver<SessionEvent>,
     event_sender: UnboundedSender<SessionEvent>,
-    _permit: Permit,
 }
 
 impl Session {
     pub fn new(api: Arc<Api>, client: Arc<Client>) -> Result<Self, Status> {
-        let permit = client.admit_stream(&api.metrics)?;
+        let slab_reservation = client.memory.reserve(0)?;
         let (event_sender, events) = unbounded_channel();
         Ok(Self {
-            id: api.router.add_session(event_sender.clone()),
+            id: api.router.add_session(client.index, event_sender.clone()),
             api,
             client,
             pending: Slab::new(),
-            reserved_bytes: 0,
+            slab_reservation,
             events,
             event_sender,
-            _permit: permit,
         })
     }
 
@@ -67,31 +66,30 @@ impl Session {
     /// Passes `submissions` to the machine, and returns the results that are known at once.
     pub fn submit(&mut self, submissions: Vec<proto::Submission>) -> Results {
         let (mut results, received_at) = (Results::default(), Instant::now());
-        let mut admitted = Vec::with_capacity(submissions.len());
-        let mut slots = Vec::with_capacity(submissions.len());
-        for proto::Submission { tag, transfer } in submissions {
-            match self.admit(&transfer) {
+        let (admitted_count, mut buffer) = self.admit(&submissions).unwrap_or_default();
+        let (admitted, refused) = submissions.split_at(admitted_count);
+        let mut tickets = Vec::with_capacity(admitted_count);
+        for proto::Submission { tag, transfer } in admitted {
+            match Transfer::decode(buffer.split_to(transfer.len())) {
                 Ok(transfer) => {
                     let slot = self.pending.insert(Pending {
-                        tag,
+                        tag: *tag,
                         transfer: transfer.clone(),
                         received_at,
                     });
-                    slots.push(slot);
-                    admitted.push((create_ticket(self.id, slot), transfer));
+                    tickets.push((create_ticket(self.id, slot), transfer));
                 }
-                Err(answer) => self.add_answer(&mut results, tag, *answer),
+                Err(error) => {
+                    self.add_answer(&mut results, *tag, Answer::Invalid(error.to_string()));
+                }
             }
         }
-        if admitted.is_empty() {
-            return results;
-        }
-        if self.api.submissions.try_send(admitted).is_ok() {
+        self.api.results.busy.inc_by(refused.len() as u64);
+        let refuse = |it: &proto::Submission| (it.tag, Answer::Busy(BusyReason::Overloaded));
+        results.answers.extend(refused.iter().map(refuse));
+        // The queue is closed only while the validator stops.
+        if !tickets.is_empty() && self.api.submissions.send(tickets).is_ok() {
             self.api.wakeup.notify();
-        } else {
-            for slot in slots {
-                self.answer_slot(&mut results, slot, Answer::Busy(BusyReason::Overloaded));
-            }
         }
         results
     }
@@ -110,6 +108,12 @@ impl Session {
                 SessionEvent::Answered(slot, answer) => {
                     self.answer_slot(&mut results, slot, *answer);
                 }
+                SessionEvent::Refused(slot, refusal) => {
+                    if refusal == Refusal::Overloaded {
+                        self.client.pause_submissions();
+                    }
+                    self.answer_slot(&mut results, slot, to_answer(refusal));
+                }
                 SessionEvent::NeedsLookup(slot) => {
                     if let Err(reason) = self.start_lookup(slot) {
                         self.answer_slot(&mut results, slot, Answer::Busy(reason));
@@ -120,32 +124,43 @@ impl Session {
         results
     }
 
-    fn admit(&mut self, bytes: &Bytes) -> Result<Transfer, Box<Answer>> {
-        // A slice would keep the whole request buffer allocated, outside the quota.
-        let transfer = Transfer::decode(Bytes::copy_from_slice(bytes))
-            .map_err(|error| Answer::Invalid(error.to_string()))?;
-        let byte_count = get_pending_bytes(&transfer);
-        match (self.client.pending_bytes).try_acquire_many(byte_count as u32) {
-            Ok(permit) if self.pending.len() < MAX_SESSION_SLOTS => permit.forget(),
-            _ => return Err(Answer::Busy(BusyReason::Overloaded).into()),
+    /// Returns how many of the first `submissions` fit the client's quotas, and their concatenated
+    /// bytes. Those hold the quota until the last queue drops them, also after the session ends.
+    fn admit(&mut self, submissions: &[proto::Submission]) -> Option<(usize, Bytes)> {
+        if self.client.is_paused() {
+            return None;
         }
-        self.reserved_bytes += byte_count;
-        Ok(transfer)
-    }
-
-    fn take_pending(&mut self, slot: usize) -> Option<Pending> {
-        let pending = self.pending.try_remove(slot)?;
-        let byte_count = get_pending_bytes(&pending.transfer);
-        self.reserved_bytes -= byte_count;
-        self.client.pending_bytes.add_permits(byte_count);
-        Some(pending)
+        let available_bytes = self.client.pending_bytes.available_permits();
+        let (mut count, mut quota_bytes) = (0, 0);
+        for submission in submissions
+            .iter()
+            .take(MAX_SESSION_SLOTS - self.pending.len())
+        {
+            let new_bytes = quota_bytes + submission.transfer.len() + PENDING_OVERHEAD_BYTES;
+            if new_bytes > available_bytes {
+                break;
+            }
+            (count, quota_bytes) = (count + 1, new_bytes);
+        }
+        // The slab grows by doubling, and never shrinks.
+        let slab_bytes = 2 * (self.pending.len() + count) * size_of::<Option<Pending>>();
+        self.slab_reservation.grow_to(slab_bytes).ok()?;
+        let quota = self.client.pending_bytes.clone();
+        let permit = quota.try_acquire_many_owned(quota_bytes as u32).ok()?;
+        let reservation = self.client.memory.reserve(quota_bytes).ok()?;
+        // A slice of the request would keep all of it allocated, outside the quota.
+        let mut buffer = Vec::with_capacity(quota_bytes - count * PENDING_OVERHEAD_BYTES);
+        for submission in &submissions[..count] {
+            buffer.extend_from_slice(&submission.transfer);
+        }
+        Some((count, attach_guard(buffer, (permit, reservation))))
     }
 
     fn take_ordered(&mut self, positions: Vec<(usize, u32)>) -> Vec<OrderedSubmission> {
         let (now, latencies) = (Instant::now(), self.api.metrics.receipt_seconds.local());
         let mut ordered = Vec::with_capacity(positions.len());
         for (slot, position) in positions {
-            if let Some(pending) = self.take_pending(slot) {
+            if let Some(pending) = self.pending.try_remove(slot) {
                 latencies.observe((now - pending.received_at).as_secs_f64());
                 ordered.push(OrderedSubmission {
                     tag: pending.tag,
@@ -159,7 +174,7 @@ impl Session {
     }
 
     fn answer_slot(&mut self, results: &mut Results, slot: usize, answer: Answer) {
-        if let Some(pending) = self.take_pending(slot) {
+        if let Some(pending) = self.pending.try_remove(slot) {
             self.add_answer(results, pending.tag, answer);
         }
     }
@@ -186,10 +201,14 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.api.router.remove_session(self.id);
-        self.client.pending_bytes.add_permits(self.reserved_bytes);
     }
 }
 
-fn get_pending_bytes(transfer: &Transfer) -> usize {
-    transfer.to_ref().as_bytes().len() + PENDING_OVERHEAD_BYTES
+fn to_answer(refusal: Refusal) -> Answer {
+    match refusal {
+        Refusal::InvalidSignature => Answer::Invalid(TransferError::InvalidSignature.to_string()),
+        Refusal::Overloaded => Answer::Busy(BusyReason::Overloaded),
+        Refusal::Behind => Answer::Busy(BusyReason::Behind),
+        Refusal::TooEarly => Answer::Busy(BusyReason::TooEarly),
+    }
 }

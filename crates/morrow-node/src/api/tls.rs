@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use morrow_types::read_text_file;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature};
@@ -17,15 +17,15 @@ use rustls::{
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
-use super::client::Client;
 use crate::{ApiTlsConfig, Config, read_secret_file};
 
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
 
 pub struct Authenticator {
-    clients: Vec<Arc<Client>>,
     tls: Option<(TlsAcceptor, Arc<ListedClients>)>,
 }
 
@@ -33,38 +33,40 @@ impl Authenticator {
     /// Reads the files that `[api.tls]` names.
     pub fn new(config: &Config) -> Result<Self> {
         let tls = config.api.tls.as_ref();
-        let client_count = tls.map_or(1, |tls| tls.clients.len());
-        let clients = (0..client_count).map(|index| Arc::new(Client::new(index, &config.limits)));
         Ok(Self {
-            clients: clients.collect(),
             tls: (tls.map(create_acceptor).transpose()).context("invalid [api.tls] settings")?,
         })
     }
 
     pub(super) fn get_client_count(&self) -> usize {
-        self.clients.len()
+        (self.tls.as_ref()).map_or(1, |(_, listed_clients)| listed_clients.certificates.len())
     }
 
+    /// Returns the connection and the client's index.
     pub(super) async fn authenticate(
         &self,
         socket: TcpStream,
-    ) -> Result<(Box<dyn Transport>, Arc<Client>)> {
+    ) -> Result<(Box<dyn Transport>, usize)> {
         let Some((acceptor, listed_clients)) = &self.tls else {
-            // An idle socket stays under the handshake timeout, and takes none of the quota.
-            ensure!(socket.peek(&mut [0]).await? > 0, "closed without a request");
-            return Ok((Box::new(socket), self.clients[0].clone()));
+            return Ok((Box::new(socket), 0));
         };
         let stream = acceptor.accept(socket).await?;
         let certificates = stream.get_ref().1.peer_certificates();
         let certificate = certificates.and_then(<[_]>::first);
         let index = listed_clients.find_index(certificate.context("no client certificate")?)?;
-        Ok((Box::new(stream), self.clients[index].clone()))
+        Ok((Box::new(stream), index))
     }
 }
 
 fn create_acceptor(config: &ApiTlsConfig) -> Result<(TlsAcceptor, Arc<ListedClients>)> {
     let provider = Arc::new(aws_lc_rs::default_provider());
-    let read_leaf = |path| Ok(read_certificates(path)?.swap_remove(0));
+    let read_leaf = |path: &Path| {
+        let certificate = read_certificates(path)?.swap_remove(0);
+        if let Err(error) = check_validity(&certificate, UnixTime::now()) {
+            tracing::warn!(path = %path.display(), %error, "a client certificate is not valid");
+        }
+        Ok(certificate)
+    };
     let paths = config.clients.iter().map(AsRef::as_ref);
     let listed_clients = Arc::new(ListedClients {
         certificates: paths.map(read_leaf).collect::<Result<_>>()?,
@@ -79,7 +81,24 @@ fn create_acceptor(config: &ApiTlsConfig) -> Result<(TlsAcceptor, Arc<ListedClie
         .with_client_cert_verifier(listed_clients.clone())
         .with_single_cert(read_certificates(&config.certificate)?, key)?;
     server.alpn_protocols = vec![b"h2".to_vec()];
+    // A resumed session skips `verify_client_cert`, and so would outlast the certificate.
+    server.send_tls13_tickets = 0;
     Ok((Arc::new(server).into(), listed_clients))
+}
+
+fn check_validity(certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), CertificateError> {
+    let certificate =
+        Certificate::from_der(certificate).map_err(|_| CertificateError::BadEncoding)?;
+    let validity = certificate.tbs_certificate.validity;
+    match now.as_secs() {
+        now if now < validity.not_before.to_unix_duration().as_secs() => {
+            Err(CertificateError::NotValidYet)
+        }
+        now if now > validity.not_after.to_unix_duration().as_secs() => {
+            Err(CertificateError::Expired)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Returns at least one certificate.
@@ -90,8 +109,8 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
         .with_context(|| format!("{} has no valid PEM certificate", path.display()))
 }
 
-/// Admits exactly the listed certificates, whatever their issuer. A bank's authority issues
-/// certificates to many systems that must not submit transfers.
+/// Admits exactly the listed certificates, while they are valid and whatever their issuer. A
+/// bank's authority issues certificates to many systems that must not submit transfers.
 #[derive(Debug)]
 struct ListedClients {
     certificates: Vec<CertificateDer<'static>>,
@@ -114,9 +133,10 @@ impl ClientCertVerifier for ListedClients {
         &self,
         certificate: &CertificateDer<'_>,
         _: &[CertificateDer<'_>],
-        _: UnixTime,
+        now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.find_index(certificate)?;
+        check_validity(certificate, now)?;
         Ok(ClientCertVerified::assertion())
     }
 

@@ -18,7 +18,7 @@ use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 use crate::support::*;
 
-fn open_channel(network: &TestNetwork) -> Channel {
+pub fn open_channel(network: &TestNetwork) -> Channel {
     let url = format!("http://{}", network.get_address(0, 1));
     let endpoint = Endpoint::from_shared(url).unwrap().timeout(TIMEOUT);
     endpoint

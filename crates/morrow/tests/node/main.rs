@@ -1,6 +1,7 @@
 //! Validators as real processes, on loopback.
 
 mod api;
+mod api_limits;
 mod bad_input;
 mod client_support;
 mod commands;

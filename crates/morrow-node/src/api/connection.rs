@@ -1,0 +1,116 @@
+//! One HTTP/2 connection of a client: its admission, its buffers and its timeouts.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Authenticator;
+use super::call::start_call;
+use super::client::{Client, Permit};
+use super::memory::Reservation;
+use super::tls::Transport;
+use crate::MIB;
+
+/// The length of the fixed text that opens an HTTP/2 connection.
+const PREFACE_BYTES: usize = 24;
+/// With two block pieces, this is all that a stream holds for a client that does not read.
+const SEND_BUFFER_BYTES: usize = 32 * 1024;
+const MAX_HEADER_BYTES: u32 = 16 * 1024;
+
+/// What a connection may buffer. A client can fill a window at any time, so it is reserved whole.
+struct Capacity {
+    /// For one call. The connection has twice as much: h2 allows half of that for the overhead of
+    /// small frames, which a stream of single transfers would otherwise exceed.
+    window_bytes: u32,
+    max_frame_bytes: u32,
+    max_call_count: u32,
+    /// The window, the TLS and frame buffers, and the state of refused and reset calls.
+    reserved_bytes: usize,
+}
+
+/// At a round trip of 80 ms, one stream can carry 26 MB/s: 150,000 transfers a second.
+const LARGE: Capacity = Capacity {
+    window_bytes: 2 * MIB as u32,
+    max_frame_bytes: 128 * 1024,
+    max_call_count: 4096,
+    reserved_bytes: 8 * MIB,
+};
+/// The least that HTTP/2 allows or recommends. It does not slow down a block stream.
+const SMALL: Capacity = Capacity {
+    window_bytes: 65_535,
+    max_frame_bytes: 16 * 1024,
+    max_call_count: 100,
+    reserved_bytes: 256 * 1024,
+};
+
+pub struct Connection {
+    transport: Box<dyn Transport>,
+    client: Arc<Client>,
+    capacity: &'static Capacity,
+    _quota: (Permit, Option<OwnedSemaphorePermit>, Reservation),
+}
+
+impl Connection {
+    /// Runs under the listener's handshake timeout, and takes no quota until it succeeds.
+    pub async fn accept(
+        socket: TcpStream,
+        authenticator: &Authenticator,
+        clients: &[Arc<Client>],
+    ) -> Result<Self> {
+        #[cfg(target_os = "linux")]
+        {
+            // After a ping timeout hyper waits to write GOAWAY, for ever if the client never reads.
+            let socket = socket2::SockRef::from(&socket);
+            socket.set_tcp_user_timeout(Some(2 * clients[0].timeout))?;
+        }
+        let (transport, index) = authenticator.authenticate(socket).await?;
+        // hyper waits for the preface without a timeout, and starts its pings only afterwards.
+        let (mut reader, writer) = tokio::io::split(transport);
+        let mut preface = [0; PREFACE_BYTES];
+        reader.read_exact(&mut preface).await?;
+        let reader = std::io::Cursor::new(preface).chain(reader);
+
+        let client = clients[index].clone();
+        let permit = (client.admit_connection())
+            .context("the client has reached limits.client_connections")?;
+        let large_permit = (client.large_connections.clone().try_acquire_owned().ok())
+            .filter(|_| client.memory.get_available_bytes() >= 4 * LARGE.reserved_bytes);
+        let capacity = large_permit.as_ref().map_or(&SMALL, |_| &LARGE);
+        let reservation = client.memory.reserve(capacity.reserved_bytes)?;
+        Ok(Self {
+            transport: Box::new(tokio::io::join(reader, writer)),
+            client,
+            capacity,
+            _quota: (permit, large_permit, reservation),
+        })
+    }
+
+    pub async fn serve(self, routes: axum::Router) {
+        let (capacity, client) = (self.capacity, &self.client);
+        let routes = TowerToHyperService::new(routes);
+        let service = service_fn(|request| start_call(&routes, client, request));
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(capacity.window_bytes)
+            .initial_connection_window_size(2 * capacity.window_bytes)
+            .max_frame_size(capacity.max_frame_bytes)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .max_send_buf_size(SEND_BUFFER_BYTES)
+            .max_concurrent_streams(capacity.max_call_count)
+            // The default closes the connection when a client cancels 21 new calls together.
+            .max_pending_accept_reset_streams(capacity.max_call_count as usize)
+            .keep_alive_interval(client.timeout)
+            .keep_alive_timeout(client.timeout)
+            .serve_connection(TokioIo::new(self.transport), service);
+        if let Err(error) = connection.await {
+            tracing::debug!(%error, "client connection failed");
+        }
+    }
+}
