@@ -196,7 +196,7 @@ pub fn open_directory(
     Ok((Client::new(network, verifier, &list, config)?, validators))
 }
 
-fn read_node_list(path: &Path) -> Result<NodeList> {
+pub fn read_node_list(path: &Path) -> Result<NodeList> {
     NodeList::read_file(path).with_context(|| format!("cannot load {}", path.display()))
 }
 

@@ -1,5 +1,6 @@
 //! `morrow bench`.
 
+mod flood;
 pub mod load;
 mod merge;
 #[cfg(feature = "simulation")]
@@ -16,6 +17,7 @@ pub struct Arguments {
 #[allow(clippy::large_enum_variant)]
 enum Benchmark {
     Load(load::Arguments),
+    Flood(flood::Arguments),
     Merge(merge::Arguments),
     #[cfg(feature = "simulation")]
     Shares(shares::Arguments),
@@ -24,6 +26,7 @@ enum Benchmark {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.benchmark {
         Benchmark::Load(arguments) => load::run(arguments),
+        Benchmark::Flood(arguments) => flood::run(arguments),
         Benchmark::Merge(arguments) => merge::run(arguments),
         #[cfg(feature = "simulation")]
         Benchmark::Shares(arguments) => shares::run(arguments),

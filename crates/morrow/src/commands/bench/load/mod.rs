@@ -26,10 +26,12 @@ use generator::{TrafficConfig, generate_schedule};
 use measurement::{HISTOGRAM_FORMAT_VERSION, Histogram, Measurement, RunIdentity, ShardCost};
 use morrow_client::{Client, ClientConfig, get_unix_ms};
 use morrow_types::{Network, ValidatorIndex};
-use recorder::{Record, Recorder};
+pub(super) use recorder::{Record, Recorder};
 use report::Report;
+pub(super) use schedule::Payment;
 use schedule::{Schedule, Shard};
-use signer::{SignedSlice, Signer, choose_thread_count, estimate_lead_time};
+pub(super) use signer::Signer;
+use signer::{SignedSlice, choose_thread_count, estimate_lead_time};
 use tokio::time::{sleep, sleep_until};
 
 use crate::client::connection::open_directory;
@@ -124,7 +126,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     Ok(measurement.into())
 }
 
-fn create_output_file(path: &Path) -> Result<BufWriter<File>> {
+pub(super) fn create_output_file(path: &Path) -> Result<BufWriter<File>> {
     let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
     Ok(BufWriter::with_capacity(1 << 20, file))
 }

@@ -72,6 +72,7 @@ impl Record {
     }
 }
 
+#[derive(Default)]
 pub struct Recorder {
     pub measurement: Measurement,
     pub warmup_us: u64,

@@ -107,7 +107,7 @@ impl Signer {
         }
     }
 
-    fn sign(&self, payment: &Payment) -> Transfer {
+    pub fn sign(&self, payment: &Payment) -> Transfer {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         random.set_stream(!payment.index);
         let key = self.get_key(payment.sender);

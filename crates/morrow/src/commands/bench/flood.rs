@@ -1,0 +1,293 @@
+//! `morrow bench flood`.
+//!
+//! The client library slows down when it is refused, so `bench load` cannot overload a validator
+//! for long. This command uses the stream directly. It sends a refused transfer again in place of
+//! a new one, which is the same work for the validator and spares the generator a signature.
+
+use std::collections::{BinaryHeap, HashMap};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use morrow_api::proto::submit_stream_response::Response;
+use morrow_api::{
+    Answer, MAX_MESSAGE_ENTRIES, MAX_REQUEST_BYTES, NODES_FILE_NAME, decode_block_receipts, proto,
+};
+use morrow_client::{Connector, Outcome, ReceiptVerifier, UnknownCause, get_unix_ms};
+use morrow_node::GENESIS_FILE_NAME;
+use morrow_types::{MAX_MEMO_BYTES, Receipt, Transfer, ValidatorIndex};
+use serde::Serialize;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::load::{Payment, Record, Recorder, Signer, create_output_file};
+use crate::client::connection::{load_network, read_node_list};
+use crate::client::run_async;
+use crate::output::{UsageError, print_json, print_line};
+
+const SEND_INTERVAL: Duration = Duration::from_millis(10);
+/// Requests that wait for flow control. While they do, the offered rate falls behind `--rate`.
+const MAX_QUEUED_REQUESTS: usize = 8;
+/// A sender that has fallen behind makes up for at most this much time.
+const MAX_BACKLOG_SECONDS: f64 = 1.0;
+/// Above a transfer without its memo, plus its tag and lengths.
+const SUBMISSION_BYTES: usize = 200;
+const ACCOUNT_COUNT: u64 = 1 << 16;
+
+/// Overload every validator at a fixed rate, whatever it answers, and measure how it copes
+///
+/// The offered rate counts the results that came back, so it is what the validators processed.
+/// Receipts are verified.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network directory, which holds genesis.json and nodes.json
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// Submissions per second, divided equally between the listed validators
+    #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+    /// The seconds of traffic, including the warm-up
+    #[arg(long, value_name = "S")]
+    duration: u32,
+    /// Leave the first seconds out of the rates
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    warmup: u32,
+    /// The length of each memo. The default makes a transfer 170 bytes
+    #[arg(long, value_name = "BYTES", default_value_t = 13, value_parser = value_parser!(u16).range(..=MAX_MEMO_BYTES as i64))]
+    memo_bytes: u16,
+    /// Write one JSON line for each distinct transfer, as `bench load` does
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Results per second after the warm-up.
+#[derive(Default, Serialize)]
+struct Report {
+    offered_rate: f64,
+    acknowledged_rate: f64,
+    busy_rate: f64,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    if arguments.duration <= arguments.warmup {
+        bail!(UsageError(
+            "--warmup must be shorter than --duration, which includes it".to_owned()
+        ));
+    }
+    let history = arguments.history.as_deref().map(create_output_file);
+    let recorder = Recorder {
+        history: history.transpose()?,
+        ..Recorder::default()
+    };
+    let (record_sender, records) = mpsc::channel();
+    let recorder = std::thread::spawn(move || recorder.run(records));
+    let thread_count = std::thread::available_parallelism()?.get();
+    let report = run_async(thread_count, flood_network(&arguments, record_sender));
+    let recorded = recorder.join().expect("the recorder does not panic");
+    recorded.context("cannot write the history file")?;
+    let report = report?;
+    if arguments.json {
+        return print_json(&report);
+    }
+    print_line(format_args!(
+        "{:.0} submissions/s offered, {:.0} acknowledged, {:.0} busy",
+        report.offered_rate, report.acknowledged_rate, report.busy_rate
+    ))
+}
+
+async fn flood_network(arguments: &Arguments, records: mpsc::Sender<Record>) -> Result<Report> {
+    let (network, verifier) = load_network(&arguments.directory.join(GENESIS_FILE_NAME))?;
+    let list = read_node_list(&arguments.directory.join(NODES_FILE_NAME))?;
+    let signer = Arc::new(Signer::new(network, rand::random(), get_unix_ms()));
+    let (start, mut tasks) = (Instant::now(), Vec::new());
+    for node in &list.nodes {
+        let connector = Connector::new(&node.url, node.tls.as_ref())?;
+        let mut flooder = Flooder {
+            validator: node.index,
+            rate: f64::from(arguments.rate) / list.nodes.len() as f64,
+            memo_bytes: arguments.memo_bytes,
+            start,
+            warmup: Duration::from_secs(arguments.warmup.into()),
+            duration: Duration::from_secs(arguments.duration.into()),
+            signer: signer.clone(),
+            verifier: ReceiptVerifier::new(network, verifier.clone()),
+            records: records.clone(),
+            signed_count: 0,
+            unanswered: HashMap::new(),
+            refused: BinaryHeap::new(),
+            report: Report::default(),
+        };
+        tasks.push(tokio::spawn(async move {
+            let result = flooder.run_stream(&connector).await;
+            let report = flooder.finish();
+            (result.map(|()| report)).with_context(|| connector.get_url().to_owned())
+        }));
+    }
+    // Every stream records its transfers before the first failure is returned.
+    let mut results = Vec::new();
+    for task in tasks {
+        results.push(task.await?);
+    }
+    results
+        .into_iter()
+        .try_fold(Report::default(), |sum, result| {
+            result.map(|report| Report {
+                offered_rate: sum.offered_rate + report.offered_rate,
+                acknowledged_rate: sum.acknowledged_rate + report.acknowledged_rate,
+                busy_rate: sum.busy_rate + report.busy_rate,
+            })
+        })
+}
+
+/// The stream to one validator. A submission's tag is its payment's index.
+struct Flooder {
+    validator: ValidatorIndex,
+    rate: f64,
+    memo_bytes: u16,
+    start: Instant,
+    warmup: Duration,
+    duration: Duration,
+    signer: Arc<Signer>,
+    verifier: ReceiptVerifier,
+    records: mpsc::Sender<Record>,
+    signed_count: u64,
+    /// Transfers that await a result or are in `refused`.
+    unanswered: HashMap<u64, (Payment, Transfer)>,
+    /// The newest goes first, so that the surplus of a burst stays unused and cannot expire in use.
+    refused: BinaryHeap<u64>,
+    report: Report,
+}
+
+impl Flooder {
+    async fn run_stream(&mut self, connector: &Connector) -> Result<()> {
+        let (requests, receiver) = tokio::sync::mpsc::channel(MAX_QUEUED_REQUESTS);
+        let mut channel = connector.open_channel();
+        let call = channel.submit_stream(ReceiverStream::new(receiver));
+        let call = tokio::time::timeout(self.duration, call).await;
+        let mut responses = call.context("the stream did not open")??.into_inner();
+        let max_count = MAX_REQUEST_BYTES / (SUBMISSION_BYTES + usize::from(self.memo_bytes));
+        let (mut ticks, mut sent_count) = (interval(SEND_INTERVAL), 0.0_f64);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        while self.start.elapsed() < self.duration {
+            tokio::select! {
+                biased;
+                message = responses.message() => {
+                    self.handle_response(message?.context("the validator ended the stream")?)?;
+                }
+                _ = ticks.tick() => {
+                    let due_count = self.rate * self.start.elapsed().as_secs_f64();
+                    sent_count = sent_count.max(due_count - self.rate * MAX_BACKLOG_SECONDS);
+                    while due_count >= sent_count + 1.0 && let Ok(permit) = requests.try_reserve() {
+                        let count = ((due_count - sent_count) as usize).min(max_count);
+                        let count = count.min(MAX_MESSAGE_ENTRIES);
+                        let submissions = (0..count).map(|_| self.take_submission()).collect();
+                        permit.send(proto::SubmitStreamRequest { submissions });
+                        sent_count += count as f64;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_submission(&mut self) -> proto::Submission {
+        let tag = (self.refused.pop()).unwrap_or_else(|| self.sign_transfer());
+        let transfer = self.unanswered[&tag].1.to_bytes();
+        proto::Submission { tag, transfer }
+    }
+
+    fn sign_transfer(&mut self) -> u64 {
+        self.signed_count += 1;
+        let payment = Payment {
+            index: self.signed_count << u16::BITS | u64::from(self.validator.0),
+            offset_us: self.start.elapsed().as_micros() as u64,
+            bank: self.validator,
+            sender: rand::random_range(0..ACCOUNT_COUNT),
+            receiver: 0,
+            amount: self.signed_count,
+            currency: "USD".parse().expect("USD is a currency code"),
+            memo_bytes: self.memo_bytes,
+            is_repeated: false,
+        };
+        (self.unanswered).insert(payment.index, (payment, self.signer.sign(&payment)));
+        payment.index
+    }
+
+    fn handle_response(&mut self, message: proto::SubmitStreamResponse) -> Result<()> {
+        match message.response {
+            Some(Response::Receipts(receipts)) => {
+                let (certified, inclusions) = decode_block_receipts(receipts)?;
+                for (tag, inclusion) in inclusions {
+                    let submitted = self.get_transfer(tag)?.clone();
+                    let receipt = Receipt {
+                        certified,
+                        position: inclusion.position,
+                        path: inclusion.path,
+                        transfer: inclusion.transfer.unwrap_or(submitted),
+                    };
+                    self.handle_answer(tag, Answer::Receipt(receipt))?;
+                }
+            }
+            Some(Response::Results(message)) => {
+                for proto::TaggedResult { tag, result } in message.results {
+                    self.handle_answer(tag, result.context("a result is empty")?.try_into()?)?;
+                }
+            }
+            Some(Response::Heartbeat(_)) | None => {}
+        }
+        Ok(())
+    }
+
+    fn get_transfer(&self, tag: u64) -> Result<&Transfer> {
+        let entry = self.unanswered.get(&tag);
+        Ok(&entry.with_context(|| format!("tag {tag} is unknown"))?.1)
+    }
+
+    fn handle_answer(&mut self, tag: u64, answer: Answer) -> Result<()> {
+        let is_measured = self.start.elapsed() >= self.warmup;
+        let weight = f64::from(is_measured) / (self.duration - self.warmup).as_secs_f64();
+        let submitted = self.get_transfer(tag)?;
+        match answer {
+            Answer::Busy(_) => {
+                self.report.busy_rate += weight;
+                self.refused.push(tag);
+            }
+            Answer::Receipt(receipt) => {
+                ensure!(
+                    receipt.transfer == *submitted,
+                    "a receipt is for another transfer"
+                );
+                self.verifier.verify(&receipt)?;
+                self.report.acknowledged_rate += weight;
+                self.record_outcome(tag, &Outcome::Acknowledged(receipt));
+            }
+            Answer::Expired => {
+                self.record_outcome(tag, &Outcome::Unknown(UnknownCause::UnconfirmedExpiry));
+            }
+            answer => bail!("a new and valid transfer got the answer {answer:?}"),
+        }
+        self.report.offered_rate += weight;
+        Ok(())
+    }
+
+    fn record_outcome(&mut self, tag: u64, outcome: &Outcome) {
+        if let Some((payment, transfer)) = self.unanswered.remove(&tag) {
+            let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+            let finished_us = self.start.elapsed().as_micros() as u64;
+            // The recorder stops early only on a write error, which it returns.
+            let _ = (self.records).send(Record::new(payment, sender, id, outcome, finished_us));
+        }
+    }
+
+    fn finish(mut self) -> Report {
+        for tag in self.unanswered.keys().copied().collect::<Vec<_>>() {
+            self.record_outcome(tag, &Outcome::Unknown(UnknownCause::NoAnswer));
+        }
+        self.report
+    }
+}
