@@ -14,6 +14,7 @@ use rand_chacha::rand_core::{Rng, SeedableRng};
 use crate::job::Task;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::probe::Probes;
 use crate::{Config, Event, Job, Now, Output, Timing};
 
 /// In percent of Δ.
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub now: Duration,
     pub unix_ms: u64,
     pub peers: Peers,
+    pub probes: Probes,
     pub outbox: Outbox,
     pub outputs: VecDeque<Output>,
     pub log: LogCounts,
@@ -55,6 +57,7 @@ impl Context {
             now: now.monotonic,
             unix_ms: now.unix_ms,
             peers: Peers::new(config.network.validator_count, now.monotonic),
+            probes: Probes::new(config.network.validator_count),
             outbox: Outbox::default(),
             outputs: VecDeque::new(),
             log: LogCounts::default(),

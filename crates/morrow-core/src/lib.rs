@@ -21,6 +21,7 @@ mod lanes;
 mod machine;
 mod outbox;
 mod peers;
+mod probe;
 mod restart;
 mod status;
 mod tally;

@@ -265,6 +265,7 @@ pub(crate) fn describe_message(message: &Message) -> String {
         }
         Message::BlockUnavailable(height) => format!("height={height}"),
         Message::RestartAnswer(answer) => format!("is_recovering={}", answer.is_recovering),
+        Message::Probe(time) | Message::ProbeEcho(time) => format!("sent_at_us={time}"),
         Message::RestartQuery { .. } => String::new(),
     };
     format!("{} {fields}", get_message_label(message))

@@ -127,6 +127,20 @@ fn validator_catches_up_after_a_long_absence() {
     assert!(run_without_violation(&scenario).finalized_height > 350);
 }
 
+/// The busiest bank's uplink carries about 490 of these transfers per second over all banks.
+#[test]
+fn saturated_uplink_orders_every_transfer_without_collapsing() {
+    let mut scenario = generate("honest", 0, 4, 20);
+    scenario.network.bandwidth_mbit_s = 20;
+    scenario.load.rate = 450;
+    scenario.load.memo_bytes = 4096;
+    scenario.load.busiest_bank_percent = 40;
+    let latency = run_without_violation(&scenario)
+        .latency_ms
+        .get_percentiles();
+    assert!(latency.max < 10_000.0, "max={}", latency.max);
+}
+
 #[test]
 fn checker_reports_a_stall_with_more_than_f_crashed() {
     let scenario = Scenario {

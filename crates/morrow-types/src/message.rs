@@ -102,15 +102,21 @@ pub enum Message {
     RestartQuery { nonce: [u8; 16] },
     /// Answers `RestartQuery`.
     RestartAnswer(Arc<RestartAnswer>),
+    /// Follows data on the bulk channel. It holds the sender's monotonic time in microseconds.
+    Probe(u64),
+    /// Answers `Probe`.
+    ProbeEcho(u64),
 }
 
 impl Message {
     /// Returns the connection that carries the message.
     pub fn get_channel(&self) -> Channel {
         match self {
-            Self::Batch(_) | Self::Fragment(_) | Self::FetchedBatch(_) | Self::BlockChunk(_) => {
-                Channel::Bulk
-            }
+            Self::Batch(_)
+            | Self::Fragment(_)
+            | Self::FetchedBatch(_)
+            | Self::BlockChunk(_)
+            | Self::Probe(_) => Channel::Bulk,
             _ => Channel::Control,
         }
     }
@@ -137,6 +143,8 @@ impl Message {
             Self::BlockUnavailable(_) => "block-unavailable",
             Self::RestartQuery { .. } => "restart-query",
             Self::RestartAnswer(_) => "restart-answer",
+            Self::Probe(_) => "probe",
+            Self::ProbeEcho(_) => "probe-echo",
         }
     }
 }

@@ -54,7 +54,7 @@ impl Download {
         self.phase = Phase::Requested;
         self.requested_at = context.now;
         self.deadline =
-            context.now + context.get_delay(CHUNK_TIMEOUT) * (1 + self.attempt_count.min(3));
+            context.now + context.get_delay(CHUNK_TIMEOUT) * (1 + self.attempt_count.min(15));
         context.is_due(self.deadline);
     }
 

@@ -213,8 +213,12 @@ impl Chain {
         self.sync.downloads.get_attempt_count(height) >= REFUSED_ATTEMPT_COUNT
     }
 
+    /// Sequenced blocks whose certificates are missing give no receipts, so they count as lag too.
     pub fn is_caught_up(&self) -> bool {
-        !self.is_behind() && self.sync.is_window_complete()
+        let highest_current = self.get_durable_height().plus(2 * self.sync.max_live_lag);
+        !self.is_behind()
+            && self.sync.network_height <= highest_current
+            && self.sync.is_window_complete()
     }
 
     /// A jump to a sequenced height would rewind the tip, but not the lanes or the window.

@@ -8,6 +8,9 @@ use super::Lanes;
 use crate::context::Context;
 use crate::election::shuffle_lanes;
 
+/// The most block intervals over which one block's bytes are averaged.
+const MAX_INTERVAL_COUNT: u64 = 16;
+
 /// The batches of one block.
 pub(crate) struct Expansion {
     /// Lanes in the order that the block's seed gives, each lane oldest first.
@@ -69,6 +72,11 @@ impl Lanes {
         if !self.fetch_cut(context, &proposal.cut) {
             return None;
         }
+        // Otherwise late blocks would widen the windows, which queues more data and makes them later.
+        let interval_ms = context.network.parameters.block_interval_ms;
+        let previous_ms = std::mem::replace(&mut self.expanded_ms, proposal.timestamp_ms);
+        let elapsed_ms = proposal.timestamp_ms.saturating_sub(previous_ms);
+        let interval_count = (elapsed_ms / interval_ms).clamp(1, MAX_INTERVAL_COUNT) as usize;
         let (mut batches, mut write_count) = (Vec::new(), 0);
         for index in shuffle_lanes(&proposal.seed, self.lanes.len()) {
             let lane = &mut self.lanes[index.as_usize()];
@@ -82,7 +90,12 @@ impl Lanes {
                 write_count = held.write_count.max(write_count);
                 batches.push(Arc::clone(&held.hashed));
             }
-            self.order_lane(context, index, tip.map_or(0, |tip| tip.index), byte_count);
+            self.order_lane(
+                context,
+                index,
+                tip.map_or(0, |tip| tip.index),
+                byte_count / interval_count,
+            );
         }
         let lane_indexes = self.lanes.iter().map(|lane| lane.ordered_index).collect();
         Some(Expansion {

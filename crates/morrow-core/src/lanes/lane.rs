@@ -59,7 +59,7 @@ pub(super) struct Lane {
     /// When each unordered batch became available.
     available: BTreeMap<Key, Duration>,
     introduced_counts: Vec<u16>,
-    /// A decaying maximum of the lane's bytes per block.
+    /// A decaying maximum of the lane's bytes per block interval.
     pub recent_bytes: usize,
     /// When the ordered index last rose, or reports were last repeated. `None` while idle.
     waiting_since: Option<Duration>,

@@ -16,6 +16,7 @@ mod lane;
 mod owner;
 mod queue;
 mod reporter;
+mod resend;
 mod retrieval;
 
 use std::collections::VecDeque;
@@ -37,6 +38,7 @@ use self::intake::{Intake, Source};
 use self::lane::Lane;
 use self::owner::Owner;
 use self::reporter::Reporter;
+use self::resend::Resender;
 use crate::context::Context;
 use crate::fetch::Fetcher;
 
@@ -62,6 +64,9 @@ pub(crate) struct Lanes {
     intake: Intake,
     dispersal: Dispersal,
     reporter: Reporter,
+    resender: Resender,
+    /// The timestamp of the latest expanded cut.
+    expanded_ms: u64,
     fetcher: Fetcher<BatchId>,
     /// By peer, the batch that would continue its answer, and the bytes of that answer so far.
     answers: Vec<Option<(BatchId, usize)>>,
@@ -90,6 +95,8 @@ impl Lanes {
             intake: Intake::new(count),
             dispersal: Dispersal::new(count),
             reporter: Reporter::default(),
+            resender: Resender::default(),
+            expanded_ms: 0,
             fetcher: Fetcher::new(),
             answers: vec![None; count],
             unsynced: VecDeque::new(),
@@ -157,7 +164,7 @@ impl Lanes {
         }
     }
 
-    /// Returns the transfer bytes of a recent block.
+    /// Returns the transfer bytes that a recent block interval ordered.
     fn estimate_block_bytes(&self) -> usize {
         self.lanes.iter().map(|lane| lane.recent_bytes).sum()
     }
@@ -288,7 +295,7 @@ impl Lanes {
             }
         }
         self.dispersal.expire(context.now);
-        self.resend_own_batches(context);
+        self.repair_own_lane(context);
     }
 }
 

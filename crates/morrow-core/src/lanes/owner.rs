@@ -27,10 +27,6 @@ const DIRECT_BURST_BYTES: usize = 2 << 20;
 const DIRECT_BYTES_PER_SECOND: usize = 30 << 20;
 /// Below this size, the owner's upload with erasure coding is most of the direct one.
 const MIN_DISPERSAL_VALIDATORS: usize = 7;
-/// After this many resend periods without progress, the owner resends reported batches too.
-const DISTRUST_PERIOD_COUNT: u32 = 2;
-/// After this many resend periods without progress, the owner sends a filler batch.
-const STUCK_PERIOD_COUNT: u32 = 10;
 
 /// The answers that one durable block gives.
 #[derive(Default)]
@@ -79,12 +75,6 @@ pub(super) struct Owner {
     /// Batches that are not yet durable, by index, with the ticket of each transfer.
     sent: BTreeMap<u64, (Arc<Batch>, Vec<Ticket>)>,
     rate: SubmissionRate,
-    /// The tip index at the previous resend period.
-    resend_index: u64,
-    /// The ordered index at the previous resend period.
-    stuck_index: u64,
-    /// For how many resend periods the lane has waited at that index.
-    stuck_period_count: u32,
 }
 
 impl Owner {
@@ -102,9 +92,6 @@ impl Owner {
             next_job_number: 0,
             sent: BTreeMap::new(),
             rate: SubmissionRate::default(),
-            resend_index: 0,
-            stuck_index: 0,
-            stuck_period_count: 0,
         }
     }
 
@@ -287,56 +274,9 @@ impl Lanes {
         }
         settlement
     }
-
-    /// Repeats the oldest own batches that no quorum has reported for a whole resend period.
-    pub(super) fn resend_own_batches(&mut self, context: &mut Context) {
-        let block_bytes = self.estimate_block_bytes();
-        let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
-        let is_old = |batch: &&Arc<Batch>| batch.id.index <= owner.resend_index;
-        // What f + 1 validators report, the others fetch. But f of those may have reported to the
-        // owner alone, or have lost the batch, so a lane that is stuck relies on no report.
-        let threshold = match owner.stuck_period_count >= DISTRUST_PERIOD_COUNT {
-            true => context.network.quorum,
-            false => context.network.get_honest_threshold(),
-        };
-        let is_scarce = |batch: &&Arc<Batch>| lane.get_reporters(&batch.id).len() < threshold;
-        let mut byte_count = 0;
-        for batch in lane
-            .iter_unavailable()
-            .filter(is_old)
-            .filter(is_scarce)
-            .filter(|_| !self.is_behind)
-        {
-            transmit_batch(context, batch, block_bytes);
-            byte_count += batch.transfers.as_bytes().len();
-            if byte_count > lane.get_window().bytes / 2 {
-                break;
-            }
-        }
-        owner.resend_index = owner.tip.index;
-        let is_waiting = lane.iter_unavailable().next().is_some()
-            && lane.get_available_tip(context.index).is_none();
-        let is_stuck = is_waiting && owner.stuck_index == lane.ordered_index;
-        owner.stuck_index = lane.ordered_index;
-        owner.stuck_period_count = if is_stuck {
-            owner.stuck_period_count.saturating_add(1)
-        } else {
-            0
-        };
-        if owner.stuck_period_count >= STUCK_PERIOD_COUNT {
-            let filler = HashedBatch::new(
-                context.index,
-                lane.ordered_index + 1,
-                Digest::ZERO,
-                TransferList::default(),
-            );
-            transmit_batch(context, &filler.batch, block_bytes);
-            self.store_batch(context, filler);
-        }
-    }
 }
 
-fn transmit_batch(context: &mut Context, batch: &Arc<Batch>, block_bytes: usize) {
+pub(super) fn transmit_batch(context: &mut Context, batch: &Arc<Batch>, block_bytes: usize) {
     let count = context.network.validator_count;
     let is_large = batch.transfers.as_bytes().len() * (count - 1) > DIRECT_BURST_BYTES;
     let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS).then(|| {

@@ -60,6 +60,7 @@ impl Validator {
                 }
                 return is_current;
             }
+            Message::ProbeEcho(sent_at) => context.receive_echo(from, sent_at),
             request => self.answer_request(from, request),
         }
         false
@@ -108,11 +109,12 @@ impl Validator {
                 .cloned()
                 .map(Message::Proposal),
             Message::GetBlock { height, position } => {
-                return context.outputs.push_back(Output::ServeBlock {
+                let output = Output::ServeBlock {
                     to: from,
                     height,
                     position,
-                });
+                };
+                return context.answer_in_bulk(from, |context| context.outputs.push_back(output));
             }
             Message::RestartQuery { nonce } => {
                 let answer = RestartAnswer {
@@ -123,11 +125,14 @@ impl Validator {
                 };
                 Some(Message::RestartAnswer(Arc::new(answer)))
             }
+            Message::Probe(sent_at) => Some(Message::ProbeEcho(sent_at)),
+            _ if batches.is_empty() => None,
             _ => {
-                for batch in batches {
-                    context.send(from, Message::FetchedBatch(batch));
-                }
-                None
+                return context.answer_in_bulk(from, |context| {
+                    for batch in batches {
+                        context.send(from, Message::FetchedBatch(batch));
+                    }
+                });
             }
         };
         if let Some(response) = response {
