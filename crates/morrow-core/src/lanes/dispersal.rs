@@ -37,6 +37,7 @@ pub(crate) struct AssemblyKey {
     lane: ValidatorIndex,
     root: Digest,
     threshold: usize,
+    shard_length: usize,
 }
 
 impl AssemblyKey {
@@ -45,13 +46,14 @@ impl AssemblyKey {
             lane: fragment.lane,
             root: fragment.root,
             threshold: fragment.threshold.into(),
+            shard_length: fragment.data.len(),
         }
     }
 }
 
-/// The codec works on 64-byte blocks.
+/// The codec works on 16-bit symbols.
 fn get_shard_length(threshold: usize, byte_count: usize) -> usize {
-    byte_count.div_ceil(threshold).next_multiple_of(64)
+    byte_count.div_ceil(threshold).next_multiple_of(2)
 }
 
 fn get_max_shard_length(network: &Network) -> usize {
