@@ -15,13 +15,14 @@ from pathlib import Path
 from threading import Event
 
 from .check import GROUPS, CheckOptions, check_records, read_samples
-from .collect import collect_evidence, collect_logs
-from .faults import FAULT_KINDS
+from .collect import collect_reference, collect_validator
+from .faults import DEFAULT_FAULTS, FAULT_KINDS
 from .measure import format_timeline
 from .monitor import monitor_network
 from .network import Network
 from .probe import probe_network
-from .records import HarnessError
+from .records import HarnessError, Report
+from .retention import run_retention
 from .run import RunOptions, run_network
 
 logger = logging.getLogger(__name__)
@@ -29,12 +30,8 @@ logger = logging.getLogger(__name__)
 
 def handle_run(arguments: Namespace) -> int:
     """Start a network on this machine, inject faults under load, collect and check."""
-    arguments.records.mkdir(parents=True, exist_ok=True)
-    if any(arguments.records.iterdir()):
-        raise HarnessError(f"the record directory {arguments.records} is not empty")
+    prepare_local_run(arguments.records)
     logger.info("the fault seed is %d", arguments.seed)
-    # SIGTERM then unwinds the stack as SIGINT does, which kills the validators.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = RunOptions(
         binary=arguments.binary,
         validator_count=arguments.validators,
@@ -52,21 +49,31 @@ def handle_run(arguments: Namespace) -> int:
         gap_seconds=arguments.gap,
         sample_interval_seconds=arguments.sample_interval,
         seed=arguments.seed,
+        has_audit=arguments.audit,
     )
-    run_network(arguments.records, options)
-    return handle_check(arguments)
+    report = run_network(arguments.records, options)
+    check_records(arguments.records, create_check_options(arguments), report)
+    return print_report(report)
+
+
+def handle_retention(arguments: Namespace) -> int:
+    """Check pruning and archives on a network on this machine. It needs libfaketime."""
+    prepare_local_run(arguments.records)
+    return print_report(run_retention(arguments.binary, arguments.records))
 
 
 def handle_observe(arguments: Namespace) -> int:
-    """Sample and probe a running network until SIGTERM or SIGINT."""
+    """Wait for every honest validator, then sample and probe them until SIGTERM or SIGINT."""
     network, records = open_network(arguments), arguments.records
+    byzantine, interval = arguments.byzantine, arguments.sample_interval
+    network.wait_until_recovered(network.list_validators(byzantine))
     stop = Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: stop.set())
     with ThreadPoolExecutor(2) as pool:
         tasks = [
-            pool.submit(monitor_network, network, records, arguments.sample_interval, stop),
-            pool.submit(probe_network, network, records, arguments.byzantine, stop),
+            pool.submit(monitor_network, network, records, byzantine, interval, stop),
+            pool.submit(probe_network, network, records, byzantine, stop),
         ]
         for task in tasks:
             task.add_done_callback(lambda _: stop.set())
@@ -76,35 +83,50 @@ def handle_observe(arguments: Namespace) -> int:
 
 
 def handle_collect(arguments: Namespace) -> int:
-    """Read the log of every honest validator of a running network."""
-    collect_logs(open_network(arguments), arguments.records, arguments.byzantine)
-    return 0
-
-
-def handle_evidence(arguments: Namespace) -> int:
-    """Export the evidence that one validator on this machine has stored."""
-    collect_evidence(open_network(arguments), arguments.records, arguments.validator)
+    """Read the reference log, or with --validator the log and evidence of a local validator."""
+    network = open_network(arguments)
+    if arguments.validator is None:
+        collect_reference(network, arguments.records, arguments.byzantine)
+    else:
+        collect_validator(network, arguments.records, arguments.validator)
     return 0
 
 
 def handle_check(arguments: Namespace) -> int:
     """Check a record directory, print the report as JSON, and exit 1 on any violation."""
-    options = CheckOptions(
-        groups=(arguments.only,) if arguments.only else GROUPS,
-        byzantine=arguments.byzantine,
-        stall_limit_seconds=arguments.stall_limit,
-        allows_unacknowledged=arguments.allow_unacknowledged,
-        steady_after_seconds=arguments.steady_after,
-    )
-    report = check_records(arguments.records, options)
-    print(json.dumps(asdict(report), indent=1))
-    return 1 if report.violations else 0
+    report = Report()
+    check_records(arguments.records, create_check_options(arguments), report)
+    return print_report(report)
 
 
 def handle_timeline(arguments: Namespace) -> int:
     """Print the pace, memory and descriptors over time."""
     print(format_timeline(read_samples(arguments.records, arguments.byzantine), arguments.window))
     return 0
+
+
+def prepare_local_run(records: Path) -> None:
+    records.mkdir(parents=True, exist_ok=True)
+    if any(records.iterdir()):
+        raise HarnessError(f"the record directory {records} is not empty")
+    # SIGTERM then unwinds the stack as SIGINT does, which kills the validators.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+def create_check_options(arguments: Namespace) -> CheckOptions:
+    return CheckOptions(
+        groups=(arguments.only,) if arguments.only else GROUPS,
+        byzantine=arguments.byzantine,
+        stall_limit_seconds=arguments.stall_limit,
+        allows_unacknowledged=arguments.allow_unacknowledged,
+        steady_after_seconds=arguments.steady_after,
+    )
+
+
+def print_report(report: Report) -> int:
+    """Returns the exit code."""
+    print(json.dumps(asdict(report), indent=1))
+    return 1 if report.violations else 0
 
 
 def open_network(arguments: Namespace) -> Network:
@@ -128,9 +150,10 @@ def add_run_flags(parser: ArgumentParser) -> None:
     add("--memo-bytes", type=int, default=13)
     add("--load-timeout", type=int, default=60, help="seconds until a result counts as unknown")
     add("--validator-cores", metavar="LIST", help="confine all validators to these CPU cores")
-    add("--faults", nargs="*", choices=FAULT_KINDS, default=list(FAULT_KINDS), help="in order")
+    add("--faults", nargs="*", choices=FAULT_KINDS, default=DEFAULT_FAULTS, help="in order")
     add("--fault-duration", type=float, default=4, help="seconds until a fault is undone")
     add("--gap", type=float, default=4, help="seconds from a recovery to the next fault")
+    add("--audit", action="store_true", help="verify the log again with the Python client")
     add("--seed", type=int, default=random.getrandbits(32), help="selects the faulty validators")
 
 
@@ -156,22 +179,22 @@ def create_parser() -> ArgumentParser:
         return command
 
     run = add_command("run", handle_run)
+    retention = add_command("retention", handle_retention)
     observe = add_command("observe", handle_observe)
     collect = add_command("collect", handle_collect)
-    evidence = add_command("evidence", handle_evidence)
     check = add_command("check", handle_check)
     timeline = add_command("timeline", handle_timeline)
     default_binary = os.environ.get("MORROW_BINARY", "morrow")
-    for command in (run, observe, collect, evidence):
+    for command in (run, retention, observe, collect):
         command.add_argument("--binary", type=Path, default=default_binary, help="or MORROW_BINARY")
-    for command in (observe, collect, evidence):
+    for command in (observe, collect):
         command.add_argument("--directory", type=Path, required=True, help="the network directory")
     for command in (run, observe):
         command.add_argument("--sample-interval", type=float, default=0.2, help="in seconds")
     add_run_flags(run)
     add_check_flags(run)
     add_check_flags(check)
-    evidence.add_argument("--validator", type=int, required=True)
+    collect.add_argument("--validator", type=int, metavar="I")
     timeline.add_argument("--window", type=float, default=10, help="seconds per row")
     return parser
 
@@ -182,7 +205,7 @@ def main() -> int:
     handler: Callable[[Namespace], int] = arguments.handler
     try:
         return handler(arguments)
-    except (HarnessError, OSError, subprocess.CalledProcessError) as error:
+    except (HarnessError, OSError, subprocess.SubprocessError) as error:
         logger.error("error: %s", error)
         return 1
 

@@ -4,9 +4,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .check_history import check_history, check_loads
-from .check_validators import check_agreement, check_blame, check_liveness, check_output
+from .check_liveness import check_liveness, check_readiness, merge_samples
+from .check_validators import check_agreement, check_blame, check_leaders, check_output
 from .measure import check_growth, measure_rejoin
-from .records import Fault, Genesis, HarnessError, Report, Sample, read_json_lines
+from .records import Fault, Genesis, HarnessError, Header, Report, Sample, read_json_lines
 
 GROUPS = ("history", "validators")
 STATE_LOSS_FAULTS = ("wipe", "restore", "rollback", "corrupt")
@@ -31,28 +32,33 @@ def read_samples(records: Path, byzantine: frozenset[int]) -> dict[int, list[Sam
     return samples
 
 
-def check_records(records: Path, options: CheckOptions) -> Report:
-    """Returns the report. A missing file raises OSError, so that it cannot pass unnoticed."""
-    report = Report()
+def check_records(records: Path, options: CheckOptions, report: Report) -> None:
+    """Adds to `report`. A missing file raises OSError, so that it cannot pass unnoticed."""
     if "history" in options.groups:
         check_history(records, bool(options.byzantine), report)
         check_loads(records, options.allows_unacknowledged, report)
     if "validators" in options.groups:
         check_validators(records, options, report)
-    return report
 
 
 def check_validators(records: Path, options: CheckOptions, report: Report) -> None:
     samples = read_samples(records, options.byzantine)
     faults: list[Fault] = list(read_json_lines(records / "faults.jsonl"))
     tolerated_count = Genesis.load(records).max_faulty - len(options.byzantine)
-    check_agreement(records, list(samples), report)
-    check_blame(records, samples, report)
+    headers: list[Header] = list(read_json_lines(records / "headers.jsonl"))
+    check_agreement(records, headers, list(samples), report)
+    check_leaders(samples, report)
+    # `--accept-lost-votes` may contradict a forgotten vote.
+    forgetful = {
+        i for fault in faults if fault["name"] == "wipe-quorum" for i in fault["validators"]
+    }
+    check_blame(records, samples, samples.keys() - forgetful, report)
     check_output(records, list(samples), report)
-    check_liveness(samples, faults, tolerated_count, options.stall_limit_seconds, report)
+    timeline = merge_samples(samples)
+    check_liveness(timeline, headers, faults, tolerated_count, options.stall_limit_seconds, report)
+    check_readiness(samples, timeline, report)
     if options.steady_after_seconds is not None:
         check_growth(samples, options.steady_after_seconds, report)
-    headers = list(read_json_lines(records / "headers.jsonl"))
     report.figures["rejoins"] = [
         measure_rejoin(fault, index, samples, headers)
         for fault in faults

@@ -1,14 +1,20 @@
 """Checks the reference log by itself, and every client result against it."""
 
 import json
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from .records import MAX_ID_LEAD_MS, Block, Genesis, Report, Result, read_json_lines
+from .records import MAX_ID_LEAD_MS, Block, Genesis, HarnessError, Report, Result, read_json_lines
+from .workers import WORKER_COUNT, create_worker_pool
 
 SENDER_BYTES = 32
+HEX_DIGITS = "0123456789abcdef"
+# Captures the last digit of a result's sender.
+SENDER_FIELD = re.compile(r'"sender": ?".{63}([0-9a-f])"')
 
 
 class Entry(NamedTuple):
@@ -25,9 +31,8 @@ def format_key(key: bytes) -> str:
     return f"sender {key[:SENDER_BYTES].hex()} id {key[SENDER_BYTES:].hex()}"
 
 
-def index_log(blocks: Iterable[Block], lifetime_ms: int, report: Report) -> dict[bytes, Entry]:
-    """Returns each transfer's first entry, and reports gaps, duplicates and out-of-range ids."""
-    entries: dict[bytes, Entry] = {}
+def check_order(blocks: Iterable[Block], report: Report) -> None:
+    """Reports gaps in the heights and sequence numbers, and views or timestamps that regress."""
     last_height = last_view = last_timestamp_ms = last_sequence = 0
     for block in blocks:
         height, timestamp_ms = block["height"], block["timestamp_ms"]
@@ -36,18 +41,28 @@ def index_log(blocks: Iterable[Block], lifetime_ms: int, report: Report) -> dict
         if block["view"] <= last_view or timestamp_ms <= last_timestamp_ms:
             report.add_violation("block-order", f"view or timestamp regresses at height {height}")
         last_height, last_view, last_timestamp_ms = height, block["view"], timestamp_ms
-        for sequence, sender, transfer_id, amount in block["transfers"]:
+        for sequence, _, _, _ in block["transfers"]:
             if sequence != last_sequence + 1:
                 report.add_violation("gap", f"sequence {sequence} follows {last_sequence}")
             last_sequence = sequence
+    report.figures.update(block_count=last_height, transfer_count=last_sequence)
+
+
+def index_log(records: Path, suffixes: str, report: Report) -> dict[bytes, Entry]:
+    """Returns each transfer's first entry, and reports duplicates and out-of-range ids."""
+    lifetime_ms = Genesis.load(records).transfer_lifetime_ms
+    entries: dict[bytes, Entry] = {}
+    for block in read_json_lines(records / "blocks.jsonl"):
+        for sequence, sender, transfer_id, amount in block["transfers"]:
+            if sender[-1] not in suffixes:
+                continue
             key = create_key(sender, transfer_id)
-            entry = Entry(height, sequence, amount)
+            entry = Entry(block["height"], sequence, amount)
             if (first := entries.setdefault(key, entry)) is not entry:
                 report.add_violation("duplicate", f"{format_key(key)} at {first} and {entry}")
-            age_ms = timestamp_ms - int.from_bytes(key[SENDER_BYTES : SENDER_BYTES + 6])
+            age_ms = block["timestamp_ms"] - int.from_bytes(key[SENDER_BYTES : SENDER_BYTES + 6])
             if not -MAX_ID_LEAD_MS <= age_ms <= lifetime_ms:
                 report.add_violation("out-of-range", f"{format_key(key)} has age {age_ms} ms")
-    report.figures.update(block_count=last_height, transfer_count=last_sequence)
     return entries
 
 
@@ -70,7 +85,8 @@ def find_broken_rule(result: Result, entry: Entry | None) -> str | None:
 
 def check_results(
     results: Iterable[Result], entries: dict[bytes, Entry], has_byzantine: bool, report: Report
-) -> None:
+) -> Counter[str]:
+    """Returns the number of results with each status."""
     unsubmitted = set(entries)
     senders: set[bytes] = set()
     statuses: Counter[str] = Counter()
@@ -88,20 +104,40 @@ def check_results(
         # A hostile validator may order transfers from accounts of its own.
         if not has_byzantine or key[:SENDER_BYTES] in senders:
             report.add_violation("forged", f"no client sent {format_key(key)} at {entries[key]}")
-    if not statuses["acknowledged"]:
-        report.add_violation("incomplete-record", "the history has no acknowledged transfer")
-    report.figures["results"] = dict(statuses)
+    return statuses
 
 
-def read_results(records: Path) -> Iterator[Result]:
+def read_results(records: Path, suffixes: str) -> Iterator[Result]:
     for path in sorted(records.glob("history-*.jsonl")):
-        yield from read_json_lines(path)
+        with path.open() as file:
+            for line in file:
+                # The search is several times as fast as parsing the lines of other shards.
+                sender = SENDER_FIELD.search(line)
+                if sender is None:
+                    raise HarnessError(f"{path} has a line without a sender: {line!r}")
+                if sender[1] in suffixes:
+                    yield json.loads(line)
+
+
+def check_shard(records: Path, has_byzantine: bool, suffixes: str) -> tuple[Report, Counter[str]]:
+    """Checks the transfers whose sender ends in one of the hexadecimal digits in `suffixes`."""
+    report = Report()
+    entries = index_log(records, suffixes, report)
+    return report, check_results(read_results(records, suffixes), entries, has_byzantine, report)
 
 
 def check_history(records: Path, has_byzantine: bool, report: Report) -> None:
-    lifetime_ms = Genesis.load(records).transfer_lifetime_ms
-    entries = index_log(read_json_lines(records / "blocks.jsonl"), lifetime_ms, report)
-    check_results(read_results(records), entries, has_byzantine, report)
+    shards = [HEX_DIGITS[index::WORKER_COUNT] for index in range(WORKER_COUNT)]
+    statuses: Counter[str] = Counter()
+    with create_worker_pool() as pool:
+        results = pool.imap(partial(check_shard, records, has_byzantine), shards)
+        check_order(read_json_lines(records / "blocks.jsonl"), report)
+        for shard_report, shard_statuses in results:
+            report.merge_violations(shard_report)
+            statuses += shard_statuses
+    if not statuses["acknowledged"]:
+        report.add_violation("incomplete-record", "the history has no acknowledged transfer")
+    report.figures["results"] = dict(statuses)
 
 
 def check_loads(records: Path, allows_unacknowledged: bool, report: Report) -> None:

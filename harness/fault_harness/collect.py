@@ -1,37 +1,66 @@
-"""Reads every honest validator's log and evidence into a record directory."""
+"""Reads the reference log, and each honest validator's log and evidence, into a record."""
 
 import hashlib
 import json
 import subprocess
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .network import Network
-from .records import Block, HarnessError, Header, write_json_line
-
-RECOVERY_TIMEOUT_SECONDS = 180
-MAX_CONCURRENT_READERS = 8
+from .network import Network, is_recovered
+from .records import Block, HarnessError, Header, format_json_line
+from .workers import create_worker_pool
 
 
-def collect_logs(network: Network, records: Path, byzantine: frozenset[int]) -> None:
-    """Writes `log-I.sha256` for each validator, and the first one's blocks as the reference.
+def collect_reference(network: Network, records: Path, byzantine: frozenset[int]) -> int:
+    """Writes `blocks.jsonl` and `headers.jsonl` from one honest log. Returns the last height.
 
-    Call it after the clients have stopped, so that the logs cover every result.
+    Call it after the clients have stopped, so that the log covers every result.
     """
-    validators = network.list_validators(byzantine)
-    samples = network.wait_until_recovered(validators, RECOVERY_TIMEOUT_SECONDS)
-    last_height = max(sample["finalized_height"] for sample in samples) + 1
+    samples = network.fetch_samples(network.list_validators(byzantine))
+    source = next((index for index, sample in samples.items() if is_recovered(sample)), None)
+    if source is None:
+        raise HarnessError("no honest validator is ready with its whole history")
+    last_height = max(sample["finalized_height"] for sample in samples.values()) + 1
+    with (
+        create_worker_pool() as pool,
+        (records / "blocks.jsonl").open("w") as blocks,
+        (records / "headers.jsonl").open("w") as headers,
+    ):
+        for block, header in pool.imap(convert_block, follow_log(network, source, last_height)):
+            blocks.write(block)
+            headers.write(header)
+    return last_height
 
-    def collect_log(index: int) -> None:
-        lines = follow_log(network, index, last_height)
-        if index == validators[0]:
-            lines = write_reference_log(lines, records)
-        with (records / f"log-{index}.sha256").open("w") as file:
-            file.writelines(hashlib.sha256(line).hexdigest() + "\n" for line in lines)
 
-    with ThreadPoolExecutor(MAX_CONCURRENT_READERS) as pool:
-        list(pool.map(collect_log, validators))
+def convert_block(line: bytes) -> tuple[str, str]:
+    """Returns the lines of `blocks.jsonl` and `headers.jsonl` for one line of `follow --json`."""
+    content = json.loads(line)
+    height, view, timestamp_ms = content["height"], content["view"], content["timestamp_ms"]
+    transfers = [
+        (transfer["sequence"], transfer["sender"], transfer["id"], transfer["amount"])
+        for transfer in content["transfers"]
+    ]
+    block = Block(height=height, view=view, timestamp_ms=timestamp_ms, transfers=transfers)
+    header = Header(
+        height=height,
+        view=view,
+        timestamp_ms=timestamp_ms,
+        transfer_count=len(transfers),
+        sha256=hashlib.sha256(line).hexdigest(),
+    )
+    return format_json_line(block), format_json_line(header)
+
+
+def collect_validator(network: Network, records: Path, index: int, min_height: int = 1) -> None:
+    """Writes `log-I.sha256` and `evidence-I.jsonl`, on the machine of validator `index`."""
+    [sample] = network.wait_until_recovered([index])
+    lines = follow_log(network, index, max(min_height, sample["finalized_height"] + 1))
+    digests = [hashlib.sha256(line).hexdigest() + "\n" for line in lines]
+    (records / f"log-{index}.sha256").write_text("".join(digests))
+    config = network.get_validator_directory(index) / "config.toml"
+    command = [str(network.binary), "evidence", "export", "--config", str(config)]
+    output = subprocess.check_output([*command, "--log-level", "error"])
+    (records / f"evidence-{index}.jsonl").write_bytes(output)
 
 
 def follow_log(network: Network, index: int, last_height: int) -> Iterator[bytes]:
@@ -45,40 +74,3 @@ def follow_log(network: Network, index: int, last_height: int) -> Iterator[bytes
         yield from process.stdout
     if process.returncode != 0:
         raise HarnessError(f"follow on validator {index} exited with code {process.returncode}")
-
-
-def write_reference_log(lines: Iterator[bytes], records: Path) -> Iterator[bytes]:
-    """Writes `blocks.jsonl` and `headers.jsonl` from `lines`, and yields each line unchanged."""
-    with (
-        (records / "blocks.jsonl").open("w") as blocks,
-        (records / "headers.jsonl").open("w") as headers,
-    ):
-        for line in lines:
-            block = json.loads(line)
-            height, view, timestamp_ms = block["height"], block["view"], block["timestamp_ms"]
-            transfers = [
-                (transfer["sequence"], transfer["sender"], transfer["id"], transfer["amount"])
-                for transfer in block["transfers"]
-            ]
-            write_json_line(
-                blocks,
-                Block(height=height, view=view, timestamp_ms=timestamp_ms, transfers=transfers),
-            )
-            write_json_line(
-                headers,
-                Header(
-                    height=height,
-                    view=view,
-                    timestamp_ms=timestamp_ms,
-                    transfer_count=len(transfers),
-                ),
-            )
-            yield line
-
-
-def collect_evidence(network: Network, records: Path, index: int) -> None:
-    """Writes `evidence-I.jsonl`. It reads the data directory, so it runs on that machine."""
-    config = network.get_validator_directory(index) / "config.toml"
-    command = [str(network.binary), "evidence", "export", "--config", str(config)]
-    output = subprocess.check_output([*command, "--log-level", "error"])
-    (records / f"evidence-{index}.jsonl").write_bytes(output)

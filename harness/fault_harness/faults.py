@@ -29,6 +29,13 @@ def kill_processes(processes: Processes, victims: list[int], _: random.Random) -
 
 
 @contextmanager
+def stop_processes(processes: Processes, victims: list[int], _: random.Random) -> Iterator[None]:
+    processes.terminate_validators(victims)
+    yield
+    processes.start_validators(victims)
+
+
+@contextmanager
 def pause_processes(processes: Processes, victims: list[int], _: random.Random) -> Iterator[None]:
     processes.signal_validators(victims, signal.SIGSTOP)
     yield
@@ -41,6 +48,30 @@ def wipe_disks(processes: Processes, victims: list[int], rng: random.Random) -> 
         for index in victims:
             shutil.rmtree(processes.get_data_directory(index))
         yield
+
+
+@contextmanager
+def wipe_too_many_disks(
+    processes: Processes, victims: list[int], rng: random.Random
+) -> Iterator[None]:
+    """Expects the victims to abstain, then follows the operator's steps for more than f losses."""
+    network = processes.network
+    with wipe_disks(processes, victims, rng):
+        pass
+    survivors = network.fetch_samples(network.list_validators(frozenset(victims)))
+    height = max(sample["durable_height"] for sample in survivors.values())
+    network.wait_until(victims, lambda s: s["durable_height"] >= height, f"at height {height}")
+    yield
+    for index, sample in network.fetch_samples(victims).items():
+        if sample["is_voting"]:
+            raise HarnessError(f"validator {index} votes although {len(victims)} lost their state")
+    processes.terminate_validators(victims)
+    processes.start_validators(victims, "--accept-lost-votes")
+    network.wait_until_recovered(victims)
+    for index in victims:
+        with stop_processes(processes, [index], rng):
+            pass
+        network.wait_until_recovered([index])
 
 
 @contextmanager
@@ -111,6 +142,7 @@ FAULT_KINDS = {
     "kill": FaultKind(kill_processes, "tolerated"),
     "kill-quorum": FaultKind(kill_processes, "blocking"),
     "kill-all": FaultKind(kill_processes, "all"),
+    "stop-all": FaultKind(stop_processes, "all"),
     "pause": FaultKind(pause_processes, "tolerated"),
     "pause-quorum": FaultKind(pause_processes, "blocking"),
     "wipe": FaultKind(wipe_disks, "tolerated"),
@@ -119,7 +151,10 @@ FAULT_KINDS = {
     "corrupt": FaultKind(corrupt_disks, "tolerated"),
     "crash-loop": FaultKind(add_interrupted_starts(kill_processes), "all"),
     "interrupted-wipe": FaultKind(add_interrupted_starts(wipe_disks), "tolerated"),
+    "wipe-quorum": FaultKind(wipe_too_many_disks, "blocking"),
 }
+# `wipe-quorum` gives up the no-fork guarantee, so a run has to ask for it.
+DEFAULT_FAULTS = [name for name in FAULT_KINDS if name != "wipe-quorum"]
 
 
 def inject_fault(

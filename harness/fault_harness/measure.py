@@ -41,6 +41,7 @@ def measure_rejoin(
         fetched = headers[: whole["durable_height"]]
         transfer_count = sum(header["transfer_count"] for header in fetched)
         figures["fetched_transfer_count"] = transfer_count
+        figures["window_key_count"] = whole["window_key_count"]
         figures["catch_up_rate"] = round(transfer_count / (whole["time"] - fault["end"]))
         figures["live_rate"] = round(compute_rate(fetched[-LIVE_RATE_BLOCK_COUNT:]))
     return figures

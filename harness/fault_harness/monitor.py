@@ -8,8 +8,10 @@ from .network import Network
 from .records import write_json_line
 
 
-def monitor_network(network: Network, records: Path, interval_seconds: float, stop: Event) -> None:
-    """Appends to `samples-I.jsonl` until `stop` is set."""
+def monitor_network(
+    network: Network, records: Path, byzantine: frozenset[int], interval_seconds: float, stop: Event
+) -> None:
+    """Appends to each honest validator's `samples-I.jsonl` until `stop` is set."""
 
     def monitor_validator(index: int) -> None:
         with (records / f"samples-{index}.jsonl").open("a") as file:
@@ -17,6 +19,6 @@ def monitor_network(network: Network, records: Path, interval_seconds: float, st
                 if sample := network.fetch_sample(index):
                     write_json_line(file, sample)
 
-    validators = network.list_validators()
+    validators = network.list_validators(byzantine)
     with ThreadPoolExecutor(len(validators)) as pool:
         list(pool.map(monitor_validator, validators))

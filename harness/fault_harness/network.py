@@ -2,8 +2,11 @@
 
 import http.client
 import json
+import re
 import shutil
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -11,6 +14,8 @@ from .records import Genesis, HarnessError, Sample
 
 HTTP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.25
+WAIT_TIMEOUT_SECONDS = 180
+SAMPLED_METRICS = re.compile(r"\n(morrow_voting|morrow_ready|process_\w+) (\S+)")
 
 
 class Network:
@@ -59,9 +64,11 @@ class Network:
         return Sample(
             time=round(time.time(), 3),
             view=status["view"],
+            leader=status["leader"],
             finalized_height=status["finalized_height"],
             durable_height=status["durable_height"],
             missing_block_count=status["missing_block_count"],
+            window_key_count=status["window_key_count"],
             is_voting=metrics["morrow_voting"] == "1",
             is_ready=metrics["morrow_ready"] == "1",
             offenders=status["offenders"],
@@ -69,19 +76,32 @@ class Network:
             descriptor_count=int(metrics["process_open_fds"]),
         )
 
-    def wait_until_recovered(self, validators: list[int], timeout_seconds: float) -> list[Sample]:
-        """Waits until each of `validators` is ready, votes and holds its whole history."""
-        deadline = time.monotonic() + timeout_seconds
+    def fetch_samples(self, validators: list[int]) -> dict[int, Sample]:
+        """Returns the state of each of `validators` that answers."""
+        with ThreadPoolExecutor(len(validators)) as pool:
+            pairs = zip(validators, pool.map(self.fetch_sample, validators), strict=True)
+            return {index: sample for index, sample in pairs if sample}
+
+    def wait_until(
+        self, validators: list[int], condition: Callable[[Sample], bool], description: str
+    ) -> list[Sample]:
+        """Returns the first sample of each of `validators` that meets `condition`."""
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
         samples = []
         for index in validators:
-            while not ((sample := self.fetch_sample(index)) and is_recovered(sample)):
+            while not ((sample := self.fetch_sample(index)) and condition(sample)):
                 if time.monotonic() > deadline:
                     raise HarnessError(
-                        f"validator {index} did not recover within {timeout_seconds} s: {sample}"
+                        f"validator {index} is not {description} after {WAIT_TIMEOUT_SECONDS} s: "
+                        f"{sample}"
                     )
                 time.sleep(POLL_INTERVAL_SECONDS)
             samples.append(sample)
         return samples
+
+    def wait_until_recovered(self, validators: list[int]) -> list[Sample]:
+        """Waits until each of `validators` is ready, votes and holds its whole history."""
+        return self.wait_until(validators, is_recovered, "recovered")
 
 
 def is_recovered(sample: Sample) -> bool:
@@ -98,5 +118,4 @@ def fetch_text(connection: http.client.HTTPConnection, path: str) -> str:
 
 
 def parse_metrics(text: str) -> dict[str, str]:
-    pairs = (line.rpartition(" ") for line in text.splitlines() if not line.startswith("#"))
-    return {name: value for name, _, value in pairs}
+    return dict(SAMPLED_METRICS.findall(text))

@@ -1,15 +1,19 @@
 """The validator processes of a network on this machine."""
 
 import random
+import signal
 import socket
 import subprocess
-from collections.abc import Iterable
-from contextlib import ExitStack
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Self
 
 from .network import Network
 from .records import HarnessError
 
+TERMINATION_TIMEOUT_SECONDS = 60
 PORTS_PER_VALIDATOR = 3
 # Below the ephemeral range, so that no outgoing connection takes a stopped validator's port.
 PORT_RANGE = (10_000, 32_000)
@@ -29,23 +33,49 @@ def find_base_port(validator_count: int) -> int:
     raise HarnessError(f"found no {port_count} consecutive free ports in {PORT_RANGE}")
 
 
+@contextmanager
+def create_network(
+    binary: Path, records: Path, validator_count: int, *init_flags: str
+) -> Iterator[Network]:
+    """Runs `morrow init` in a subdirectory of `records`, which is deleted on exit."""
+    with tempfile.TemporaryDirectory(prefix="network-", dir=records) as directory:
+        command = [
+            *(str(binary), "init", "--directory", directory, *init_flags),
+            *("--validators", str(validator_count)),
+            *("--base-port", str(find_base_port(validator_count))),
+        ]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        network = Network(binary, Path(directory))
+        network.prepare_records(records)
+        yield network
+
+
 class Processes:
-    """Starts and signals validators. The `byzantine` ones run `morrow attack` with `behavior`."""
+    """Starts and signals validators. The `byzantine` ones run `morrow attack` with `behavior`.
+
+    `prefix` is a command that executes the validator in its own process, such as `taskset`.
+    """
 
     def __init__(
         self,
         network: Network,
         records: Path,
-        byzantine: frozenset[int],
-        behavior: str,
-        cores: str | None,
+        prefix: Sequence[str] = (),
+        byzantine: frozenset[int] = frozenset(),
+        behavior: str = "",
     ) -> None:
         self.network = network
         self._records = records
         self._byzantine = byzantine
         self._behavior = behavior
-        self._prefix = ["taskset", "--cpu-list", cores] if cores else []
+        self._prefix = prefix
         self._running: dict[int, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._kill_processes(list(self._running))
 
     def get_data_directory(self, index: int) -> Path:
         return self.network.get_validator_directory(index) / "data"
@@ -69,8 +99,14 @@ class Processes:
         self.check_running()
         self._kill_processes(list(validators))
 
-    def kill_remaining(self) -> None:
-        self._kill_processes(list(self._running))
+    def terminate_validators(self, validators: list[int]) -> None:
+        """Sends SIGTERM, and expects the exit code 0."""
+        self.signal_validators(validators, signal.SIGTERM)
+        for index in validators:
+            code = self._running[index].wait(TERMINATION_TIMEOUT_SECONDS)
+            del self._running[index]
+            if code != 0:
+                raise HarnessError(f"validator {index} exited with code {code} on SIGTERM")
 
     def check_running(self) -> None:
         for index, process in self._running.items():

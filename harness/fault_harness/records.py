@@ -33,6 +33,8 @@ class Header(TypedDict):
     view: int
     timestamp_ms: int
     transfer_count: int
+    # The digest of the block's line in `follow --json`.
+    sha256: str
 
 
 class Block(TypedDict):
@@ -49,9 +51,11 @@ class Sample(TypedDict):
 
     time: float
     view: int
+    leader: int | None
     finalized_height: int
     durable_height: int
     missing_block_count: int
+    window_key_count: int
     is_voting: bool
     is_ready: bool
     offenders: list[int]
@@ -101,6 +105,13 @@ class Report:
         if self.violations[rule] <= MAX_EXAMPLES_PER_RULE:
             self.examples.append(f"{rule}: {detail}")
 
+    def merge_violations(self, other: "Report") -> None:
+        for rule, count in other.violations.items():
+            free_count = max(0, MAX_EXAMPLES_PER_RULE - self.violations.get(rule, 0))
+            examples = [text for text in other.examples if text.startswith(f"{rule}: ")]
+            self.examples += examples[:free_count]
+            self.violations[rule] = self.violations.get(rule, 0) + count
+
 
 def read_json_lines(path: Path) -> Iterator[Any]:
     with path.open() as file:
@@ -108,6 +119,10 @@ def read_json_lines(path: Path) -> Iterator[Any]:
             yield json.loads(line)
 
 
+def format_json_line(value: object) -> str:
+    return json.dumps(value, separators=(",", ":")) + "\n"
+
+
 def write_json_line(file: TextIO, value: object) -> None:
-    file.write(json.dumps(value, separators=(",", ":")) + "\n")
+    file.write(format_json_line(value))
     file.flush()

@@ -3,23 +3,25 @@
 import logging
 import random
 import subprocess
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from pathlib import Path
 from threading import Event
 
-from .collect import RECOVERY_TIMEOUT_SECONDS, collect_evidence, collect_logs
+from .collect import collect_reference, collect_validator
 from .faults import inject_fault
 from .monitor import monitor_network
 from .network import POLL_INTERVAL_SECONDS, Network
 from .probe import probe_network
-from .processes import Processes, find_base_port
-from .records import HarnessError, write_json_line
+from .processes import Processes, create_network
+from .records import HarnessError, Report, write_json_line
 
 logger = logging.getLogger(__name__)
+
+MAX_CONCURRENT_READERS = 8
 
 
 @dataclass(frozen=True)
@@ -40,44 +42,48 @@ class RunOptions:
     gap_seconds: float
     sample_interval_seconds: float
     seed: int
+    has_audit: bool
 
 
-def run_network(records: Path, options: RunOptions) -> None:
-    """Fills `records`. The validators' data is in a subdirectory that is deleted afterwards."""
-    with tempfile.TemporaryDirectory(prefix="network-", dir=records) as directory:
-        command = [
-            *(str(options.binary), "init", "--directory", directory),
-            *("--validators", str(options.validator_count)),
-            *("--base-port", str(find_base_port(options.validator_count))),
-            *("--transfer-lifetime-ms", str(options.transfer_lifetime_ms)),
-        ]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        network = Network(options.binary, Path(directory))
-        network.prepare_records(records)
-        processes = Processes(
-            network, records, options.byzantine, options.behavior, options.validator_cores
-        )
+def run_network(records: Path, options: RunOptions) -> Report:
+    """Fills `records`, and returns the report of the audit, which needs the running network."""
+    init_flags = ("--transfer-lifetime-ms", str(options.transfer_lifetime_ms))
+    cores = options.validator_cores
+    prefix = ["taskset", "--cpu-list", cores] if cores else []
+    report = Report()
+    with (
+        create_network(options.binary, records, options.validator_count, *init_flags) as network,
+        Processes(network, records, prefix, options.byzantine, options.behavior) as processes,
+    ):
         honest = network.list_validators(options.byzantine)
-        try:
-            processes.start_validators(network.list_validators())
-            network.wait_until_recovered(honest, RECOVERY_TIMEOUT_SECONDS)
-            run_workload(processes, records, options)
-            logger.info("collecting %d logs", len(honest))
-            collect_logs(network, records, options.byzantine)
-            for index in honest:
-                collect_evidence(network, records, index)
-            processes.check_running()
-        finally:
-            processes.kill_remaining()
+        processes.start_validators(network.list_validators())
+        network.wait_until_recovered(honest)
+        run_workload(processes, records, options)
+        logger.info("collecting %d logs", len(honest))
+        collect_logs(network, records, options.byzantine)
+        if options.has_audit:
+            # Only the audit needs the Python client and its dependencies.
+            from .audit import audit_network
+
+            audit_network(network.directory, records, honest, report)
+        processes.check_running()
+    return report
+
+
+def collect_logs(network: Network, records: Path, byzantine: frozenset[int]) -> None:
+    last_height = collect_reference(network, records, byzantine)
+    collect = partial(collect_validator, network, records, min_height=last_height)
+    with ThreadPoolExecutor(MAX_CONCURRENT_READERS) as pool:
+        list(pool.map(collect, network.list_validators(byzantine)))
 
 
 def run_workload(processes: Processes, records: Path, options: RunOptions) -> None:
     network = processes.network
     faults_finished, load_finished = Event(), Event()
     with ThreadPoolExecutor(3) as pool:
-        interval = options.sample_interval_seconds
-        monitor = pool.submit(monitor_network, network, records, interval, load_finished)
-        probe = pool.submit(probe_network, network, records, options.byzantine, load_finished)
+        byzantine, interval = options.byzantine, options.sample_interval_seconds
+        monitor = pool.submit(monitor_network, network, records, byzantine, interval, load_finished)
+        probe = pool.submit(probe_network, network, records, byzantine, load_finished)
         load = pool.submit(run_load, network, records, options, faults_finished, load_finished)
         try:
             inject_faults(processes, records, options)
@@ -133,4 +139,4 @@ def inject_faults(processes: Processes, records: Path, options: RunOptions) -> N
             logger.info("ended the fault %s on validators %s", name, fault["validators"])
             processes.check_running()
             # A recovering validator counts toward f, so the next fault has to wait for it.
-            processes.network.wait_until_recovered(honest, RECOVERY_TIMEOUT_SECONDS)
+            processes.network.wait_until_recovered(honest)

@@ -35,9 +35,11 @@ def create_samples(heights: list[int]) -> list[Sample]:
         Sample(
             time=second,
             view=height,
+            leader=height % VALIDATOR_COUNT,
             finalized_height=height,
             durable_height=height,
             missing_block_count=0,
+            window_key_count=6,
             is_voting=True,
             is_ready=True,
             offenders=[],
@@ -68,7 +70,7 @@ def create_record() -> Record:
                 )
             )
         record.blocks.append(block)
-    record.digests = [["a1", "b2", "c3"] for _ in range(VALIDATOR_COUNT)]
+    record.digests = [["digest1", "digest2", "digest3"] for _ in range(VALIDATOR_COUNT)]
     record.samples = [create_samples(list(range(30))) for _ in range(VALIDATOR_COUNT)]
     return record
 
@@ -86,6 +88,7 @@ def write_record(record: Record, directory: Path) -> None:
             view=block["view"],
             timestamp_ms=block["timestamp_ms"],
             transfer_count=len(block["transfers"]),
+            sha256=f"digest{block['height']}",
         )
         for block in record.blocks
     ]
@@ -110,7 +113,8 @@ class CheckTest(unittest.TestCase):
 
     def assert_violations(self, *expected: str) -> Report:
         write_record(self.record, self.directory)
-        report = check_records(self.directory, self.options)
+        report = Report()
+        check_records(self.directory, self.options, report)
         self.assertEqual(set(report.violations), set(expected), report.examples)
         return report
 
@@ -128,6 +132,13 @@ class HistoryTest(CheckTest):
     def test_detects_loss(self) -> None:
         self.record.blocks[-1]["transfers"].pop()
         self.assert_violations("lost")
+
+    def test_checks_senders_of_every_shard(self) -> None:
+        for digit in "0123456789abcdef":
+            result = self.record.results[0]
+            self.record.results.append({**result, "sender": "0" * 63 + digit})
+        report = self.assert_violations("lost")
+        self.assertEqual((report.violations["lost"], len(report.examples)), (16, 5))
 
     def test_detects_duplicate(self) -> None:
         self.append_transfer(SENDER, self.record.results[0]["id"])
@@ -223,6 +234,40 @@ class ValidatorsTest(CheckTest):
         self.record.digests[3].pop()
         self.assert_violations("divergence")
 
+    def test_accepts_log_that_was_read_later(self) -> None:
+        self.record.digests[3].append("digest4")
+        self.assert_violations()
+
+    def test_detects_two_leaders_of_one_view(self) -> None:
+        self.record.samples[1][8]["leader"] = None
+        self.assertEqual(self.assert_violations().figures["compared_leader_count"], 30)
+        self.record.samples[1][8]["leader"] = 1
+        self.assert_violations("leader-mismatch")
+
+    def test_detects_sixth_view_only_with_quorum(self) -> None:
+        self.record.blocks[2]["view"] = 7
+        self.assertEqual(self.assert_violations().figures["largest_view_gap"], 5)
+        self.record.blocks[2]["view"] = 8
+        self.assert_violations("five-views")
+        self.record.faults = [Fault(name="kill", validators=[0, 1], start=2, end=2.5)]
+        self.assert_violations()
+
+    def test_detects_ready_validator_that_is_behind(self) -> None:
+        sample = self.record.samples[2][20]
+        sample["durable_height"] = 10
+        self.assert_violations()
+        sample["durable_height"] = 9
+        self.assert_violations("false-ready")
+        sample["is_ready"] = False
+        self.assert_violations()
+
+    def test_accepts_blame_only_for_accepted_lost_votes(self) -> None:
+        self.record.faults = [Fault(name="wipe-quorum", validators=[0, 1], start=10, end=12)]
+        self.record.evidence = [{"validator": 1}]
+        self.assert_violations()
+        self.record.evidence = [{"validator": 2}]
+        self.assert_violations("honest-blamed")
+
     def test_detects_blame_in_one_sample(self) -> None:
         self.record.samples[0][7]["offenders"] = [3]
         self.assert_violations("honest-blamed")
@@ -273,6 +318,7 @@ class ValidatorsTest(CheckTest):
             "caught_up_seconds": 3,
             "whole_seconds": 6,
             "fetched_transfer_count": 6,
+            "window_key_count": 6,
             "catch_up_rate": 1,
             "live_rate": 2,
         }
@@ -292,4 +338,4 @@ class ValidatorsTest(CheckTest):
             with self.subTest(name=name), self.assertRaises(OSError):
                 write_record(self.record, self.directory)
                 (self.directory / name).unlink()
-                check_records(self.directory, self.options)
+                check_records(self.directory, self.options, Report())

@@ -1,0 +1,76 @@
+"""Verifies the log and receipts again with the Python client, which shares no validator code."""
+
+import random
+from pathlib import Path
+
+from morrow_client import (
+    Acknowledged,
+    Block,
+    Client,
+    MorrowError,
+    Network,
+    Transfer,
+    load_nodes,
+)
+
+from .records import Block as RecordedBlock
+from .records import Report, read_json_lines
+
+RETRIED_TRANSFER_COUNT = 100
+
+# A transfer of the log, with its height and sequence number.
+Ordered = tuple[Transfer, int, int]
+
+
+def audit_network(directory: Path, records: Path, honest: list[int], report: Report) -> None:
+    """Compares the running network in `directory` with the reference log in `records`."""
+    network = Network.load(directory / "genesis.json")
+    nodes = [node for node in load_nodes(directory / "nodes.json") if node.index in honest]
+    retried: list[Ordered] = []
+    signature_count = 0
+    with Client(network, nodes) as client:
+        try:
+            reference = read_json_lines(records / "blocks.jsonl")
+            for expected, block in zip(reference, client.follow(), strict=False):
+                audit_block(network, block, expected, report)
+                signature_count += len(block.transfers)
+                if block.transfers:
+                    sequence, transfer = random.choice(list(block.iter_transfers()))
+                    retried.append((transfer, block.header.height, sequence))
+        except MorrowError as error:
+            report.add_violation("invalid-proof", f"the Python client refuses the log: {error}")
+    retried = random.sample(retried, min(len(retried), RETRIED_TRANSFER_COUNT))
+    for node in nodes:
+        with Client(network, [node], trusted=node.index) as client:
+            audit_retries(client, node.index, retried, report)
+    report.figures["audit"] = {
+        "signature_count": signature_count,
+        "receipt_count": len(retried) * len(nodes),
+    }
+
+
+def audit_block(network: Network, block: Block, expected: RecordedBlock, report: Report) -> None:
+    """Verifies each signature. The client has verified the certificate, root and link."""
+    header = block.header
+    transfers = []
+    for sequence, transfer in block.iter_transfers():
+        fields = transfer.fields
+        transfers.append((sequence, fields.sender.hex(), str(fields.id), fields.amount))
+        if not transfer.has_valid_signature(network):
+            report.add_violation("invalid-signature", f"sequence {sequence} has {fields}")
+    if (header.view, header.timestamp_ms) != (expected["view"], expected["timestamp_ms"]) or (
+        transfers != [tuple(transfer) for transfer in expected["transfers"]]
+    ):
+        report.add_violation("divergence", f"the two clients differ at height {header.height}")
+
+
+def audit_retries(client: Client, index: int, retried: list[Ordered], report: Report) -> None:
+    """Expects validator `index` alone to answer each retry with the original position."""
+    outcomes = client.submit_all(transfer for transfer, _, _ in retried)
+    for (_, height, sequence), outcome in zip(retried, outcomes, strict=True):
+        if not isinstance(outcome, Acknowledged):
+            detail = f"validator {index} answers a retry of sequence {sequence} with {outcome}"
+            report.add_violation("retry-failed", detail)
+        elif (outcome.receipt.height, outcome.receipt.sequence) != (height, sequence):
+            detail = f"validator {index} has sequence {sequence} at {outcome.receipt.sequence}"
+            report.add_violation("moved", detail)
