@@ -14,17 +14,29 @@ pub(crate) struct SignaturePoints<C: Curve> {
     pub seed: Option<C::G1>,
 }
 
+impl<C: Curve> SignaturePoints<C> {
+    pub fn encode(&self) -> CombinedSignature {
+        let encode_point = |point: C::G1| ThresholdSignature(point.to_bytes());
+        CombinedSignature {
+            vote: encode_point(self.vote),
+            seed: self.seed.map(encode_point),
+        }
+    }
+}
+
 /// The group key, prepared for pairing.
 pub(crate) struct CertificateKey<C: Curve> {
+    pub point: C::G2,
     key: C::PreparedKey,
     pub derive_seed_weight: SeedWeightFn,
 }
 
 impl<C: Curve> CertificateKey<C> {
     pub fn new(key: &GroupKey) -> Result<Self, KeyError> {
-        let key = C::G2::from_bytes(&key.0).ok_or(KeyError::InvalidGroupKey)?;
+        let point = C::G2::from_bytes(&key.0).ok_or(KeyError::InvalidGroupKey)?;
         Ok(Self {
-            key: C::prepare_key(key),
+            point,
+            key: C::prepare_key(point),
             // The weight depends on both signatures, so no offset between them can be made to cancel.
             derive_seed_weight: |statement_digest, vote, seed| {
                 Weight::from_digest(&C::hash_parts(&[
@@ -55,11 +67,7 @@ impl<C: Curve> CertificateKey<C> {
         statement: &HashedStatement<C>,
         points: SignaturePoints<C>,
     ) -> Option<CombinedSignature> {
-        let encode = |point: C::G1| ThresholdSignature(point.to_bytes());
-        let encoded = CombinedSignature {
-            vote: encode(points.vote),
-            seed: points.seed.map(encode),
-        };
+        let encoded = points.encode();
         let (signature, message) = self.merge_equations(statement, &encoded, points)?;
         C::check_pairing(signature, message, &self.key).then_some(encoded)
     }

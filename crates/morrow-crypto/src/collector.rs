@@ -95,11 +95,12 @@ impl ShareCollector {
     /// Applies the outcome of one of this collector's jobs. Check [`Self::has_job`] afterwards.
     pub fn complete(&mut self, outcome: ShareOutcome) -> RoundProgress {
         let combined = outcome.combined.filter(|_| !self.is_closed);
+        let has_quorum = !outcome.is_late && outcome.votes.verified.len() >= self.quorum;
         self.running_job_count = self.running_job_count.saturating_sub(1);
         self.votes.has_failed_batch |= outcome.votes.has_failed_batch;
         self.votes.cache = outcome.votes.cache;
         self.votes.pending.extend(outcome.votes.pending);
-        if self.is_closed || outcome.work.interpolations > 0 {
+        if self.is_closed || has_quorum {
             self.close();
         } else {
             self.votes.verified.extend(outcome.votes.verified);

@@ -11,7 +11,7 @@ pub(crate) struct Vote {
     pub shares: Arc<SignedShares>,
 }
 
-/// A vote with a valid identity signature whose shares match the signer's key.
+/// A vote whose shares match the signer's key.
 #[derive(Clone, Debug)]
 pub struct VerifiedShare(pub(crate) Vote);
 
@@ -73,9 +73,15 @@ pub struct ShareOutcome {
     pub(crate) rejected: Vec<Rejected>,
     pub(crate) combined: Option<CombinedSignature>,
     pub(crate) work: ShareWork,
+    pub(crate) is_late: bool,
 }
 
 impl ShareOutcome {
+    /// Returns [`ShareJob::is_late`] of the job.
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+
     /// Returns the operations that the job ran.
     pub fn get_work(&self) -> &ShareWork {
         &self.work
@@ -97,6 +103,8 @@ pub struct ShareWork {
     pub single_identities: usize,
     /// Batch equations. Each also counts in `pairings`.
     pub batches: usize,
+    /// Keys summed over all batch equations, one per vote.
+    pub batched_keys: usize,
     /// Shares summed over all batch equations.
     pub batched_shares: usize,
     /// Proofs checked, one per vote.

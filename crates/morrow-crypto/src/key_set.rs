@@ -73,7 +73,7 @@ impl<C: Curve> KeySet<C> {
         parts.extend(public.get_polynomial().iter().map(AsRef::as_ref));
         parts.extend(public.get_public_shares().iter().map(AsRef::as_ref));
         let weights =
-            RandomStream::new(C::hash_parts(&parts).0).draw_weights::<C>(self.members.len());
+            RandomStream::new(C::hash_parts(&parts).0).draw_weights::<C>(self.members.len(), 128);
         let signers: Vec<_> = (0..self.members.len() as u16).collect();
         let points: Vec<_> = self.members.iter().map(|member| member.point).collect();
         let key = C::prepare_key(C::sum_keys(&self.key_table, &signers, &weights));

@@ -1,4 +1,5 @@
-//! Runs one job: identity signatures, then shares, then interpolation.
+//! Runs one job: one batch equation over the shares and their interpolation, or else each vote's
+//! identity signature and proof.
 //!
 //! A vote is blamed only for a failed decoding or a failed proof, both of which anyone can repeat.
 //! After a failed batch the round checks proofs only, each at most once.
@@ -11,15 +12,23 @@ use std::{
 use crate::{
     CombinedSignature, Curve, Digest, KeySet, RejectReason, Rejected, ShareJob, ShareOutcome,
     ShareWork, SignedMessage, Statement, VerifiedShare,
-    batch::check_batch,
+    batch::{BatchWeights, check_batch},
     certificate::SignaturePoints,
     curve::Weight,
     job::{RoundVotes, Vote},
     proof::{decode_proof, verify_proofs},
     transcript::{
-        MAX_IDENTITY_MESSAGE_LENGTH, RandomStream, append_identity_message, hash_statement,
+        MAX_IDENTITY_MESSAGE_LENGTH, RandomStream, append_identity_message, get_seed_bytes,
+        hash_statement,
     },
 };
+
+/// A batch with an invalid share passes with probability 2^-78. The weights are secret, so each
+/// attempt takes a round.
+const BATCH_WEIGHT_BITS: u32 = 80;
+/// One job in this many checks identity signatures before its batch, so that a validator whose
+/// signatures are invalid becomes a suspect. It divides 256.
+const IDENTITY_AUDIT_PERIOD: u8 = 16;
 
 /// A statement with its messages hashed to G1.
 pub(crate) struct HashedStatement<C: Curve> {
@@ -101,8 +110,11 @@ pub(crate) struct JobRun<'a, C: Curve> {
     keys: &'a KeySet<C>,
     pub statement: Arc<HashedStatement<C>>,
     random: RandomStream,
+    /// Whether identity signatures are checked before a batch too.
+    is_audit: bool,
     votes: RoundVotes,
     rejected: Vec<Rejected>,
+    combined: Option<CombinedSignature>,
     work: ShareWork,
 }
 
@@ -117,54 +129,84 @@ impl<'a, C: Curve> JobRun<'a, C> {
             keys,
             statement: cached.unwrap_or_else(|| Arc::new(HashedStatement::new(&job.statement))),
             random: RandomStream::new(job.entropy),
+            is_audit: job.entropy[0].is_multiple_of(IDENTITY_AUDIT_PERIOD),
             votes: job.votes,
             rejected: Vec::new(),
+            combined: None,
             work: ShareWork::default(),
         };
         if keys.replaced_share_check.is_some() {
             run.votes.pending.append(&mut run.votes.suspects);
         }
-        let combined = match job.quorum {
+        match job.quorum {
             Some(quorum) => run.reach_quorum(quorum),
-            None => {
-                run.check_pending();
-                None
-            }
-        };
+            None => run.check_pending(None),
+        }
         run.votes.cache = Some(run.statement);
         ShareOutcome {
             votes: run.votes,
             rejected: run.rejected,
-            combined,
+            combined: run.combined,
             work: run.work,
+            is_late: job.quorum.is_none(),
         }
     }
 
     /// Checks the suspects that a quorum needs before the other votes, so that the batch of the
     /// others runs once, when it can complete the round.
-    fn reach_quorum(&mut self, quorum: usize) -> Option<CombinedSignature> {
+    fn reach_quorum(&mut self, quorum: usize) {
         while self.votes.verified.len() < quorum {
             if self.votes.count_votes() < quorum {
-                return None;
+                return;
             }
             match quorum.saturating_sub(self.votes.verified.len() + self.votes.pending.len()) {
-                0 => self.check_pending(),
+                0 => self.check_pending(Some(quorum)),
                 missing_count => {
                     let suspects = self.votes.suspects.drain(..missing_count).collect();
                     self.check_votes(suspects, &Self::check_proofs);
                 }
             }
         }
-        self.combine_shares(quorum)
+        if self.combined.is_none() {
+            self.work.pairings += 1;
+            self.combined = self.interpolate(quorum, &[]).and_then(|points| {
+                (self.keys.certificate_key).confirm_result(&self.statement, points)
+            });
+        }
     }
 
-    fn check_pending(&mut self) {
-        let pending = mem::take(&mut self.votes.pending);
-        let replacement = self.keys.replaced_share_check.as_deref();
-        self.check_votes(
-            pending,
-            replacement.unwrap_or(&Self::check_batch_then_proofs),
-        );
+    fn check_pending(&mut self, quorum: Option<usize>) {
+        let mut votes = mem::take(&mut self.votes.pending);
+        if let Some(check_shares) = self.keys.replaced_share_check.as_deref() {
+            return self.check_votes(votes, check_shares);
+        }
+        if !self.votes.has_failed_batch && votes.len() >= self.keys.min_batch_size {
+            if self.is_audit {
+                votes = self.check_identities(votes);
+            }
+            if votes.is_empty() || self.check_batch_and_combine(&votes, quorum) {
+                return (self.votes.verified).extend(votes.into_iter().map(VerifiedShare));
+            }
+            self.votes.has_failed_batch = true;
+        }
+        self.check_votes(votes, &Self::check_proofs);
+    }
+
+    /// Returns whether the shares of all `votes` are valid. If they complete `quorum`, the same
+    /// equation checks their interpolation, which is discarded unless it passes.
+    fn check_batch_and_combine(&mut self, votes: &[Vote], quorum: Option<usize>) -> bool {
+        let decode_vote = |vote: &Vote| {
+            let is_member = usize::from(vote.signer) < self.keys.members.len();
+            is_member.then(|| Candidate::decode(vote.clone(), &self.statement).ok())?
+        };
+        let Some(candidates) = votes.iter().map(decode_vote).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let result = quorum.and_then(|quorum| self.interpolate(quorum, &candidates));
+        let weights = self.draw_weights(&candidates);
+        let is_valid = self.check_batch(&candidates, &weights, result.as_ref());
+        self.combined = result.filter(|_| is_valid).map(|points| points.encode());
+        is_valid
     }
 
     fn check_votes(&mut self, votes: Vec<Vote>, check_shares: &dyn ShareCheckFn<C>) {
@@ -226,46 +268,58 @@ impl<'a, C: Curve> JobRun<'a, C> {
         votes
     }
 
-    fn check_batch_then_proofs(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
-        if !run.votes.has_failed_batch && candidates.len() >= run.keys.min_batch_size {
-            if run.check_random_batch(candidates) {
-                return vec![true; candidates.len()];
-            }
-            run.votes.has_failed_batch = true;
-        }
-        Self::check_proofs(run, candidates)
-    }
-
     pub fn check_proofs(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
         run.work.proofs += candidates.len();
         verify_proofs(run.keys, &run.statement, candidates)
     }
 
-    pub fn check_random_batch(&mut self, candidates: &[Candidate<C>]) -> bool {
-        let weights = self.random.draw_weights::<C>(candidates.len());
-        let seed_weight = self.random.draw_weight::<C>();
-        self.check_weighted_batch(candidates, &weights, seed_weight)
+    /// The weights depend on the shares too, so that leaked entropy is not enough to fit offsets.
+    pub fn draw_weights(&mut self, candidates: &[Candidate<C>]) -> BatchWeights {
+        let shares = candidates.iter().map(|candidate| &candidate.source.shares);
+        let parts = shares.flat_map(|shares| [&shares.vote.0, get_seed_bytes(&shares.seed)]);
+        self.random.absorb::<C>(&Vec::from_iter(parts));
+        BatchWeights {
+            votes: (self.random).draw_weights::<C>(candidates.len(), BATCH_WEIGHT_BITS),
+            seed: self.random.draw_weight::<C>(BATCH_WEIGHT_BITS),
+        }
     }
 
-    pub fn check_weighted_batch(
+    pub fn check_batch(
         &mut self,
         candidates: &[Candidate<C>],
-        weights: &[Weight],
-        seed_weight: Weight,
+        weights: &BatchWeights,
+        result: Option<&SignaturePoints<C>>,
     ) -> bool {
         self.work.batches += 1;
         self.work.pairings += 1;
+        self.work.batched_keys += candidates.len();
         self.work.batched_shares += candidates.len() * self.count_shares_per_vote();
-        check_batch(self.keys, &self.statement, candidates, weights, seed_weight)
+        check_batch(self.keys, &self.statement, candidates, weights, result)
     }
 
-    fn combine_shares(&mut self, quorum: usize) -> Option<CombinedSignature> {
+    /// Interpolates the first `quorum` of the verified votes and `candidates`, if there are that
+    /// many. The result lies in G1, whatever torsion the shares carry.
+    fn interpolate(
+        &mut self,
+        quorum: usize,
+        candidates: &[Candidate<C>],
+    ) -> Option<SignaturePoints<C>> {
+        let verified: Vec<_> = (self.votes.verified.iter().take(quorum))
+            .map(|share| Candidate::decode(share.0.clone(), &self.statement).ok())
+            .collect::<Option<_>>()?;
+        let votes = verified.iter().chain(candidates).take(quorum);
+        let signers: Vec<_> = votes.clone().map(|vote| vote.source.signer).collect();
+        if signers.len() < quorum {
+            return None;
+        }
         self.work.interpolations += self.count_shares_per_vote();
-        self.work.pairings += 1;
-        let points = interpolate(self.keys, &self.votes.verified[..quorum])?;
-        self.keys
-            .certificate_key
-            .confirm_result(&self.statement, points)
+        let coefficients = self.keys.interpolator.compute_coefficients(&signers)?;
+        let sum_shares = |shares: Vec<_>| C::sum_scaled(&shares, &coefficients);
+        let seeds: Option<Vec<_>> = votes.clone().map(|vote| vote.seed).collect();
+        Some(SignaturePoints {
+            vote: sum_shares(votes.map(|vote| vote.vote).collect()),
+            seed: seeds.map(sum_shares),
+        })
     }
 
     fn count_shares_per_vote(&self) -> usize {
@@ -279,23 +333,4 @@ impl<'a, C: Curve> JobRun<'a, C> {
             reason,
         });
     }
-}
-
-/// Returns the vote and seed signatures, which lie in G1 whatever torsion the shares carry.
-fn interpolate<C: Curve>(keys: &KeySet<C>, shares: &[VerifiedShare]) -> Option<SignaturePoints<C>> {
-    let signers: Vec<_> = shares.iter().map(|share| share.0.signer).collect();
-    let coefficients = keys.interpolator.compute_coefficients(&signers)?;
-    let votes: Option<Vec<_>> = shares
-        .iter()
-        .map(|share| C::decode_share(&share.0.shares.vote))
-        .collect();
-    let seeds: Option<Vec<_>> = shares
-        .iter()
-        .map(|share| C::decode_share(share.0.shares.seed.as_ref()?))
-        .collect();
-    let sum = |points: Vec<_>| C::sum_scaled(&points, &coefficients);
-    Some(SignaturePoints {
-        vote: sum(votes?),
-        seed: seeds.map(sum),
-    })
 }

@@ -63,16 +63,24 @@ impl RandomStream {
         C::hash_parts(&[&self.entropy, &self.counter.to_be_bytes()]).0
     }
 
-    /// Draws a nonzero weight.
-    pub fn draw_weight<C: Curve>(&mut self) -> Weight {
-        match Weight::from_digest(&Digest(self.draw_bytes::<C>())) {
-            Weight { low: 0, high: 0 } => Weight::ONE,
-            weight => weight,
+    /// Makes every later value depend on `parts`.
+    pub fn absorb<C: Curve>(&mut self, parts: &[&[u8]]) {
+        self.entropy = C::hash_parts(&[&self.draw_bytes::<C>(), &C::hash_parts(parts).0]).0;
+    }
+
+    /// Draws one of the nonzero weights of `bit_count` bits, which is even and at most 128.
+    pub fn draw_weight<C: Curve>(&mut self, bit_count: u32) -> Weight {
+        let Weight { low, high } = Weight::from_digest(&Digest(self.draw_bytes::<C>()));
+        match [low, high].map(|half| half >> (i64::BITS - bit_count / 2)) {
+            [0, 0] => Weight::ONE,
+            [low, high] => Weight { low, high },
         }
     }
 
-    pub fn draw_weights<C: Curve>(&mut self, count: usize) -> Vec<Weight> {
-        (0..count).map(|_| self.draw_weight::<C>()).collect()
+    pub fn draw_weights<C: Curve>(&mut self, count: usize, bit_count: u32) -> Vec<Weight> {
+        (0..count)
+            .map(|_| self.draw_weight::<C>(bit_count))
+            .collect()
     }
 }
 

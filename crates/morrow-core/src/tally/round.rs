@@ -154,7 +154,7 @@ impl Round {
         outcome: ShareOutcome,
     ) -> Option<RoundProgress> {
         self.job_count = self.job_count.saturating_sub(1);
-        if let Some(started_at) = self.combining_since.take() {
+        if let Some(started_at) = self.combining_since.take_if(|_| !outcome.is_late()) {
             context.record_share_job(started_at);
         }
         let (_, collector) = self

@@ -37,8 +37,8 @@ pub struct Commitment<'a> {
 }
 
 pub trait Engine: PairingLoops {
-    /// Returns `Σ scalars[i] * points[i]`; each half of a scalar fits in `bit_count` signed bits.
-    fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split], bit_count: u32) -> blst_p1;
+    /// Returns `Σ scalars[i] * points[i]`.
+    fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split]) -> blst_p1;
     fn build_key_table(&self, keys: &[blst_p2]) -> OpaqueTable;
     fn sum_keys(&self, table: &OpaqueTable, signers: &[u16], weights: &[Weight]) -> blst_p2;
     fn build_base_table(&self, base: blst_p1) -> OpaqueTable;
@@ -71,7 +71,7 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
             return Selection {
                 engine,
                 name: "avx512-ifma",
-                min_batch_size: 40,
+                min_batch_size: 20,
                 prefers_buckets: false,
             };
         }
@@ -81,20 +81,20 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
     Selection {
         engine: &Portable,
         name: "portable",
-        min_batch_size: 10,
+        min_batch_size: 8,
         prefers_buckets: true,
     }
 }
 
 impl<B: Backend<blst_p1> + Backend<blst_p2> + PairingLoops> Engine for B {
-    fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split], bit_count: u32) -> blst_p1 {
+    fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split]) -> blst_p1 {
         let table = Table::new::<blst_p1>(*self, points, SHARE_WINDOW_BITS);
         let terms: Vec<_> = scalars
             .iter()
             .enumerate()
             .map(|(index, &scalar)| table.get_term(index, scalar))
             .collect();
-        sum_terms::<blst_p1, _>(*self, &terms, bit_count)
+        sum_terms::<blst_p1, _>(*self, &terms)
     }
 
     fn build_key_table(&self, keys: &[blst_p2]) -> OpaqueTable {
@@ -110,7 +110,7 @@ impl<B: Backend<blst_p1> + Backend<blst_p2> + PairingLoops> Engine for B {
         let terms: Vec<_> = (signers.iter().zip(weights))
             .map(|(&signer, &weight)| table.get_term(signer.into(), weight.into()))
             .collect();
-        sum_terms::<blst_p2, _>(*self, &terms, 64)
+        sum_terms::<blst_p2, _>(*self, &terms)
     }
 
     /// Tabulates `base` and `2^64 base`, so that a response needs only a challenge's 64 doublings.
@@ -138,6 +138,6 @@ impl<B: Backend<blst_p1> + Backend<blst_p2> + PairingLoops> Engine for B {
             columns[1].push(base.get_term(1, top));
             columns[2].push(point_table.get_term(index, commitment.challenge.into()));
         }
-        sum_rows::<blst_p1, _, 3>(*self, columns.each_ref().map(Vec::as_slice), 64)
+        sum_rows::<blst_p1, _, 3>(*self, columns.each_ref().map(Vec::as_slice))
     }
 }

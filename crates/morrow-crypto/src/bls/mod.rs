@@ -59,19 +59,15 @@ impl<const ALLOW_IFMA: bool> Bls12<ALLOW_IFMA> {
         select_engine(ALLOW_IFMA).engine
     }
 
-    fn sum_points(
-        points: &[UncheckedPoint],
-        scalars: impl Iterator<Item = Split>,
-        bit_count: u32,
-    ) -> G1 {
+    fn sum_points(points: &[UncheckedPoint], scalars: impl Iterator<Item = Split>) -> G1 {
         let points: Vec<_> = points.iter().map(|point| point.0).collect();
         let (scalars, selection) = (Vec::from_iter(scalars), select_engine(ALLOW_IFMA));
         let bucket_sum = selection
             .prefers_buckets
-            .then(|| sum_with_buckets(&points, &scalars, bit_count));
+            .then(|| sum_with_buckets(&points, &scalars));
         let sum = bucket_sum
             .flatten()
-            .unwrap_or_else(|| selection.engine.sum_points(&points, &scalars, bit_count));
+            .unwrap_or_else(|| selection.engine.sum_points(&points, &scalars));
         Subgroup(multiply_small(&sum, Self::COFACTOR))
     }
 }
@@ -117,7 +113,7 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     }
 
     fn apply_weight(point: G1, weight: Weight) -> G1 {
-        Subgroup(Portable.sum_points(&[point.0.to_affine()], &[weight.into()], 64))
+        Subgroup(Portable.sum_points(&[point.0.to_affine()], &[weight.into()]))
     }
 
     fn encode_share(share: G1) -> ShareBytes {
@@ -129,14 +125,13 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     }
 
     fn sum_weighted(points: &[UncheckedPoint], weights: &[Weight]) -> G1 {
-        Self::sum_points(points, weights.iter().map(|&weight| weight.into()), 64)
+        Self::sum_points(points, weights.iter().map(|&weight| weight.into()))
     }
 
     fn sum_scaled(points: &[UncheckedPoint], scalars: &[Scalar]) -> G1 {
         Self::sum_points(
             points,
             scalars.iter().map(|&scalar| Split::from_scalar(scalar)),
-            128,
         )
     }
 

@@ -91,14 +91,13 @@ impl<'a, E> Term<'a, E> {
     }
 }
 
-/// Straus's method over scalars whose halves fit in `bit_count` signed bits.
-/// The terms of one column have the same window, and go to `add_column` together.
+/// Straus's method. The terms of one column have the same window, and go to `add_column` together.
 fn accumulate<P: CurvePoint, B: Backend<P>>(
     backend: B,
     columns: &[&[Term<B::Entry>]],
-    bit_count: u32,
     add_column: impl Fn(B, &mut B::Vector, &[Addend<B::Entry>]),
 ) -> Vec<P> {
+    let bit_count = Split::count_bits(columns.iter().copied().flatten().map(|term| term.scalar));
     let mut sum = backend.get_identity();
     let mut addends = Vec::new();
     let is_due = |column: &[Term<_>], bit: u32| {
@@ -137,12 +136,8 @@ fn accumulate<P: CurvePoint, B: Backend<P>>(
 }
 
 /// Returns the sum of `terms`, which have the same window.
-pub fn sum_terms<P: CurvePoint, B: Backend<P>>(
-    backend: B,
-    terms: &[Term<B::Entry>],
-    bit_count: u32,
-) -> P {
-    let lanes = accumulate(backend, &[terms], bit_count, B::add_all);
+pub fn sum_terms<P: CurvePoint, B: Backend<P>>(backend: B, terms: &[Term<B::Entry>]) -> P {
+    let lanes = accumulate(backend, &[terms], B::add_all);
     lanes.iter().fold(P::default(), |sum, lane| sum.add(lane))
 }
 
@@ -150,7 +145,6 @@ pub fn sum_terms<P: CurvePoint, B: Backend<P>>(
 pub fn sum_rows<P: CurvePoint, B: Backend<P>, const N: usize>(
     backend: B,
     columns: [&[Term<B::Entry>]; N],
-    bit_count: u32,
 ) -> Vec<P> {
     let row_count = columns[0].len();
     let mut sums = Vec::with_capacity(row_count);
@@ -159,7 +153,6 @@ pub fn sum_rows<P: CurvePoint, B: Backend<P>, const N: usize>(
         let lanes = accumulate(
             backend,
             &columns.map(|column| &column[rows.clone()]),
-            bit_count,
             B::add_lanes,
         );
         sums.extend(&lanes[..rows.len()]);

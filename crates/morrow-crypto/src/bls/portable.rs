@@ -16,14 +16,11 @@ const MIN_BUCKET_POINT_COUNT: usize = 32;
 
 /// Returns `Σ scalars[i] * points[i]` through the bucket method of `blst`, which is exact on the
 /// whole curve and here a quarter faster than tables, or `None` if there are too few points.
-pub fn sum_with_buckets(
-    points: &[blst_p1_affine],
-    scalars: &[Split],
-    bit_count: u32,
-) -> Option<blst_p1> {
+pub fn sum_with_buckets(points: &[blst_p1_affine], scalars: &[Split]) -> Option<blst_p1> {
     if points.len() < MIN_BUCKET_POINT_COUNT {
         return None;
     }
+    let bit_count = Split::count_bits(scalars.iter().copied());
     let (mut signed_points, mut magnitudes) = (Vec::new(), Vec::new());
     for (point, scalar) in points.iter().zip(scalars) {
         let image = blst_p1::default()

@@ -226,7 +226,7 @@ impl Curve for Model {
     }
 
     fn convert_weight(weight: Weight) -> Scalar {
-        Scalar::reduce((weight.low ^ weight.high) as u64)
+        Scalar::reduce((weight.low ^ weight.high.rotate_left(32)) as u64)
     }
 
     fn apply_weight(point: Self::G1, weight: Weight) -> Self::G1 {

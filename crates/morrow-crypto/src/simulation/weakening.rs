@@ -2,6 +2,7 @@
 
 use crate::{
     Curve, KeySet,
+    batch::BatchWeights,
     curve::Weight,
     round::{Candidate, JobRun, ShareCheckFn},
 };
@@ -40,16 +41,24 @@ impl<C: Curve> KeySet<C> {
     }
 }
 
+impl<C: Curve> JobRun<'_, C> {
+    /// Runs the batch equation on the shares alone.
+    pub(crate) fn check_random_batch(&mut self, candidates: &[Candidate<C>]) -> bool {
+        let weights = self.draw_weights(candidates);
+        self.check_batch(candidates, &weights, None)
+    }
+}
+
 fn accept_all<C: Curve>(_: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
     vec![true; candidates.len()]
 }
 
 fn check_plain_sum<C: Curve>(run: &mut JobRun<C>, candidates: &[Candidate<C>]) -> Vec<bool> {
-    if run.check_weighted_batch(
-        candidates,
-        &vec![Weight::ONE; candidates.len()],
-        Weight::ONE,
-    ) {
+    let weights = BatchWeights {
+        votes: vec![Weight::ONE; candidates.len()],
+        seed: Weight::ONE,
+    };
+    if run.check_batch(candidates, &weights, None) {
         return vec![true; candidates.len()];
     }
     JobRun::check_proofs(run, candidates)

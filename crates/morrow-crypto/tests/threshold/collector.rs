@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use morrow_crypto::*;
 
-use crate::fixture::{ENTROPY, RoundResult, Validators, create_statement, test_back_ends};
+use crate::fixture::{
+    AUDIT_ENTROPY, ENTROPY, RoundResult, Validators, create_statement, test_back_ends,
+};
 
 test_back_ends!(honest_votes_certify_with_no_fallback);
 
@@ -22,10 +24,10 @@ fn honest_votes_certify_with_no_fallback<C: Curve>() {
         let job = collector.take_job(ENTROPY);
         result.run_job(&validators.keys, &mut collector, job);
         let expected_work = ShareWork {
-            batched_identities: vote_count.into(),
+            batched_keys: vote_count.into(),
             batches: 1,
             batched_shares: 2 * usize::from(vote_count),
-            pairings: 2,
+            pairings: 1,
             interpolations: 2,
             ..ShareWork::default()
         };
@@ -93,10 +95,7 @@ fn suspects_are_not_checked_if_the_quorum_does_not_need_them() {
     scenario.add_votes(0..3, 1, true);
     scenario.add_votes(3..10, 0, false);
     let work = scenario.run_next_job();
-    assert_eq!(
-        (work.batches, work.proofs, work.batched_identities),
-        (1, 0, 7)
-    );
+    assert_eq!((work.batches, work.proofs, work.batched_keys), (1, 0, 7));
     assert!(scenario.result.combined.is_some() && !scenario.collector.has_late_job());
 }
 
@@ -160,7 +159,7 @@ fn votes_verified_by_a_late_job_still_count() {
     scenario.add_votes(0..7, 0, false);
     assert_eq!(scenario.run_late_job().interpolations, 0);
     let work = scenario.run_next_job();
-    assert_eq!((work.batched_identities, work.interpolations), (0, 2));
+    assert_eq!((work.batches, work.proofs, work.interpolations), (0, 0, 2));
     assert!(scenario.result.combined.is_some());
 }
 
@@ -178,4 +177,50 @@ fn valid_shares_under_an_invalid_identity_signature_do_not_count() {
             .reason,
         RejectReason::InvalidIdentity
     );
+}
+
+#[test]
+fn an_audit_or_a_failed_batch_finds_an_invalid_identity_signature() {
+    let (validators, statement) = (Validators::<Bls>::new(100), create_statement());
+    let mut votes = validators.sign_all(&statement);
+    for signer in [4, 90] {
+        votes[signer].identity.0[0] ^= 1;
+    }
+    validators.assert_defended(&statement, &votes, &[]);
+
+    let audited = validators.run_round_with_entropy(&statement, &votes, AUDIT_ENTROPY);
+    assert_eq!(audited.list_offenders(), [4, 90]);
+    assert_eq!(
+        audited.combined,
+        Some(validators.sign_as_dealer(&statement))
+    );
+    validators.assert_provable(&statement, &audited);
+
+    votes[5] = validators.signers[5].sign_garbage(&statement, 0);
+    validators.assert_defended(&statement, &votes, &[4, 5, 90]);
+}
+
+#[test]
+fn a_suspect_with_an_invalid_identity_signature_does_not_count() {
+    let mut scenario = Scenario::new();
+    let mut shares = scenario.validators.signers[0].sign(&create_statement());
+    shares.identity.0[0] ^= 1;
+    scenario.collector.add(0, Arc::new(shares), true);
+    scenario.add_votes(1..7, 0, false);
+    scenario.run_next_job();
+    assert_eq!(
+        (scenario.result.combined, scenario.result.list_offenders()),
+        (None, vec![0])
+    );
+}
+
+#[test]
+fn an_outcome_tells_whether_its_job_was_late() {
+    let mut scenario = Scenario::new();
+    scenario.add_votes(0..7, 0, false);
+    let job = scenario.collector.take_job(ENTROPY).unwrap();
+    scenario.add_votes(7..10, 0, false);
+    let late_job = scenario.collector.take_late_job(ENTROPY).unwrap();
+    let is_late = |job| scenario.validators.keys.check_shares(job).is_late();
+    assert_eq!([job, late_job].map(is_late), [false, true]);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use morrow_crypto::*;
 use proptest::{collection::vec, prelude::*, test_runner::TestRunner};
 
-use crate::fixture::{RoundResult, Validators, create_statement};
+use crate::fixture::{AUDIT_ENTROPY, RoundResult, Validators, create_statement};
 
 const VALIDATOR_COUNT: usize = 150;
 
@@ -15,8 +15,9 @@ enum Fault {
     Offsets(i64, i64),
     Garbage,
     Undecodable,
+    /// Valid shares: a passing batch sees the fault only in an audit.
     BadIdentity,
-    /// Valid shares: the one fault that a passing batch does not see.
+    /// Valid shares: a passing batch does not see the fault.
     BadProof,
 }
 
@@ -101,12 +102,19 @@ fn run_case<C: Curve>(
     statement: &Statement,
     votes: &[SignedShares],
     case: &Case,
+    is_audit: bool,
 ) -> RoundResult {
     let (mut collector, mut result) = (
         ShareCollector::new(statement.clone(), validators.quorum),
         RoundResult::default(),
     );
-    let mut entropies = (0u32..).map(|index| hash_parts(&[&case.entropy, &index.to_be_bytes()]).0);
+    let mut entropies = (0u32..).map(|index| {
+        let mut entropy = hash_parts(&[&case.entropy, &index.to_be_bytes()]).0;
+        if is_audit {
+            entropy[0] = AUDIT_ENTROPY[0];
+        }
+        entropy
+    });
     let mut running_jobs = Vec::new();
     for (&signer, &(completes_job, starts_late_job)) in case.arrivals.iter().zip(&case.timings) {
         let is_suspect = case.hostile[..case.suspect_count].contains(&signer);
@@ -166,25 +174,31 @@ fn check_cases<C: Curve>(case_count: u32) {
                 fault,
             );
         }
-        let result = run_case(&validators, statement, &votes, &case);
-        prop_assert_eq!(result.combined, Some(validators.sign_as_dealer(statement)));
-        let offenders = result.list_offenders();
-        prop_assert!(offenders.is_sorted_by(|left, right| left < right));
-        prop_assert!(
-            offenders
+        for is_audit in [true, false] {
+            let result = run_case(&validators, statement, &votes, &case, is_audit);
+            prop_assert_eq!(result.combined, Some(validators.sign_as_dealer(statement)));
+            let offenders = result.list_offenders();
+            prop_assert!(offenders.is_sorted_by(|left, right| left < right));
+            prop_assert!(
+                offenders
+                    .iter()
+                    .all(|signer| case.hostile[..case.faults.len()].contains(signer))
+            );
+            for (signer, fault) in case
+                .hostile
                 .iter()
-                .all(|signer| case.hostile[..case.faults.len()].contains(signer))
-        );
-        for (signer, fault) in case
-            .hostile
-            .iter()
-            .zip(&case.faults)
-            .skip(case.suspect_count)
-        {
-            prop_assert!(offenders.contains(signer) || matches!(fault, Fault::BadProof));
+                .zip(&case.faults)
+                .skip(case.suspect_count)
+            {
+                let may_pass = matches!(
+                    (fault, is_audit),
+                    (Fault::BadProof, _) | (Fault::BadIdentity, false)
+                );
+                prop_assert!(offenders.contains(signer) || may_pass);
+            }
+            prop_assert!(result.sum_work(|work| work.proofs) <= VALIDATOR_COUNT);
+            validators.assert_provable(statement, &result);
         }
-        prop_assert!(result.sum_work(|work| work.proofs) <= VALIDATOR_COUNT);
-        validators.assert_provable(statement, &result);
         Ok(())
     });
     outcome.unwrap();

@@ -1,10 +1,12 @@
 //! Hostile shares. Each attack first succeeds against the naive check, where one exists.
 
-use bls12_381::{G1Projective, Scalar as OracleScalar};
+use std::sync::Arc;
+
+use bls12_381::G1Projective;
 use morrow_crypto::*;
 
 use crate::{
-    fixture::{Validators, create_statement, test_back_ends},
+    fixture::{RoundResult, Validators, create_statement, test_back_ends},
     oracle::{self, TORSION_ORDERS, create_torsion, decode_share, encode_share},
 };
 
@@ -79,24 +81,57 @@ fn offsets_scaled_by_lagrange_coefficients<C: Curve>() {
     assert!(naive.rejected.is_empty());
 }
 
-/// Derives the batch weight of the vote at `position` from leaked entropy.
-fn predict_weight<C: Curve>(entropy: [u8; 32], position: u64) -> OracleScalar {
-    let digest = hash_parts(&[&entropy, &(position + 2).to_be_bytes()]);
-    oracle::decode_scalar(C::convert_weight(Weight::from_digest(&digest)).to_bytes())
+/// Derives the batch weight of `votes[position]` from leaked entropy.
+fn predict_weight(entropy: [u8; 32], votes: &[SignedShares], position: u64) -> Weight {
+    let shares = votes
+        .iter()
+        .flat_map(|vote| [vote.vote.0, vote.seed.unwrap().0]);
+    let first_draw = hash_parts(&[&entropy, &1u64.to_be_bytes()]);
+    let key = hash_parts(&[
+        &first_draw.0,
+        &hash_parts(&[&Vec::from_iter(shares).concat()]).0,
+    ]);
+    let Weight { low, high } =
+        Weight::from_digest(&hash_parts(&[&key.0, &(position + 2).to_be_bytes()]));
+    Weight {
+        low: low >> 24,
+        high: high >> 24,
+    }
 }
 
 fn offsets_fitted_to_known_weights<C: Curve>() {
     let (validators, statement) = (Validators::<C>::new(BATCHED_COUNT), create_statement());
     let leaked_entropy = [9; 32];
-    let get_offset =
-        |position| G1Projective::generator() * predict_weight::<C>(leaked_entropy, position);
-    let mut votes = validators.sign_all(&statement);
-    votes[0] = add_to_vote(&validators, 0, get_offset(1));
-    votes[1] = add_to_vote(&validators, 1, -get_offset(0));
+    let honest = validators.sign_all(&statement);
+    let weights = [0, 1].map(|i| predict_weight(leaked_entropy, &honest[..validators.quorum], i));
+    let offsets = weights.map(|weight| {
+        G1Projective::generator() * oracle::decode_scalar(C::convert_weight(weight).to_bytes())
+    });
+    let mut votes = honest.clone();
+    votes[0] = add_to_vote(&validators, 0, offsets[1]);
+    votes[1] = add_to_vote(&validators, 1, -offsets[0]);
+    let sum_shares = |votes: &[SignedShares]| {
+        C::sum_weighted(
+            &[0, 1].map(|i| C::decode_share(&votes[i].vote).unwrap()),
+            &weights,
+        )
+    };
+    assert_eq!(sum_shares(&votes), sum_shares(&honest));
 
-    // The batch is fooled; the check of the result still withholds the wrong certificate.
+    // The offsets change the weights, so the fit is lost. Late votes have no result to check.
     let leaked = validators.run_round_with_entropy(&statement, &votes, leaked_entropy);
-    assert_eq!((leaked.list_offenders(), leaked.combined), (vec![], None));
+    assert_eq!(leaked.list_offenders(), [0, 1]);
+    assert_eq!(leaked.combined, Some(validators.sign_as_dealer(&statement)));
+    let mut collector = ShareCollector::new(statement.clone(), validators.quorum);
+    for (signer, shares) in (0..).zip(&votes[..validators.quorum]) {
+        collector.add(signer, Arc::new(shares.clone()), false);
+    }
+    let (job, mut late) = (
+        collector.take_late_job(leaked_entropy),
+        RoundResult::default(),
+    );
+    late.run_job(&validators.keys, &mut collector, job);
+    assert_eq!(late.list_offenders(), [0, 1]);
     validators.assert_defended(&statement, &votes, &[0, 1]);
 }
 

@@ -31,7 +31,8 @@ const SEQUENCED_TRANSFER_NS: u64 = 200;
 pub(crate) fn compute_cost(work: &Work, quorum: usize) -> Micros {
     let shares = &work.shares;
     let terms = [
-        (shares.batched_identities, BATCHED_SIGNATURE_NS + KEY_SUM_NS),
+        (shares.batched_identities, BATCHED_SIGNATURE_NS),
+        (shares.batched_keys, KEY_SUM_NS),
         (shares.single_identities, SINGLE_SIGNATURE_NS),
         (shares.batched_shares, BATCHED_SHARE_NS),
         (shares.proofs, PROOF_NS),
