@@ -45,15 +45,15 @@ fn list_library_steps() -> Vec<Step> {
         "decode: compressed, with subgroup checks",
         move || compressed.iter().filter_map(G1::from_bytes).count(),
     )];
-    for bit_count in [128, 255] {
+    for bit_count in [80, 255] {
         let (points, integers) = (points.clone(), integers.clone());
         steps.push(create_step(
             format!("G1 sum, {bit_count} bits: blst"),
             move || points.mult(&integers, bit_count),
         ));
     }
-    steps.push(create_step("G2 sum, 128 bits: blst", move || {
-        keys.mult(&integers, 128)
+    steps.push(create_step("G2 sum, 80 bits: blst", move || {
+        keys.mult(&integers, 80)
     }));
     steps
 }
@@ -73,6 +73,10 @@ fn list_steps<C: Curve<Scalar = Scalar>>(name: &str) -> Vec<Step> {
     let weights: Vec<_> = scalars
         .iter()
         .map(|scalar| Weight::from_digest(&hash_parts(&[&scalar.to_bytes()])))
+        .map(|Weight { low, high }| Weight {
+            low: low >> 24,
+            high: high >> 24,
+        })
         .collect();
     let table = C::build_key_table(&Vec::from_iter(
         scalars.iter().map(|&scalar| C::G2::generator() * scalar),
@@ -86,13 +90,13 @@ fn list_steps<C: Curve<Scalar = Scalar>>(name: &str) -> Vec<Step> {
     let (points, weights, scalars) = inputs;
     vec![
         create_step(format!("decode: uncompressed, {name}"), decode),
-        create_step(format!("G1 sum, 128 bits: {name}"), || {
+        create_step(format!("G1 sum, 80 bits: {name}"), || {
             C::sum_weighted(points, weights)
         }),
         create_step(format!("G1 sum, 255 bits: {name}"), || {
             C::sum_scaled(points, scalars)
         }),
-        create_step(format!("G2 sum, 128 bits: tables, {name}"), move || {
+        create_step(format!("G2 sum, 80 bits: tables, {name}"), move || {
             C::sum_keys(&table, &signers, weights)
         }),
         create_step(format!("pairing equation: {name}"), move || {

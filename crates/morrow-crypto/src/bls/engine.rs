@@ -7,6 +7,7 @@ use blst::{blst_p1, blst_p1_affine, blst_p2};
 use super::{
     Scalar,
     multiply::{Backend, Table, sum_rows, sum_terms},
+    naf::{self, NafBackend},
     native::{CurvePoint, PairingLoops},
     portable::Portable,
     split::Split,
@@ -55,8 +56,6 @@ pub struct Selection {
     pub name: &'static str,
     /// The vote count at which one batch equation costs as much as the proofs.
     pub min_batch_size: usize,
-    /// Whether the bucket method of `blst` beats `engine` on large G1 sums.
-    pub prefers_buckets: bool,
 }
 
 pub fn select_engine(allow_ifma: bool) -> Selection {
@@ -72,7 +71,6 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
                 engine,
                 name: "avx512-ifma",
                 min_batch_size: 20,
-                prefers_buckets: false,
             };
         }
     }
@@ -82,19 +80,12 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
         engine: &Portable,
         name: "portable",
         min_batch_size: 8,
-        prefers_buckets: true,
     }
 }
 
-impl<B: Backend<blst_p1> + Backend<blst_p2> + PairingLoops> Engine for B {
+impl<B: Backend<blst_p1> + Backend<blst_p2> + NafBackend + PairingLoops> Engine for B {
     fn sum_points(&self, points: &[blst_p1_affine], scalars: &[Split]) -> blst_p1 {
-        let table = Table::new::<blst_p1>(*self, points, SHARE_WINDOW_BITS);
-        let terms: Vec<_> = scalars
-            .iter()
-            .enumerate()
-            .map(|(index, &scalar)| table.get_term(index, scalar))
-            .collect();
-        sum_terms::<blst_p1, _>(*self, &terms)
+        naf::sum_points(*self, points, scalars)
     }
 
     fn build_key_table(&self, keys: &[blst_p2]) -> OpaqueTable {

@@ -5,6 +5,7 @@ mod group;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod multiply;
+mod naf;
 mod native;
 mod portable;
 mod split;
@@ -17,7 +18,7 @@ use self::{
     engine::{Commitment, Engine, OpaqueTable, select_engine},
     group::{Subgroup, multiply_small},
     native::{CurvePoint, Lines, PairingLoops},
-    portable::{Portable, sum_with_buckets},
+    portable::Portable,
     split::{EIGENVALUE, Split},
 };
 use crate::{
@@ -61,13 +62,7 @@ impl<const ALLOW_IFMA: bool> Bls12<ALLOW_IFMA> {
 
     fn sum_points(points: &[UncheckedPoint], scalars: impl Iterator<Item = Split>) -> G1 {
         let points: Vec<_> = points.iter().map(|point| point.0).collect();
-        let (scalars, selection) = (Vec::from_iter(scalars), select_engine(ALLOW_IFMA));
-        let bucket_sum = selection
-            .prefers_buckets
-            .then(|| sum_with_buckets(&points, &scalars));
-        let sum = bucket_sum
-            .flatten()
-            .unwrap_or_else(|| selection.engine.sum_points(&points, &scalars));
+        let sum = Self::get_engine().sum_points(&points, &Vec::from_iter(scalars));
         Subgroup(multiply_small(&sum, Self::COFACTOR))
     }
 }

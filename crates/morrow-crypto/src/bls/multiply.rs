@@ -1,4 +1,4 @@
-//! Variable-time multi-scalar multiplication, written once for every arithmetic back end.
+//! Variable-time multi-scalar multiplication with fixed windows, written once for every arithmetic back end.
 //!
 //! It uses only complete additions, doublings and the endomorphism. The result is therefore one
 //! well-defined curve point on every back end, also for inputs outside the subgroup.
@@ -137,7 +137,10 @@ fn accumulate<P: CurvePoint, B: Backend<P>>(
 
 /// Returns the sum of `terms`, which have the same window.
 pub fn sum_terms<P: CurvePoint, B: Backend<P>>(backend: B, terms: &[Term<B::Entry>]) -> P {
-    let lanes = accumulate(backend, &[terms], B::add_all);
+    sum_lanes(&accumulate(backend, &[terms], B::add_all))
+}
+
+pub fn sum_lanes<P: CurvePoint>(lanes: &[P]) -> P {
     lanes.iter().fold(P::default(), |sum, lane| sum.add(lane))
 }
 

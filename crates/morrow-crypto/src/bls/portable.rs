@@ -1,42 +1,15 @@
 //! The back end for every CPU: one lane of `blst` arithmetic over affine tables.
 
-use blst::{MultiPoint, blst_p1, blst_p1_affine};
+use blst::{blst_p1, blst_p1_affine};
 
 use super::{
     multiply::{Addend, Backend},
-    native::CurvePoint,
-    split::Split,
+    naf::NafBackend,
+    native::{CurvePoint, add_pairs, apply_affine_endomorphism},
 };
 
 #[derive(Clone, Copy)]
 pub struct Portable;
-
-/// Below 32 points `blst` leaves its bucket method for tables that small-order points corrupt.
-const MIN_BUCKET_POINT_COUNT: usize = 32;
-
-/// Returns `Σ scalars[i] * points[i]` through the bucket method of `blst`, which is exact on the
-/// whole curve and here a quarter faster than tables, or `None` if there are too few points.
-pub fn sum_with_buckets(points: &[blst_p1_affine], scalars: &[Split]) -> Option<blst_p1> {
-    if points.len() < MIN_BUCKET_POINT_COUNT {
-        return None;
-    }
-    let bit_count = Split::count_bits(scalars.iter().copied());
-    let (mut signed_points, mut magnitudes) = (Vec::new(), Vec::new());
-    for (point, scalar) in points.iter().zip(scalars) {
-        let image = blst_p1::default()
-            .add_affine(point)
-            .apply_endomorphism(false)
-            .to_affine();
-        for (entry, half) in [(point, scalar.low), (&image, scalar.high)] {
-            signed_points.push(apply_sign::<blst_p1>(&Addend {
-                entry,
-                is_negated: half < 0,
-            }));
-            magnitudes.extend(&half.unsigned_abs().to_le_bytes()[..bit_count as usize / 8]);
-        }
-    }
-    Some(signed_points.mult(&magnitudes, bit_count as usize))
-}
 
 fn apply_sign<P: CurvePoint>(addend: &Addend<P::Affine>) -> P::Affine {
     if addend.is_negated {
@@ -91,5 +64,62 @@ impl<P: CurvePoint> Backend<P> for Portable {
 
     fn extract_lanes(self, vector: &P) -> Vec<P> {
         vec![*vector]
+    }
+}
+
+impl NafBackend for Portable {
+    type Multiple = blst_p1_affine;
+
+    fn compute_odd_multiples(self, points: &[blst_p1_affine], count: usize) -> Vec<blst_p1_affine> {
+        let row_length = 2 * count;
+        let mut table = Vec::with_capacity(points.len() * row_length);
+        for point in points {
+            table.extend(std::iter::repeat_n(point, row_length));
+        }
+        // Column `count` holds twice the point until the images replace it.
+        let starts = (0..table.len()).step_by(row_length);
+        add_pairs(
+            &mut table,
+            starts.clone().map(|start| (start + count, start)),
+        );
+        for column in 1..count {
+            for row in table.chunks_mut(row_length) {
+                row[column] = row[column - 1];
+            }
+            add_pairs(
+                &mut table,
+                starts.clone().map(|start| (start + column, start + count)),
+            );
+        }
+        for row in table.chunks_mut(row_length) {
+            for column in 0..count {
+                row[count + column] = apply_affine_endomorphism(&row[column]);
+            }
+        }
+        table
+    }
+
+    /// Halves the addends of all bits together, so that each level needs one inversion.
+    fn sum_by_bit(self, addends: &[Vec<Addend<blst_p1_affine>>]) -> blst_p1 {
+        let mut points = Vec::with_capacity(addends.iter().map(Vec::len).sum());
+        let mut ranges = Vec::with_capacity(addends.len());
+        for group in addends {
+            ranges.push(points.len()..points.len() + group.len());
+            points.extend(group.iter().map(apply_sign::<blst_p1>));
+        }
+        while ranges.iter().any(|range| range.len() > 1) {
+            let pairs = (ranges.iter())
+                .flat_map(|range| range.clone().zip(range.clone().rev()).take(range.len() / 2));
+            add_pairs(&mut points, pairs);
+            for range in &mut ranges {
+                range.end -= range.len() / 2;
+            }
+        }
+        ranges
+            .into_iter()
+            .rev()
+            .fold(blst_p1::default(), |sum, range| {
+                (points[range].iter()).fold(sum.double(), |sum, point| sum.add_affine(point))
+            })
     }
 }

@@ -46,13 +46,13 @@ impl Split {
         }
     }
 
-    /// Returns the least multiple of 8 bits in which each half of `scalars` fits with its sign.
+    /// Returns the bit count in which each half of `scalars` fits with its sign.
     pub fn count_bits(scalars: impl IntoIterator<Item = Self>) -> u32 {
         let halves = scalars
             .into_iter()
             .flat_map(|scalar| [scalar.low, scalar.high]);
         let magnitudes = halves.fold(0, |union, half| union | (half ^ half >> 127));
-        (i128::BITS + 1 - magnitudes.leading_zeros()).next_multiple_of(8)
+        i128::BITS + 1 - magnitudes.leading_zeros()
     }
 
     /// Returns `[a, b]` with 64-bit halves and `self = a + 2^64 b`.

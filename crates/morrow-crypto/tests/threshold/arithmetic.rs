@@ -41,6 +41,9 @@ fn create_points(count: usize) -> Vec<G1Projective> {
     points
 }
 
+/// Selects weights as short as those of a batch.
+const SHORT_SALT: usize = 5;
+
 fn create_weights(count: usize, salt: usize) -> Vec<Weight> {
     let extremes = [
         0,
@@ -62,6 +65,13 @@ fn create_weights(count: usize, salt: usize) -> Vec<Weight> {
             low: extremes[index % 9],
             high: extremes[(index + index / 9) % 9],
         },
+        SHORT_SALT => {
+            let Weight { low, high } = Weight::from_digest(&hash_parts(&[&index.to_be_bytes()]));
+            Weight {
+                low: low >> 24,
+                high: high >> 24,
+            }
+        }
         _ => Weight::from_digest(&hash_parts(&[&index.to_be_bytes(), &salt.to_be_bytes()])),
     });
     weights.collect()
@@ -120,7 +130,7 @@ fn share_sums_match<C: Curve>() {
         let points = &all_points[..count];
         let decoded = decode_points::<C>(points);
         let mut scalar_sets = vec![create_scalars::<C>(count)];
-        for weights in (0..3).map(|salt| create_weights(count, salt)) {
+        for weights in [0, 1, 2, SHORT_SALT].map(|salt| create_weights(count, salt)) {
             let scalars: Vec<_> = weights
                 .iter()
                 .map(|&weight| C::convert_weight(weight))
@@ -152,7 +162,7 @@ fn key_sums_match<C: Curve>() {
     let table = C::build_key_table(&keys);
     for count in [0, 1, 3, 8, 9, 49, 120] {
         let signers: Vec<_> = (0..count).map(|index| index * 7 % 120).collect();
-        for weights in (0..3).map(|salt| create_weights(count.into(), salt)) {
+        for weights in [0, 1, 2, SHORT_SALT].map(|salt| create_weights(count.into(), salt)) {
             let terms = signers
                 .iter()
                 .zip(&weights)

@@ -141,6 +141,48 @@ impl<const D: usize> Points<D> {
         }
     }
 
+    /// Fills the lanes with `points`, repeated if there are too few.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn import(points: &[Coordinates<D>]) -> Self {
+        Self(array::from_fn(|coordinate| {
+            Element(array::from_fn(|component| {
+                import_lanes(array::from_fn(|lane| {
+                    points[lane % points.len()][coordinate][component]
+                }))
+            }))
+        }))
+    }
+
+    /// Returns, for each of the projective `points` in turn, its first `count` odd multiples and
+    /// then the same with X times `cube_root`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn compute_odd_multiples(
+        points: &[Coordinates<D>],
+        count: usize,
+        cube_root: &Constant,
+    ) -> Vec<Entry<D>> {
+        let row_length = 2 * count;
+        let mut entries = vec![Entry::get_identity(); points.len() * row_length];
+        for (chunk, rows) in points
+            .chunks(LANE_COUNT)
+            .zip(entries.chunks_mut(LANE_COUNT * row_length))
+        {
+            let mut multiple = Self::import(chunk);
+            let mut double = multiple;
+            double.double();
+            for column in 0..count {
+                if column > 0 {
+                    multiple.add(&double, 0);
+                }
+                multiple.store_column(rows, row_length, column);
+                let mut image = multiple;
+                image.scale_x(cube_root);
+                image.store_column(rows, row_length, count + column);
+            }
+        }
+        entries
+    }
+
     /// Returns the multiples `0..row_length` of each of the projective `points` in turn.
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn compute_multiples(points: &[Coordinates<D>], row_length: usize) -> Vec<Entry<D>> {
@@ -150,13 +192,7 @@ impl<const D: usize> Points<D> {
             .chunks(LANE_COUNT)
             .zip(entries.chunks_mut(LANE_COUNT * row_length))
         {
-            let base = Self(array::from_fn(|coordinate| {
-                Element(array::from_fn(|component| {
-                    import_lanes(array::from_fn(|lane| {
-                        chunk[lane % chunk.len()][coordinate][component]
-                    }))
-                }))
-            }));
+            let base = Self::import(chunk);
             multiples.clear();
             multiples.extend([Self::get_identity(), base]);
             for factor in 2..row_length {

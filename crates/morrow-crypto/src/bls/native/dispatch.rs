@@ -14,7 +14,8 @@ use crate::bls::{
         pairing,
         point::{Coordinates, Entry, Points},
     },
-    multiply::{Addend, Backend},
+    multiply::{Addend, Backend, sum_lanes},
+    naf::NafBackend,
 };
 
 /// Exists only if the CPU supports AVX-512F and AVX-512 IFMA.
@@ -55,6 +56,31 @@ fn make_projective<const D: usize>(x: [blst_fp; D], y: [blst_fp; D]) -> Coordina
         [zero, one, zero]
     } else {
         [x, y, one]
+    }
+}
+
+impl NafBackend for Ifma {
+    type Multiple = Entry<1>;
+
+    fn compute_odd_multiples(self, points: &[blst_p1_affine], count: usize) -> Vec<Entry<1>> {
+        let points: Vec<_> = points
+            .iter()
+            .map(|point| make_projective([point.x], [point.y]))
+            .collect();
+        // SAFETY: `self` proves that the CPU has the features.
+        unsafe {
+            let cube_root = import_constant(blst_p1::get_cube_root(false));
+            Points::compute_odd_multiples(&points, count, &cube_root)
+        }
+    }
+
+    fn sum_by_bit(self, addends: &[Vec<Addend<Entry<1>>>]) -> blst_p1 {
+        let mut sum = Backend::<blst_p1>::get_identity(self);
+        for group in addends.iter().rev() {
+            Backend::<blst_p1>::double(self, &mut sum);
+            Backend::<blst_p1>::add_all(self, &mut sum, group);
+        }
+        sum_lanes(&Backend::<blst_p1>::extract_lanes(self, &sum))
     }
 }
 

@@ -2,12 +2,14 @@
 
 #![allow(unsafe_code)]
 
+mod affine;
 #[cfg(target_arch = "x86_64")]
 mod dispatch;
 mod pairing;
 mod point;
 mod scalar;
 
+pub use affine::{add_pairs, apply_affine_endomorphism};
 #[cfg(target_arch = "x86_64")]
 pub use dispatch::{Ifma, get_words};
 pub use pairing::{Lines, PairingLoops, compute_lines};
