@@ -5,7 +5,7 @@
 use morrow_crypto::{benchmark::measure_cpu_time, *};
 
 const SIGNATURE_COUNT: usize = 8192;
-const REPETITION_COUNT: usize = 15;
+const REPETITION_COUNT: usize = 9;
 const ACCOUNT_COUNT: f64 = 1e7;
 /// A transfer without a memo signs 150 bytes.
 const MESSAGE_LENGTH: usize = 150;
@@ -33,14 +33,21 @@ fn measure_batches(name: &str, get_account: fn(usize) -> usize, batch_sizes: &[u
         .collect();
     for &batch_size in batch_sizes {
         let items = &items[..SIGNATURE_COUNT.min(256 * batch_size) / batch_size * batch_size];
-        let verify_all = || {
-            for batch in items.chunks(batch_size) {
-                assert!(verify_signature_batch(batch, [1; 32]));
-            }
-        };
-        let times = (0..REPETITION_COUNT).map(|_| measure_cpu_time(verify_all).1);
-        let time_us = times.min().unwrap().as_secs_f64() * 1e6 / items.len() as f64;
-        println!("{name:<9}{batch_size:>5} per batch: {time_us:>6.2} µs per signature");
+        let [detected, portable] =
+            [Bls::verify_messages, PortableBls::verify_messages].map(|verify_batch| {
+                let verify_all = || {
+                    assert!(
+                        items
+                            .chunks(batch_size)
+                            .all(|batch| verify_batch(batch, [1; 32]))
+                    )
+                };
+                let times = (0..REPETITION_COUNT).map(|_| measure_cpu_time(verify_all).1);
+                times.min().unwrap().as_secs_f64() * 1e6 / items.len() as f64
+            });
+        println!(
+            "{name:<9}{batch_size:>5} per batch: {detected:>6.2} µs per signature, {portable:>6.2} without IFMA"
+        );
     }
 }
 

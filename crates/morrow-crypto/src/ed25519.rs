@@ -6,6 +6,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as vectorized;
 use commonware_parallel::Sequential;
+use ed25519_zebra::batch;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use zeroize::Zeroize;
 
@@ -60,42 +61,58 @@ pub struct SignedMessage<'a> {
     pub message: &'a [u8],
 }
 
-/// Checks one signature.
-pub fn verify_signature(item: &SignedMessage) -> bool {
-    if has_small_order(&item.key) {
-        return false;
-    }
-    match FramedMessage::parse(item) {
-        Some(framed) => framed
-            .key
-            .verify(framed.domain, framed.body, &framed.signature),
-        None => verify_unframed(item),
-    }
+/// The implementation that verifies signatures. Both give the same verdicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Library {
+    /// `commonware-cryptography-curve25519`, the faster one where it has a vector back end.
+    Commonware,
+    /// `ed25519-zebra`, which uses AVX2 where it can.
+    Zebra,
 }
 
-/// Returns whether [`verify_signature`] holds for every item, except with probability 2^-128.
-/// `entropy` must be fresh and secret.
-///
-/// Only messages that start with a one-byte length and a domain of that length are batched.
-pub fn verify_signature_batch(items: &[SignedMessage], entropy: [u8; 32]) -> bool {
-    if items.len() < MIN_BATCH_SIZE {
-        return items.iter().all(verify_signature);
+/// Below this count, single checks cost less than a batch.
+const MIN_BATCH_SIZE: usize = 5;
+
+impl Library {
+    pub fn select(allow_ifma: bool) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        let is_vectorized = allow_ifma && is_x86_feature_detected!("avx512ifma");
+        #[cfg(not(target_arch = "x86_64"))]
+        let is_vectorized = allow_ifma && cfg!(target_arch = "aarch64");
+        if is_vectorized {
+            Self::Commonware
+        } else {
+            Self::Zebra
+        }
     }
-    let mut batch = Vec::with_capacity(items.len());
-    for item in items {
-        if has_small_order(&item.key) {
+
+    pub fn verify_signature(self, item: &SignedMessage) -> bool {
+        !has_small_order(&item.key)
+            && match self.frame_message(item) {
+                Some(framed) => (framed.key).verify(framed.domain, framed.body, &framed.signature),
+                None => convert_item(item).verify_single().is_ok(),
+            }
+    }
+
+    pub fn verify_batch(self, items: &[SignedMessage], entropy: [u8; 32]) -> bool {
+        if items.len() < MIN_BATCH_SIZE {
+            return items.iter().all(|item| self.verify_signature(item));
+        }
+        if items.iter().any(|item| has_small_order(&item.key)) {
             return false;
         }
-        match FramedMessage::parse(item) {
-            Some(framed) => batch.push(framed),
-            None if verify_unframed(item) => {}
-            None => return false,
-        }
-    }
-    batch.is_empty()
-        || vectorized::VerifyingKey::verify_batch(
-            &mut ChaCha20Rng::from_seed(entropy),
-            &batch,
+        let mut random = ChaCha20Rng::from_seed(entropy);
+        let framed: Option<Vec<_>> = items.iter().map(|item| self.frame_message(item)).collect();
+        let Some(framed) = framed else {
+            let mut verifier = batch::Verifier::new();
+            for item in items {
+                verifier.queue(convert_item(item));
+            }
+            return verifier.verify(random).is_ok();
+        };
+        vectorized::VerifyingKey::verify_batch(
+            &mut random,
+            &framed,
             |_, framed| BatchEntry {
                 namespace: framed.domain,
                 message: framed.body,
@@ -104,10 +121,26 @@ pub fn verify_signature_batch(items: &[SignedMessage], entropy: [u8; 32]) -> boo
             },
             &Sequential,
         )
+    }
+
+    /// Returns `None` if `ed25519-zebra` has to verify `item`.
+    fn frame_message<'a>(self, item: &SignedMessage<'a>) -> Option<FramedMessage<'a>> {
+        (self == Self::Commonware).then(|| FramedMessage::parse(item))?
+    }
 }
 
-/// Below this count, single checks cost less than a batch.
-const MIN_BATCH_SIZE: usize = 5;
+/// Checks one signature.
+pub fn verify_signature(item: &SignedMessage) -> bool {
+    Library::select(true).verify_signature(item)
+}
+
+/// Returns whether [`verify_signature`] holds for every item, except with probability 2^-128.
+/// `entropy` must be fresh and secret.
+///
+/// It is fastest if each message starts with a one-byte length and a domain of that length.
+pub fn verify_signature_batch(items: &[SignedMessage], entropy: [u8; 32]) -> bool {
+    Library::select(true).verify_batch(items, entropy)
+}
 
 /// The vectorized library verifies only `varint(domain length) || domain || body`, so a message
 /// is split into the parts that the library joins into the same bytes.
@@ -134,11 +167,9 @@ impl<'a> FramedMessage<'a> {
     }
 }
 
-fn verify_unframed(item: &SignedMessage) -> bool {
+fn convert_item(item: &SignedMessage) -> batch::Item {
     let signature = ed25519_zebra::Signature::from_bytes(&item.signature.0);
-    ed25519_zebra::VerificationKey::try_from(item.key.0)
-        .and_then(|key| key.verify(&signature, item.message))
-        .is_ok()
+    (item.key.0.into(), signature, item.message).into()
 }
 
 /// Every encoding of the y coordinate of a point whose order divides 8: 0, 1, p - 1, the two

@@ -25,9 +25,15 @@ fn sign_message(seed: u8, message: &[u8]) -> SignedMessage<'_> {
     }
 }
 
-/// Asserts `expected` alone, and in `batch_count` batches of varying size, position and entropy.
 fn assert_verdict(item: SignedMessage, expected: bool, batch_count: usize) {
     assert_eq!(verify_signature(&item), expected, "{item:?}");
+    assert_library_verdict::<Bls>(item, expected, batch_count);
+    assert_library_verdict::<PortableBls>(item, expected, batch_count);
+}
+
+/// Asserts `expected` alone, and in `batch_count` batches of varying size, position and entropy.
+fn assert_library_verdict<C: Curve>(item: SignedMessage, expected: bool, batch_count: usize) {
+    assert_eq!(C::verify_message(&item), expected, "{item:?}");
     let others = [0, 1, 2].map(|seed| sign_message(seed, MESSAGES[0]));
     for index in 0..batch_count {
         let mut batch: Vec<_> = others
@@ -38,7 +44,7 @@ fn assert_verdict(item: SignedMessage, expected: bool, batch_count: usize) {
             .collect();
         batch.insert(index % (batch.len() + 1), item);
         assert_eq!(
-            verify_signature_batch(&batch, hash_parts(&[&index.to_be_bytes()]).0),
+            C::verify_messages(&batch, hash_parts(&[&index.to_be_bytes()]).0),
             expected,
             "{item:?}"
         );
@@ -211,7 +217,9 @@ fn offsetting_responses_fail_a_batch() {
         let response = Scalar::from_bytes_mod_order(*item.signature.0.last_chunk().unwrap());
         item.signature.0[32..].copy_from_slice((response + offset).as_bytes());
     }
-    assert!((0..50).all(|byte| !verify_signature_batch(&batch, [byte; 32])));
+    for verify_batch in [verify_signature_batch, PortableBls::verify_messages] {
+        assert!((0..50).all(|byte| !verify_batch(&batch, [byte; 32])));
+    }
 }
 
 proptest! {

@@ -24,6 +24,7 @@ use self::{
 use crate::{
     Curve, Digest, Field, ShareBytes, Signature, SignedMessage, SigningKey,
     curve::{Equation, Weight},
+    ed25519::Library,
 };
 
 /// The IETF ciphersuite of every threshold signature: minimal signature size, basic scheme.
@@ -88,11 +89,11 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     }
 
     fn verify_message(item: &SignedMessage) -> bool {
-        crate::verify_signature(item)
+        Library::select(ALLOW_IFMA).verify_signature(item)
     }
 
     fn verify_messages(items: &[SignedMessage], entropy: [u8; 32]) -> bool {
-        crate::verify_signature_batch(items, entropy)
+        Library::select(ALLOW_IFMA).verify_batch(items, entropy)
     }
 
     fn hash_parts(parts: &[&[u8]]) -> Digest {

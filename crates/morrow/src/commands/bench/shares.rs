@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Also time bisection, one pairing per signer, and proofs with no batch
     #[arg(long)]
     baselines: bool,
-    /// Run as on a CPU without AVX-512 IFMA (BLS only; Ed25519 keeps its own dispatch)
+    /// Run as on a CPU without AVX-512 IFMA
     #[arg(long)]
     portable: bool,
     /// Print one JSON object
