@@ -3,6 +3,7 @@
 pub mod connection;
 pub mod key_file;
 pub mod result;
+pub mod state_file;
 pub mod table;
 
 use anyhow::Context;

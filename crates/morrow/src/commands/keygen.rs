@@ -2,13 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_crypto::SigningKey;
 
 use crate::client::key_file::create_key_file;
+use crate::client::state_file::{StateFile, get_state_path};
 use crate::output::{print_json, print_line};
 
 /// Create an account's Ed25519 key and print its public key
+///
+/// It also creates FILE.state, in which `morrow submit` records the references that the key has paid.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key file to create, with mode 0600. An existing file is never overwritten
@@ -21,7 +24,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let key = SigningKey::from_seed(rand::random());
+    let state_path = get_state_path(&arguments.output);
+    ensure!(
+        !state_path.exists(),
+        "{} exists and belongs to another key; choose another --output",
+        state_path.display()
+    );
     create_key_file(&arguments.output, &key)?;
+    StateFile::create(&state_path, key.public_key())?;
     if arguments.json {
         return print_json(&serde_json::json!({ "public_key": key.public_key() }));
     }

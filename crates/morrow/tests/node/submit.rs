@@ -146,7 +146,7 @@ fn file_is_paid_once_across_kills_and_edits() {
     let network = TestNetwork::start(&[]);
     let key = generate_key(&network);
     network.write_file("payments.csv", format_payments(&key, ROW_COUNT));
-    let state_path = network.directory.path().join("payments.csv.state");
+    let state_path = network.directory.path().join("bank.key.state");
     for state_bytes in [1_000, 1_000_000, 2_000_000, 3_500_000] {
         let mut command = network.create_client_command(SUBMIT_FILE);
         let mut child = command.stdout(Stdio::null()).spawn().unwrap();
@@ -176,12 +176,61 @@ fn file_is_paid_once_across_kills_and_edits() {
     );
     for (edited, expected) in [
         (extended.replace(",7,EUR", ",8,EUR"), "other contents"),
-        (extended.replace("r7,", "7,"), "not in the file"),
+        (
+            extended.replace("r7,", "7,"),
+            "same contents as the earlier payment \"r7\"",
+        ),
     ] {
         network.write_file("payments.csv", edited);
         assert_failure(&network.run_client(SUBMIT_FILE), 1, expected);
     }
     assert_each_paid_once(&network, ROW_COUNT + 1);
+}
+
+#[test]
+fn copies_of_a_file_or_of_the_key_pay_nothing_again() {
+    let network = TestNetwork::start(&[]);
+    let payments = format_payments(&generate_key(&network), 3).replace("\nr", "\n00");
+    let directory = network.directory.path();
+    let copy_file = |from, to| std::fs::copy(directory.join(from), directory.join(to)).unwrap();
+    copy_file("bank.key", "lone.key");
+    copy_file("bank.key", "standby.key");
+    copy_file("bank.key.state", "standby.key.state");
+    network.write_file("payments.csv", &payments);
+    network.run_json(SUBMIT_FILE);
+
+    network.write_file("copy.csv", &payments);
+    let submit_copy = SUBMIT_FILE.replace("payments", "copy");
+    let rows = network.run_json(&submit_copy);
+    assert!(rows.len() == 3 && rows.iter().all(|row| row["is_recorded"] == true));
+    for (key_name, expected) in [("lone", "it is missing"), ("standby", "it is a copy")] {
+        let output = network.run_client(&submit_copy.replace("bank", key_name));
+        assert_failure(&output, 1, expected);
+    }
+    network.write_file("copy.csv", payments.replace("\n00", "\n"));
+    assert_failure(&network.run_client(&submit_copy), 1, "--allow-repeats");
+    assert_each_paid_once(&network, 3);
+
+    let rows = network.run_json(&format!("{submit_copy} --allow-repeats"));
+    assert!(rows.len() == 3 && rows.iter().all(|row| row["is_recorded"] == false));
+    network.write_file("copy.csv.state", "");
+    assert_failure(&network.run_client(&submit_copy), 1, "pass --state");
+}
+
+#[test]
+fn repeated_command_resumes_a_transfer_until_its_result_is_reported() {
+    let mut network = TestNetwork::initialize(&[]);
+    let key = generate_key(&network);
+    let submit =
+        format!("submit --directory . --key bank.key --receiver {key} --currency EUR --amount 1");
+    let output = network.run_client(&format!("{submit} --timeout 1 --json"));
+    assert_failure(&output, 1, "Run the same command again");
+    let id = parse_json_lines(&output.stdout).remove(0)["id"].take();
+
+    network.start_validators(0..4);
+    assert_eq!(network.run_json(&submit)[0]["id"], id);
+    assert_ne!(network.run_json(&submit)[0]["id"], id);
+    assert_eq!(network.read_ordered_transfers().len(), 2);
 }
 
 #[test]
@@ -213,6 +262,7 @@ fn rerun_after_an_outage_replaces_expired_ids() {
 fn bad_row_is_named_before_anything_is_sent() {
     let network = TestNetwork::initialize(&[]);
     let payments = format_payments(&generate_key(&network), 3);
+    let initial_state = network.read_file("bank.key.state");
     for (from, to, expected) in [
         (
             ",2,EUR",
@@ -234,6 +284,11 @@ fn bad_row_is_named_before_anything_is_sent() {
             "r1,",
             "line 4: reference \"r1\" appears more than once",
         ),
+        (
+            "r2,",
+            "1.23457E+11,",
+            "line 3: reference \"1.23457E+11\" is a number",
+        ),
         ("memo", "mmeo", "line 1: unknown column \"mmeo\""),
         (",", "|", "line 1: column reference is missing"),
         ("\nr2,", "\r\n\n\r\n,", "line 5: reference is empty"),
@@ -241,5 +296,5 @@ fn bad_row_is_named_before_anything_is_sent() {
         network.write_file("payments.csv", payments.replace(from, to));
         assert_failure(&network.run_client(SUBMIT_FILE), 1, expected);
     }
-    assert!(!network.directory.path().join("payments.csv.state").exists());
+    assert_eq!(network.read_file("bank.key.state"), initial_state);
 }

@@ -3,21 +3,19 @@
 //! A reference's id is synced to the state file before its transfer is sent. Signing is
 //! deterministic, so a rerun sends the same bytes. An id is replaced only once it has expired.
 
-use std::collections::HashMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use morrow_client::{Client, Outcome};
-use morrow_crypto::{Digest, PublicKey, SigningKey, hash_parts};
+use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Height, TransferId};
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::payment::Payment;
-use super::state::{Binding, LogPosition, StateFile};
 use super::{generate_id, log_stream_failure};
+use crate::client::state_file::{Binding, LogPosition, StateFile};
 use crate::output::{print_json, print_line};
 
 /// The rows whose ids share one sync.
@@ -56,15 +54,14 @@ pub async fn submit_payments(
     client: &Client,
     key: &SigningKey,
     payments: &[(String, Payment)],
-    state_path: &Path,
+    (state, bindings): (StateFile, Vec<Option<Binding>>),
     is_json: bool,
 ) -> Result<()> {
-    let (state, bindings) = StateFile::open(state_path, client.get_network().id, key.public_key())?;
     let mut batch = Batch {
         client,
         key,
         payments,
-        bindings: match_bindings(payments, bindings, state_path)?,
+        bindings,
         state,
         is_json,
         acknowledged_count: 0,
@@ -87,43 +84,6 @@ pub async fn submit_payments(
     }
     batch.submit_rows(&expired_rows).await?;
     batch.finish(recorded_count).await
-}
-
-fn compute_digest(id: &TransferId, payment: &Payment) -> Digest {
-    let (amount, currency) = (payment.amount.to_le_bytes(), payment.currency.to_string());
-    hash_parts(&[
-        id.as_bytes(),
-        &payment.receiver.0,
-        &amount,
-        currency.as_bytes(),
-        payment.memo.as_bytes(),
-    ])
-}
-
-/// Returns each row's binding, and refuses the edits to the file that could pay a row twice.
-fn match_bindings(
-    payments: &[(String, Payment)],
-    mut bindings: HashMap<String, Binding>,
-    state_path: &Path,
-) -> Result<Vec<Option<Binding>>> {
-    let state_path = state_path.display();
-    let mut matched = Vec::with_capacity(payments.len());
-    for (reference, payment) in payments {
-        let binding = bindings.remove(reference);
-        ensure!(
-            binding.is_none_or(|binding| binding.digest == compute_digest(&binding.id, payment)),
-            "reference {reference:?} was submitted with other contents, according to {state_path}; restore the row, and give a further payment a new reference"
-        );
-        matched.push(binding);
-    }
-    // A spreadsheet that turns 007 into 7 would otherwise make a paid row look new.
-    let has_new_row = matched.iter().any(Option::is_none);
-    if let Some(reference) = bindings.keys().min().filter(|_| has_new_row) {
-        anyhow::bail!(
-            "reference {reference:?} is in {state_path} but not in the file, which has new references; restore its row, or put different payments in a file with another name"
-        );
-    }
-    Ok(matched)
 }
 
 impl Batch<'_> {
@@ -175,7 +135,8 @@ impl Batch<'_> {
                     let ((reference, payment), id) = (&self.payments[row], generate_id());
                     let binding = Binding {
                         id,
-                        digest: compute_digest(&id, payment),
+                        digest: payment.compute_digest(&id),
+                        fingerprint: Some(payment.compute_fingerprint()),
                         ordered: None,
                     };
                     self.state.append(reference, &binding)?;

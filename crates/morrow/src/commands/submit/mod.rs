@@ -1,10 +1,11 @@
 //! `morrow submit`.
 
 mod batch;
+mod history;
 mod payment;
-mod state;
+mod pending;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,11 +13,13 @@ use morrow_client::{Client, ClientConfig, Outcome, get_unix_ms};
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Currency, MAX_MEMO_BYTES, TransferId};
 use payment::{Amount, Payment};
+use pending::PendingFile;
 
 use crate::client::connection::ConnectionArguments;
 use crate::client::key_file::read_key_file;
 use crate::client::result::{TransferResult, write_receipt_file};
 use crate::client::run_async;
+use crate::client::state_file::{StateOptions, get_state_path};
 use crate::output::UsageError;
 
 /// Limits how long a signed transfer waits to be sent, well within the lifetime of its id.
@@ -24,13 +27,16 @@ const MAX_PENDING_COUNT: usize = 50_000;
 
 /// Sign and submit one transfer or a CSV file of transfers, and wait for verified receipts
 ///
-/// Exits 0 only if every transfer is final and durable. After a timeout or an interruption, run it
-/// again with the same --id or the same --file: nothing is paid twice.
+/// Exits 0 only if every transfer is final and durable. After a timeout or an interruption, run
+/// the same command again: nothing is paid twice. A key pays each reference of a file only once.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The sender's key file, from `morrow keygen`
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// The key's record of its payments, from `morrow keygen` [default: KEY.state]
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
     /// Report a transfer as unknown after this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     timeout: Option<u32>,
@@ -50,15 +56,20 @@ pub struct Arguments {
         help_heading = "A file of transfers"
     )]
     file: Option<PathBuf>,
-    /// Where the ids of the file's transfers are kept between runs [default: FILE.state]
+    /// Use a missing or copied state file, which you confirm to lack no payment of this key
     #[arg(
         long,
-        value_name = "FILE",
-        requires = "file",
         conflicts_with = "TransferArguments",
         help_heading = "A file of transfers"
     )]
-    state: Option<PathBuf>,
+    adopt_state: bool,
+    /// Pay new references that have the receiver, amount, currency and memo of an earlier payment
+    #[arg(
+        long,
+        conflicts_with = "TransferArguments",
+        help_heading = "A file of transfers"
+    )]
+    allow_repeats: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -83,7 +94,7 @@ struct TransferArguments {
         hide_default_value = true
     )]
     memo: String,
-    /// The id of an earlier attempt at this transfer [default: a new version 7 UUID]
+    /// The id of an earlier attempt at this transfer [default: that of an unfinished run, or a new one]
     #[arg(long)]
     id: Option<TransferId>,
     /// Write the receipt, for `morrow verify`
@@ -101,28 +112,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .map(|seconds| Duration::from_secs(seconds.into())),
         max_pending_count: MAX_PENDING_COUNT,
     };
-    let Some(path) = &arguments.file else {
-        let payment = arguments.transfer.to_payment()?;
-        return run_async(1, async {
-            let client = arguments.connection.connect(config).await?;
-            submit_one(&client, &key, &payment, &arguments).await
-        });
-    };
-    let payments = payment::read_payments(path)?;
-    if arguments.state.is_none() && !path.symlink_metadata()?.is_file() {
-        bail!(UsageError(format!(
-            "{} is a pipe or a link, so --state is required",
-            path.display()
-        )));
+    match &arguments.file {
+        Some(path) => run_async(2, submit_file(path, &key, config, &arguments)),
+        None => run_async(1, submit_one(&key, config, &arguments)),
     }
-    let state_path = arguments
-        .state
-        .clone()
-        .unwrap_or_else(|| path.with_added_extension("state"));
-    run_async(2, async {
-        let client = arguments.connection.connect(config).await?;
-        batch::submit_payments(&client, &key, &payments, &state_path, arguments.json).await
-    })
+}
+
+impl Arguments {
+    fn get_state_path(&self) -> PathBuf {
+        (self.state.clone()).unwrap_or_else(|| get_state_path(&self.key))
+    }
 }
 
 impl TransferArguments {
@@ -160,44 +159,61 @@ fn generate_id() -> TransferId {
     TransferId::new(get_unix_ms(), &rand::random())
 }
 
-async fn submit_one(
-    client: &Client,
+async fn submit_file(
+    path: &Path,
     key: &SigningKey,
-    payment: &Payment,
+    config: ClientConfig,
     arguments: &Arguments,
 ) -> Result<()> {
-    let (sender, id) = (
-        key.public_key(),
-        arguments.transfer.id.unwrap_or_else(generate_id),
+    let payments = payment::read_payments(path)?;
+    // State files of format version 1 are beside their CSV file.
+    let sibling_path = path.with_added_extension("state");
+    ensure!(
+        arguments.state.is_some() || !sibling_path.exists(),
+        "{0} may record payments of this file; pass --state {0}",
+        sibling_path.display()
     );
-    let transfer = payment
-        .to_fields(sender, id)
-        .sign(client.get_network(), key)?;
-    tracing::info!("submitting; if interrupted, run the same command with --id {id}");
+    let client = arguments.connection.connect(config).await?;
+    let options = StateOptions {
+        path: &arguments.get_state_path(),
+        network_id: client.get_network().id,
+        sender: key.public_key(),
+        is_adopted: arguments.adopt_state,
+    };
+    let history = history::load_bindings(&payments, options, arguments.allow_repeats)?;
+    batch::submit_payments(&client, key, &payments, history, arguments.json).await
+}
+
+async fn submit_one(key: &SigningKey, config: ClientConfig, arguments: &Arguments) -> Result<()> {
+    let payment = arguments.transfer.to_payment()?;
+    let client = arguments.connection.connect(config).await?;
+    let (network, sender) = (client.get_network(), key.public_key());
+    let mut pending = PendingFile::new(&arguments.get_state_path(), network.id, &payment);
+    let id = (arguments.transfer.id).map_or_else(|| pending.claim_id(), Ok)?;
+    let transfer = payment.to_fields(sender, id).sign(network, key)?;
+    tracing::info!("submitting id {id}");
     let outcome = client.submit(transfer).await;
     describe_outcome(sender, id, &outcome).print(arguments.json)?;
-    match outcome {
+    let failure = match outcome {
         Outcome::Acknowledged(receipt) => {
-            let Some(path) = &arguments.transfer.receipt else {
-                return Ok(());
-            };
-            write_receipt_file(path, client.get_network(), &receipt)
-                .context("the transfer is final, so do not submit it again; `morrow receipt` fetches its receipt")
+            if let Some(path) = &arguments.transfer.receipt {
+                write_receipt_file(path, network, &receipt)
+                    .context("the transfer is final; `morrow receipt` fetches its receipt")?;
+            }
+            return pending.release_id(id);
+        }
+        Outcome::Unknown(cause) => {
+            log_stream_failure(&client).await;
+            bail!("the result is unknown: {cause}. Run the same command again; it resumes id {id}")
         }
         Outcome::Conflict(_) => {
-            bail!("id {id} belongs to a transfer with other contents; this one was not ordered")
+            "belongs to a transfer with other contents; this one was not ordered"
         }
-        Outcome::Expired => {
-            bail!("id {id} expired and was never ordered; submit again without --id")
-        }
-        Outcome::Invalid => bail!("the signature is invalid"),
-        Outcome::Unknown(cause) => {
-            log_stream_failure(client).await;
-            bail!(
-                "the result is unknown: {cause}. Run the same command with --id {id}; a new id could pay twice"
-            )
-        }
-    }
+        Outcome::Expired => "expired and was never ordered; submit again without --id",
+        Outcome::Invalid => "has an invalid signature",
+    };
+    pending.release_id(id)?;
+    bail!("id {id} {failure}")
 }
 
 fn describe_outcome(sender: PublicKey, id: TransferId, outcome: &Outcome) -> TransferResult {

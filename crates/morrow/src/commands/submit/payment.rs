@@ -5,7 +5,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use morrow_crypto::PublicKey;
+use morrow_crypto::{Digest, PublicKey, hash_parts};
 use morrow_types::{Currency, MAX_MEMO_BYTES, TransferFields, TransferId};
 
 use crate::client::table::read_table;
@@ -41,6 +41,29 @@ pub struct Payment {
 }
 
 impl Payment {
+    /// Hashes the fields after `prefix`, with `memo` as the memo.
+    pub fn hash_contents(&self, prefix: &[u8], memo: &str) -> Digest {
+        hash_parts(&[
+            prefix,
+            &self.receiver.0,
+            &self.amount.to_le_bytes(),
+            self.currency.to_string().as_bytes(),
+            memo.as_bytes(),
+        ])
+    }
+
+    /// Returns the digest that binds `id` to these exact contents.
+    pub fn compute_digest(&self, id: &TransferId) -> Digest {
+        self.hash_contents(id.as_bytes(), &self.memo)
+    }
+
+    /// Returns a value that equal payments share. A spreadsheet that drops the leading zeros of a
+    /// reference drops those of a numeric memo too, so they do not count.
+    pub fn compute_fingerprint(&self) -> u64 {
+        let digest = self.hash_contents(&[], self.memo.trim_start_matches('0'));
+        u64::from_le_bytes(digest.0.as_chunks().0[0])
+    }
+
     pub fn to_fields(&self, sender: PublicKey, id: TransferId) -> TransferFields {
         let Self {
             receiver,
@@ -59,7 +82,7 @@ impl Payment {
     }
 }
 
-/// Returns each row's reference and payment. A reference names one payment across edits of the file.
+/// Returns each row's reference and payment. A reference names one payment across all files.
 pub fn read_payments(path: &Path) -> Result<Vec<(String, Payment)>> {
     let (mut payments, mut references) = (Vec::new(), HashSet::new());
     read_table(
@@ -76,6 +99,10 @@ pub fn read_payments(path: &Path) -> Result<Vec<(String, Payment)>> {
                 reference.len() <= MAX_REFERENCE_BYTES,
                 "reference has {} bytes, above the limit of {MAX_REFERENCE_BYTES}",
                 reference.len()
+            );
+            ensure!(
+                !(reference.contains("E+") && reference.replace(',', ".").parse::<f64>().is_ok()),
+                "reference {reference:?} is a number that a spreadsheet has rounded; format the column as text"
             );
             ensure!(
                 references.insert(reference.clone()),
