@@ -16,6 +16,9 @@ const MAX_PAUSE_EXPONENT: u32 = 5;
 /// After this many base suspensions of good service, earlier suspensions are forgotten.
 const SUSPENSION_MEMORY: u32 = 32;
 
+/// The transfers resent in one comparison. A single one goes to a censor a third of the time.
+const COMPARISON_SIZE: u32 = 8;
+
 /// One transmission of a transfer.
 #[derive(Clone, Copy, Debug)]
 pub struct Attempt {
@@ -51,8 +54,9 @@ pub struct Link {
     delivered_sent_at: Duration,
     /// The latest send time among those that it delivered on time.
     pub on_time_sent_at: Duration,
-    /// When one transfer of its backlog was last resent, to compare it with another validator.
+    /// When transfers of its backlog were last resent, to compare it with other validators.
     compared_at: Duration,
+    compared_count: u32,
     window: f64,
     paused_until: Duration,
     pause_count: u32,
@@ -73,6 +77,7 @@ impl Link {
             delivered_sent_at: Duration::ZERO,
             on_time_sent_at: Duration::ZERO,
             compared_at: Duration::ZERO,
+            compared_count: 0,
             window: f64::INFINITY,
             paused_until: Duration::ZERO,
             pause_count: 0,
@@ -119,14 +124,14 @@ impl Link {
         self.has_delivered_within(now, period) && self.delivered_sent_at <= sent_at
     }
 
-    /// Returns true once a `period`. A client that uses one validator learns only by resending a
-    /// transfer of its backlog whether another would be faster.
-    pub fn start_comparison(&mut self, now: Duration, period: Duration) -> bool {
-        let is_due = now >= self.compared_at + period;
-        if is_due {
-            self.compared_at = now;
+    /// Returns true for a few transfers each `period`. A client that uses one validator learns only
+    /// by resending some of its backlog whether another would be faster.
+    pub fn allow_comparison(&mut self, now: Duration, period: Duration) -> bool {
+        if now >= self.compared_at + period {
+            (self.compared_at, self.compared_count) = (now, 0);
         }
-        is_due
+        self.compared_count = self.compared_count.saturating_add(1);
+        self.compared_count <= COMPARISON_SIZE
     }
 
     /// Suspends it for a failure on the attempt sent at `sent_at`, and returns whether that is a

@@ -21,6 +21,10 @@ const BACKLOG_TIMEOUT_FACTOR: u32 = 4;
 /// Honest validators deliver the receipts of one block within this many Δ of each other.
 const RECEIPT_SPREAD: u32 = 3;
 
+/// A validator with no receipt in the latest block is overdue at once if that block has a transfer
+/// that was sent this many Δ later. Honest lanes close for a block within 2Δ of each other.
+const OMISSION_MARGIN: u32 = 4;
+
 /// What to do with the attempts at one validator.
 enum Verdict {
     Wait,
@@ -220,7 +224,11 @@ impl<C> Submitter<C> {
             sent_at,
             timeout.min(since_latest_block),
         );
-        if now < sent_at + timeout || (is_backlog && now < self.overloaded_until) {
+        // Waiting out the timeout could cost the resend one more block.
+        let is_omitted = !is_backlog
+            && self.punctuality.has_spare_capacity()
+            && self.frontier.settled_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
+        if (now < sent_at + timeout && !is_omitted) || (is_backlog && now < self.overloaded_until) {
             return Verdict::Wait;
         }
         if self.frontier.settled_sent_at > sent_at + self.get_delay_bound() {
@@ -237,7 +245,7 @@ impl<C> Submitter<C> {
             }
         }
         let is_allowed = match is_backlog {
-            true => self.links[validator.as_usize()].start_comparison(now, timeout),
+            true => self.links[validator.as_usize()].allow_comparison(now, timeout),
             false => self.budget.take_token(),
         };
         if is_allowed {

@@ -3,6 +3,13 @@
 use crate::support::model::{Behavior, Model};
 
 const FAULT_FREE_MS: u64 = 1240;
+const CENSORING_BEHAVIORS: [Behavior; 5] = [
+    Behavior::Censor,
+    Behavior::BusyCensor,
+    Behavior::Delaying,
+    Behavior::LateBusy,
+    Behavior::Flapping,
+];
 
 /// 40% of the traffic prefers validator 0, and the rest is spread evenly.
 fn choose_unevenly(validator_count: u64) -> impl Fn(u64) -> u64 {
@@ -48,21 +55,48 @@ fn frozen_validators_cost_one_block_once() {
 
 #[test]
 fn censors_get_only_probes_once_detected() {
-    for behavior in [
-        Behavior::Censor,
-        Behavior::BusyCensor,
-        Behavior::Delaying,
-        Behavior::LateBusy,
-        Behavior::Flapping,
-    ] {
+    for behavior in CENSORING_BEHAVIORS {
         let mut model = run_with_49(behavior);
-        model.finish();
-        assert!(model.get_latency_ms(0, 1.0) <= 6000, "{behavior:?}");
+        // The censors hold 60% of the traffic, so this is what they get in two seconds.
+        assert!(model.finish().resend_count <= 2400, "{behavior:?}");
+        assert!(model.get_latency_ms(0, 1.0) <= 2600, "{behavior:?}");
         assert!(
             model.get_latency_ms(10, 0.99) <= FAULT_FREE_MS,
             "{behavior:?}"
         );
     }
+}
+
+#[test]
+fn censors_cost_at_most_two_blocks_whenever_they_start() {
+    for behavior in CENSORING_BEHAVIORS {
+        for start_ms in [2200, 2400, 2600, 2800] {
+            let mut model = Model::new(150);
+            model.run_load_ms(start_ms, 2000, choose_unevenly(150));
+            model.behaviors[..49].fill(behavior);
+            model.run_load(6, 2000, choose_unevenly(150));
+            let case = format!("{behavior:?} from {start_ms} ms");
+            assert!(model.finish().resend_count <= 2 * 2000, "{case}");
+            assert!(
+                model.get_latency_ms(0, 1.0) <= FAULT_FREE_MS + 2000,
+                "{case}"
+            );
+        }
+    }
+}
+
+/// The bank's own validator is a censor, and so is the first that it tries next.
+#[test]
+fn single_bank_finds_honest_validators_among_49_censors() {
+    let mut model = Model::new(150);
+    model.run_load(5, 2000, |_| 0);
+    for index in (1..144).step_by(3).chain([0]) {
+        model.behaviors[index] = Behavior::Censor;
+    }
+    model.run_load(25, 2000, |_| 0);
+    assert!(model.finish().resend_count <= 4 * 2000);
+    assert!(model.get_latency_ms(0, 1.0) <= FAULT_FREE_MS + 3000);
+    assert!(model.get_latency_ms(7, 0.99) <= FAULT_FREE_MS);
 }
 
 #[test]

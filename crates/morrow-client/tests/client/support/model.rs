@@ -99,7 +99,11 @@ impl Model {
 
     /// Submits `rate` transfers a second, each preferring the validator that `choose` names.
     pub fn run_load(&mut self, seconds: u64, rate: u64, choose: impl Fn(u64) -> u64) {
-        for _ in 0..seconds * 1000 / STEP_MS {
+        self.run_load_ms(seconds * 1000, rate, choose);
+    }
+
+    pub fn run_load_ms(&mut self, duration_ms: u64, rate: u64, choose: impl Fn(u64) -> u64) {
+        for _ in 0..duration_ms / STEP_MS {
             for _ in 0..rate * STEP_MS / 1000 {
                 let unix_ms = START_UNIX_MS + self.now_ms;
                 let fields = create_fields(unix_ms, self.submitted_count);
