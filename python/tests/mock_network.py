@@ -71,7 +71,8 @@ def create_streamer(blocks: Sequence[Block]) -> Streamer:
 
 
 class MockValidator:
-    def __init__(self, index: int) -> None:
+    def __init__(self, index: int, network_id: bytes) -> None:
+        self.status = proto.GetStatusResponse(network_id=network_id, validator_index=index)
         self.responder: Responder = fail_call
         self.streamer: Streamer = create_streamer([])
         self.call_count = 0
@@ -79,6 +80,9 @@ class MockValidator:
         handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
             "Submit": grpc.unary_unary_rpc_method_handler(self._answer_call),
             "GetReceipt": grpc.unary_unary_rpc_method_handler(self._answer_call),
+            "GetStatus": grpc.unary_unary_rpc_method_handler(
+                lambda *_: self.status.SerializeToString()
+            ),
             "StreamBlocks": grpc.unary_stream_rpc_method_handler(self._stream_blocks),
         }
         self.server.add_generic_rpc_handlers(
@@ -104,7 +108,7 @@ class MockNetwork:
 
     def __init__(self) -> None:
         self.log = FakeLog()
-        self.validators = [MockValidator(index) for index in range(4)]
+        self.validators = [MockValidator(index, self.log.network.id) for index in range(4)]
         self._clients: list[Client] = []
 
     def set_responders(self, *responders: Responder) -> None:

@@ -82,6 +82,7 @@ def test_generated_id_carries_its_time() -> None:
         ([Node(0, "localhost:1")], "HOST:PORT"),
         ([Node(0, "http://localhost:port")], "invalid URL"),
         ([Node(0, "https://localhost:1")], "TLS credentials"),
+        ([Node(0, "http://validator.example:1")], "needs https"),
         ([Node(1, "http://localhost:1")], "trusted is 0"),
     ],
 )

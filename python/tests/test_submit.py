@@ -114,6 +114,29 @@ def test_expiry_needs_f_plus_one_validators_or_the_trusted_one(mock: MockNetwork
     assert mock.create_client().get_receipt(sender, transfer_id) == Expired()
 
 
+@pytest.mark.parametrize(
+    "status",
+    [proto.GetStatusResponse(network_id=bytes(32)), proto.GetStatusResponse(validator_index=2)],
+)
+def test_second_address_or_another_network_does_not_confirm_an_expiry(
+    mock: MockNetwork, status: proto.GetStatusResponse
+) -> None:
+    transfer = mock.log.create_transfer(0)
+    mock.set_responders(EXPIRED, PRUNED, EXPIRED, PRUNED)
+    mock.validators[0].status.MergeFrom(status)
+    client = mock.create_client(trusted=0)
+    assert isinstance(client.submit(transfer), Unknown)
+    assert isinstance(client.get_receipt(transfer.fields.sender, transfer.fields.id), Unknown)
+
+
+def test_oversized_response_is_refused(mock: MockNetwork) -> None:
+    answer = proto.TransferResult(invalid=proto.Invalid(reason="x" * 2 * 1024 * 1024))
+    mock.set_responders(create_responder(answer))
+    outcome = mock.create_client().submit(mock.log.create_transfer(0), timeout_s=3)
+    assert isinstance(outcome, Unknown)
+    assert "RESOURCE_EXHAUSTED" in outcome.detail
+
+
 def test_invalid_is_checked_locally(mock: MockNetwork) -> None:
     transfer = mock.log.create_transfer(0)
     mock.set_responders(INVALID)

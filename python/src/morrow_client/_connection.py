@@ -1,11 +1,12 @@
 """The gRPC channel to one validator, and the decoding of what it sends."""
 
+from ipaddress import ip_address
 from urllib.parse import urlsplit
 
 import grpc
 
 from ._proto import morrow_pb2 as proto
-from .errors import FormatError
+from .errors import FormatError, ProofError
 from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
 from .nodes import Node
 from .receipt import Receipt
@@ -19,6 +20,10 @@ _CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
     # The default backoff grows to two minutes, during which a restarted validator stays unused.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # Without pings, a connection to a machine that lost power lasts for TCP's 15 minutes.
+    ("grpc.keepalive_time_ms", 15_000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.use_local_subchannel_pool", 1),
 ]
 
@@ -26,7 +31,8 @@ _CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
 class Connection:
     """Connects at its first call. Responses stay bytes, so that the caller sees parse errors."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, network_id: bytes) -> None:
+        self._network_id = network_id
         self.index = node.index
         self.url = node.url
         # Monotonic time until which other validators are preferred.
@@ -38,9 +44,25 @@ class Connection:
         self.get_receipt: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
             _SERVICE + "GetReceipt"
         )
+        self.get_status: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
+            _SERVICE + "GetStatus"
+        )
         self.stream_blocks: grpc.UnaryStreamMultiCallable[bytes, bytes] = self.channel.unary_stream(
             _SERVICE + "StreamBlocks"
         )
+
+    def check_identity(self, status: proto.GetStatusResponse) -> None:
+        """Raises `ProofError` unless `status` has the expected network id and validator index.
+
+        Another network truthfully denies every transfer, and two addresses of one validator would
+        count twice toward f + 1.
+        """
+        if status.network_id != self._network_id:
+            raise ProofError(f"the validator is not in network {self._network_id.hex()}")
+        if status.validator_index != self.index:
+            raise ProofError(
+                f"the validator has index {status.validator_index}, expected {self.index}"
+            )
 
     def suspend_until(self, time: float) -> None:
         self.suspended_until = max(self.suspended_until, time)
@@ -57,7 +79,16 @@ def parse_target(node: Node) -> str:
         raise FormatError(f"invalid URL {node.url!r}: expected http[s]://HOST:PORT")
     if (url.scheme == "https") != (node.tls is not None):
         raise FormatError(f"invalid URL {node.url!r}: https and TLS credentials need each other")
+    if url.scheme == "http" and not _is_loopback(url.hostname or ""):
+        raise FormatError(f"invalid URL {node.url!r}: a host other than loopback needs https")
     return url.netloc.lower()
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _open_channel(node: Node) -> grpc.Channel:

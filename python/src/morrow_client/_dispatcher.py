@@ -34,6 +34,8 @@ _LIAR_SUSPENSION_S = 300.0
 class _Call:
     future: "grpc.Future[bytes]"
     overdue_at: float
+    # If set, the call asks for the validator's identity, on which this answer depends.
+    expiry: proto.TransferResult | None
 
 
 @dataclass(eq=False)
@@ -105,7 +107,13 @@ class Dispatcher(Generic[Result]):
     def _handle_call(self, pending: _Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
-            answer = proto.TransferResult.FromString(call.future.result())
+            if (answer := call.expiry) is not None:
+                connection.check_identity(proto.GetStatusResponse.FromString(call.future.result()))
+            elif (answer := proto.TransferResult.FromString(call.future.result())).HasField(
+                "expired"
+            ):
+                self._start_call(pending, connection, now, expiry=answer)
+                return
             verdict = request.handle_answer(connection.index, answer)
         except grpc.RpcError as error:
             is_silent = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
@@ -152,10 +160,19 @@ class Dispatcher(Generic[Result]):
             self._start_call(pending, connection, now)
         return None
 
-    def _start_call(self, pending: _Pending[Result], connection: Connection, now: float) -> None:
+    def _start_call(
+        self,
+        pending: _Pending[Result],
+        connection: Connection,
+        now: float,
+        expiry: proto.TransferResult | None = None,
+    ) -> None:
         timeout_s = max(_CALL_TIMEOUT_FACTOR * self._attempt_timeout_s, _MIN_CALL_TIMEOUT_S)
-        future = self._get_method(connection).future(pending.request.message, timeout=timeout_s)
-        pending.calls[connection] = _Call(future, now + self._attempt_timeout_s)
+        if expiry is None:
+            future = self._get_method(connection).future(pending.request.message, timeout=timeout_s)
+        else:
+            future = connection.get_status.future(b"", timeout=timeout_s)
+        pending.calls[connection] = _Call(future, now + self._attempt_timeout_s, expiry)
         future.add_done_callback(lambda _: self._completed.put((pending, connection)))
 
     def _finish_request(self, pending: _Pending[Result], result: Result, now: float) -> None:

@@ -44,7 +44,7 @@ class Client:
         self._trusted = trusted
         shuffled = random.SystemRandom().sample(nodes, len(nodes))
         shuffled.sort(key=lambda node: (node.index != preferred, node.index != trusted))
-        self._connections = [Connection(node) for node in shuffled]
+        self._connections = [Connection(node, network.id) for node in shuffled]
 
     @classmethod
     def from_directory(
