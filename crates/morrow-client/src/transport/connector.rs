@@ -1,5 +1,6 @@
 //! Opens gRPC channels to one validator.
 
+use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -7,10 +8,15 @@ use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, proto};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
-use super::{ClientError, describe_error};
+use super::{ClientError, await_response, describe_error};
 
+/// For TCP, and again for the TLS handshake. tonic keeps a socket until these end, even after the
+/// call and its channel were dropped.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that is silent for this long is pinged, and closed if it stays silent as long again.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// A piece of a block fits one HTTP/2 frame.
+const MAX_FRAME_BYTES: u32 = 128 * 1024;
 /// Above the bandwidth-delay product of 1 Gbit/s and 80 ms. It also bounds unread data.
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
 
@@ -23,6 +29,7 @@ pub struct Connector {
 
 impl Connector {
     /// Checks `url` and reads the credentials, which an `https` URL needs and `http` refuses.
+    /// `http` is for loopback only.
     pub fn new(url: &str, credentials: Option<&ClientCredentials>) -> Result<Self, ClientError> {
         let refuse = |reason: &str| ClientError::InvalidUrl {
             url: url.to_owned(),
@@ -31,10 +38,16 @@ impl Connector {
         let endpoint = Endpoint::from_shared(url.trim().to_owned())
             .map_err(|error| refuse(&describe_error(&error)))?
             .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_INTERVAL)
+            .keep_alive_while_idle(true)
+            .max_frame_size(MAX_FRAME_BYTES)
             .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
             .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES);
         let endpoint = match (endpoint.uri().scheme_str(), credentials) {
-            (Some("http"), None) => endpoint,
+            (Some("http"), None) if endpoint.uri().host().is_some_and(is_loopback) => endpoint,
+            // A validator would refuse it only after the transfers had left in the clear.
+            (Some("http"), None) => return Err(refuse("a host other than loopback needs https")),
             (Some("https"), Some(credentials)) => endpoint
                 .tls_config(load_tls_config(credentials)?)
                 .map_err(|error| {
@@ -68,16 +81,18 @@ impl Connector {
     pub async fn get_status(&self) -> Result<proto::GetStatusResponse, ClientError> {
         let mut channel = self.open_channel();
         let call = channel.get_status(proto::GetStatusRequest {});
-        let reason = match tokio::time::timeout(STATUS_TIMEOUT, call).await {
-            Ok(Ok(response)) => return Ok(response.into_inner()),
-            Ok(Err(status)) => describe_error(&status),
-            Err(_) => format!("no response within {STATUS_TIMEOUT:?}"),
-        };
-        Err(ClientError::Request {
-            url: self.url.clone(),
-            reason,
-        })
+        await_response(call)
+            .await
+            .map_err(|reason| ClientError::Request {
+                url: self.url.clone(),
+                reason,
+            })
     }
+}
+
+fn is_loopback(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
 }
 
 fn load_tls_config(credentials: &ClientCredentials) -> Result<ClientTlsConfig, ClientError> {
@@ -95,7 +110,8 @@ fn load_tls_config(credentials: &ClientCredentials) -> Result<ClientTlsConfig, C
         .ca_certificate(Certificate::from_pem(read_file(
             &credentials.ca_certificate,
         )?))
-        .identity(identity);
+        .identity(identity)
+        .timeout(CONNECT_TIMEOUT);
     Ok(match &credentials.server_name {
         Some(name) => config.domain_name(name),
         None => config,

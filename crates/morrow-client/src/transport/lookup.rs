@@ -5,17 +5,15 @@ use std::time::Duration;
 
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{Answer, proto};
-use morrow_crypto::PublicKey;
+use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{Receipt, TransferId, ValidatorIndex};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::client::Shared;
-use super::{ClientError, describe_error};
+use super::{ClientError, await_response, check_identity};
 use crate::{ReceiptVerifier, UnknownCause};
-
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The result of a lookup.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +37,7 @@ struct Target {
 }
 
 pub struct LookupClient {
+    network_id: Digest,
     targets: Vec<Target>,
     verifier: Mutex<ReceiptVerifier>,
     trusted: Option<ValidatorIndex>,
@@ -64,6 +63,7 @@ impl LookupClient {
             channel: connector.open_channel(),
         });
         Self {
+            network_id: shared.network.id,
             targets: targets.collect(),
             verifier: Mutex::new(ReceiptVerifier::new(
                 shared.network,
@@ -89,7 +89,8 @@ impl LookupClient {
                 .by_ref()
                 .take(concurrency.saturating_sub(calls.len()))
             {
-                let call = request_receipt(target.channel.clone(), request.clone());
+                let identity = (self.network_id, target.index);
+                let call = request_receipt(target.channel.clone(), request.clone(), identity);
                 calls.spawn(async move { (position, call.await) });
             }
             let (position, answer) = match timeout(self.hedge_delay, calls.join_next()).await {
@@ -184,10 +185,13 @@ impl Tally {
 async fn request_receipt(
     mut channel: ValidatorClient<Channel>,
     request: proto::GetReceiptRequest,
+    identity: (Digest, ValidatorIndex),
 ) -> Result<Answer, String> {
-    let response = timeout(CALL_TIMEOUT, channel.get_receipt(request))
-        .await
-        .map_err(|_| format!("no response within {CALL_TIMEOUT:?}"))?
-        .map_err(|status| describe_error(&status))?;
-    Answer::try_from(response.into_inner()).map_err(|error| error.to_string())
+    let response = await_response(channel.get_receipt(request)).await?;
+    let answer = Answer::try_from(response).map_err(|error| error.to_string())?;
+    if matches!(answer, Answer::Expired | Answer::NotYetKnown) {
+        let status = await_response(channel.get_status(proto::GetStatusRequest {})).await?;
+        check_identity((&status.network_id, status.validator_index), identity)?;
+    }
+    Ok(answer)
 }

@@ -8,7 +8,7 @@ mod lookup;
 mod stream;
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 pub use client::{Client, ClientConfig};
 pub use connector::Connector;
@@ -16,7 +16,10 @@ pub use driver::Snapshot;
 pub use follower::{FollowConfig, Follower};
 pub use lookup::Lookup;
 use morrow_api::NodeListError;
+use morrow_crypto::Digest;
 use morrow_types::{Height, ValidatorIndex};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A failure of the client's configuration or of its connections.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +51,36 @@ pub fn get_unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Waits for the response to a unary call, or describes its failure.
+async fn await_response<T>(
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T, String> {
+    match tokio::time::timeout(CALL_TIMEOUT, call).await {
+        Ok(Ok(response)) => Ok(response.into_inner()),
+        Ok(Err(status)) => Err(describe_error(&status)),
+        Err(_) => Err(format!("no response within {CALL_TIMEOUT:?}")),
+    }
+}
+
+/// Compares a validator's reported network id and index with the expected ones. Another network
+/// truthfully denies every transfer, and two addresses of one validator would count twice toward f + 1.
+fn check_identity(
+    (network_id, index): (&[u8], u32),
+    (expected_network_id, expected_index): (Digest, ValidatorIndex),
+) -> Result<(), String> {
+    if network_id != expected_network_id.0 {
+        return Err(format!(
+            "the validator is not in network {expected_network_id}, which genesis defines"
+        ));
+    }
+    if index != u32::from(expected_index.0) {
+        return Err(format!(
+            "the validator has index {index}, expected {expected_index}"
+        ));
+    }
+    Ok(())
 }
 
 /// Describes a failure by its root cause. A validator chooses the text, so it is cut and escaped.

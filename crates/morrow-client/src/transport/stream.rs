@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::{Connector, describe_error};
+use super::{Connector, check_identity, describe_error};
 use crate::Input;
 
 /// Messages that await a validator's flow control. Further ones are dropped and time out.
@@ -137,21 +137,11 @@ impl SubmitStream {
         }
     }
 
-    /// The index check keeps two addresses of one validator from counting twice toward f + 1.
     fn decode_heartbeat(&self, heartbeat: &proto::Heartbeat) -> Result<Input, String> {
-        if heartbeat.network_id[..] != self.network_id.0 {
-            return Err(format!(
-                "the validator is not in network {}, which genesis defines",
-                self.network_id
-            ));
-        }
-        if heartbeat.validator_index != u32::from(self.validator.0) {
-            let actual = heartbeat.validator_index;
-            return Err(format!(
-                "the validator has index {actual}, expected {}",
-                self.validator
-            ));
-        }
+        check_identity(
+            (&heartbeat.network_id, heartbeat.validator_index),
+            (self.network_id, self.validator),
+        )?;
         Ok(Input::Heartbeat {
             from: self.validator,
             is_ready: heartbeat.is_ready,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use morrow_client::{
-    ClientConfig, ClientError, Connector, FollowConfig, Lookup, Outcome, UnknownCause, get_unix_ms,
+    ClientConfig, ClientError, FollowConfig, Lookup, Outcome, UnknownCause, get_unix_ms,
 };
 use morrow_types::{Height, MAX_MEMO_BYTES};
 use tokio::task::JoinSet;
@@ -107,16 +107,20 @@ async fn absent_transfer_is_expired_only_after_its_lifetime() {
 }
 
 #[tokio::test]
-async fn two_addresses_of_one_validator_do_not_confirm_an_expiry() {
-    let mock = MockNetwork::start(&[FalseExpired, Alias, Unavailable, Unavailable]).await;
-    let client = mock.create_client(ClientConfig {
-        timeout: Some(Duration::from_secs(2)),
-        ..ClientConfig::default()
-    });
-    let outcome = client
-        .submit(sign_transfer(&mock.network, get_unix_ms() - HOUR_MS, 1))
-        .await;
-    assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
+async fn second_address_or_another_network_does_not_confirm_an_expiry() {
+    for behavior in [Alias, Foreign] {
+        let mock = MockNetwork::start(&[FalseExpired, behavior, Unavailable, Unavailable]).await;
+        let client = mock.create_client(ClientConfig {
+            timeout: Some(Duration::from_secs(2)),
+            ..ClientConfig::default()
+        });
+        let fields = create_fields(get_unix_ms() - HOUR_MS, 1);
+        let transfer = fields.sign(&mock.network, get_key()).unwrap();
+        let outcome = client.submit(transfer).await;
+        assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
+        let lookup = client.get_receipt(fields.sender, fields.id).await.unwrap();
+        assert_eq!(lookup, Lookup::Unknown(UnknownCause::UnconfirmedExpiry));
+    }
 }
 
 #[tokio::test]
@@ -254,22 +258,4 @@ async fn follower_fails_once_every_validator_refuses() {
         .unwrap()
         .unwrap_err();
     assert!(error.to_string().contains("pruned"), "{error}");
-}
-
-#[test]
-fn url_needs_a_scheme_that_matches_its_credentials() {
-    for url in [
-        "127.0.0.1:7001",
-        "https://127.0.0.1:7001",
-        "ftp://127.0.0.1",
-        "",
-    ] {
-        assert!(
-            matches!(
-                Connector::new(url, None),
-                Err(ClientError::InvalidUrl { .. })
-            ),
-            "{url}"
-        );
-    }
 }

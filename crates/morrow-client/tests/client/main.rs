@@ -2,6 +2,7 @@
 
 mod answers;
 mod chain;
+mod connector;
 mod failover;
 mod grpc;
 mod receipt_file;

@@ -35,6 +35,8 @@ pub enum Behavior {
     Forging,
     /// It says expired, under the index of validator 0.
     Alias,
+    /// It says expired, as a validator of another network.
+    Foreign,
     /// It sends a result for no submission with each heartbeat.
     Flooding,
     /// It has pruned every block.
@@ -105,10 +107,24 @@ impl MockValidator {
         }
     }
 
+    fn create_heartbeat(&self) -> proto::Heartbeat {
+        let mut network_id = self.log.lock().unwrap().network.id.0;
+        network_id[0] ^= u8::from(self.behavior == Behavior::Foreign);
+        proto::Heartbeat {
+            network_id: network_id.to_vec().into(),
+            validator_index: if self.behavior == Behavior::Alias {
+                0
+            } else {
+                self.index.0.into()
+            },
+            is_ready: true,
+        }
+    }
+
     fn look_up(&self, key: TransferKey, id: TransferId) -> Answer {
         let log = self.log.lock().unwrap();
         match (self.behavior, log.find_receipt(key)) {
-            (Behavior::FalseExpired | Behavior::Alias, _) => Answer::Expired,
+            (Behavior::FalseExpired | Behavior::Alias | Behavior::Foreign, _) => Answer::Expired,
             (Behavior::Pruned, _) => Answer::Pruned,
             (Behavior::Stalling, _) => Answer::NotYetKnown,
             (behavior, Some(mut receipt)) => {
@@ -172,15 +188,7 @@ impl Validator for MockValidator {
         self.accept_call().await?;
         let (sender, receiver) = mpsc::channel(16);
         let (validator, mut requests) = (self.clone(), request.into_inner());
-        let heartbeat = proto::Heartbeat {
-            network_id: self.log.lock().unwrap().network.id.0.to_vec().into(),
-            validator_index: if self.behavior == Behavior::Alias {
-                0
-            } else {
-                self.index.0.into()
-            },
-            is_ready: true,
-        };
+        let heartbeat = self.create_heartbeat();
         tokio::spawn(async move {
             let mut responses = Vec::new();
             while sender.send(Ok(heartbeat.clone().into())).await.is_ok() {
@@ -254,6 +262,11 @@ impl Validator for MockValidator {
         &self,
         _: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
-        Err(Status::unimplemented("the client reads heartbeats"))
+        let heartbeat = self.create_heartbeat();
+        Ok(Response::new(proto::GetStatusResponse {
+            network_id: heartbeat.network_id,
+            validator_index: heartbeat.validator_index,
+            ..Default::default()
+        }))
     }
 }

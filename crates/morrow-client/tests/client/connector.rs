@@ -1,0 +1,67 @@
+//! URLs, and connections that carry nothing.
+
+use std::path::Path;
+use std::time::Duration;
+
+use morrow_api::ClientCredentials;
+use morrow_client::{ClientError, Connector};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+fn write_credentials(directory: &Path) -> ClientCredentials {
+    let identity = rcgen::generate_simple_self_signed([]).unwrap();
+    let (certificate, private_key) = (directory.join("client.pem"), directory.join("client.key"));
+    std::fs::write(&certificate, identity.cert.pem()).unwrap();
+    std::fs::write(&private_key, identity.signing_key.serialize_pem()).unwrap();
+    ClientCredentials {
+        ca_certificate: certificate.clone(),
+        certificate,
+        private_key,
+        server_name: None,
+    }
+}
+
+#[test]
+fn url_without_credentials_must_be_http_on_loopback() {
+    for host in ["127.0.0.1", "127.8.0.1", "[::1]", "LocalHost"] {
+        Connector::new(&format!("http://{host}:7001"), None).unwrap();
+    }
+    for url in [
+        "127.0.0.1:7001",
+        "https://127.0.0.1:7001",
+        "http://192.0.2.1:7001",
+        "http://validator.example:7001",
+        "ftp://127.0.0.1",
+        "",
+    ] {
+        let result = Connector::new(url, None);
+        assert!(
+            matches!(result, Err(ClientError::InvalidUrl { .. })),
+            "{url}"
+        );
+    }
+}
+
+/// A submit stream reconnects for ever, so a socket that outlives its call exhausts the descriptors.
+#[tokio::test]
+async fn socket_to_a_silent_server_closes_after_its_call_is_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let credentials = write_credentials(directory.path());
+    for (scheme, credentials) in [("http", None), ("https", Some(&credentials))] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("{scheme}://{}", listener.local_addr().unwrap());
+        let connector = Connector::new(&url, credentials).unwrap();
+        let call = tokio::spawn(async move { connector.get_status().await });
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.readable().await.unwrap();
+        call.abort();
+        let result = timeout(
+            TEST_TIMEOUT,
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()),
+        )
+        .await;
+        assert!(result.is_ok(), "the {scheme} socket is still open");
+    }
+}
