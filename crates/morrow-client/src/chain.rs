@@ -7,6 +7,10 @@ use morrow_types::{
     BlockChunk, CertifiedHeader, Height, LogHeader, MerkleTree, Network, ProofError, TransferList,
     TransferRef, hash_leaf,
 };
+use rayon::prelude::*;
+
+/// The leaves that one thread hashes at a time. A power of two, so that they form a subtree.
+const SUBTREE_LEAF_COUNT: usize = 1024;
 
 /// A reason to refuse a chunk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,7 +55,7 @@ impl VerifiedBlock {
 struct PartialBlock {
     certified: CertifiedHeader,
     chunks: Vec<TransferList>,
-    leaves: Vec<Digest>,
+    transfer_count: usize,
     byte_count: u64,
 }
 
@@ -103,23 +107,20 @@ impl ChainVerifier {
         let transfer_count = header.transfer_count as usize;
         block.byte_count += chunk.transfers.as_bytes().len() as u64;
         if chunk.certified != block.certified
-            || chunk.first_position as usize != block.leaves.len()
+            || chunk.first_position as usize != block.transfer_count
             || chunk.transfers.is_empty() != (transfer_count == 0)
             || block.byte_count > header.transfer_bytes
         {
             return Err(ChainError::WrongChunk(header.height));
         }
-        let transfers = chunk.transfers.iter();
-        block
-            .leaves
-            .extend(transfers.map(|transfer| hash_leaf(transfer.as_bytes())));
+        block.transfer_count += chunk.transfers.len();
         block.chunks.push(chunk.transfers);
-        if block.leaves.len() < transfer_count {
+        if block.transfer_count < transfer_count {
             self.partial = Some(block);
             return Ok(None);
         }
-        if block.leaves.len() > transfer_count
-            || MerkleTree::new(block.leaves).get_root() != header.transfers_root
+        if block.transfer_count > transfer_count
+            || compute_root(&block.chunks) != header.transfers_root
         {
             return Err(ProofError::WrongTransfers(header.height).into());
         }
@@ -149,8 +150,20 @@ impl ChainVerifier {
         Ok(PartialBlock {
             certified,
             chunks: Vec::new(),
-            leaves: Vec::new(),
+            transfer_count: 0,
             byte_count: 0,
         })
     }
+}
+
+/// Hashing is most of the cost of following, so a large block uses rayon's threads.
+fn compute_root(chunks: &[TransferList]) -> Digest {
+    let transfers: Vec<_> = chunks.iter().flat_map(TransferList::iter).collect();
+    let subtree_roots = transfers.par_chunks(SUBTREE_LEAF_COUNT).map(|transfers| {
+        let leaves = transfers
+            .iter()
+            .map(|transfer| hash_leaf(transfer.as_bytes()));
+        MerkleTree::new(leaves.collect()).get_root()
+    });
+    MerkleTree::new(subtree_roots.collect()).get_root()
 }

@@ -105,6 +105,11 @@ impl fmt::Display for TransferId {
 pub struct Currency([u8; 3]);
 
 impl Currency {
+    /// Returns the three letters.
+    pub fn as_bytes(&self) -> &[u8; 3] {
+        &self.0
+    }
+
     fn from_bytes(bytes: &[u8]) -> Result<Self, TransferError> {
         match <[u8; 3]>::try_from(bytes) {
             Ok(code) if code.iter().all(u8::is_ascii_uppercase) => Ok(Self(code)),

@@ -28,10 +28,19 @@ impl fmt::Display for OutputClosed {
 
 /// Prints one line. Unlike `println!`, it does not panic on a closed pipe.
 pub fn print_line(line: impl fmt::Display) -> anyhow::Result<()> {
-    writeln!(io::stdout().lock(), "{line}").map_err(|error| match error.kind() {
+    writeln!(io::stdout().lock(), "{line}").map_err(convert_write_error)
+}
+
+/// Writes `bytes` to standard output as they are.
+pub fn write_output(bytes: &[u8]) -> anyhow::Result<()> {
+    io::stdout().write_all(bytes).map_err(convert_write_error)
+}
+
+fn convert_write_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
         io::ErrorKind::BrokenPipe => anyhow::anyhow!(OutputClosed),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),
-    })
+    }
 }
 
 /// Prints `value` as one line of JSON.

@@ -107,3 +107,15 @@ fn header_needs_a_certificate_and_the_previous_link() {
         );
     }
 }
+
+#[test]
+fn block_of_several_subtrees_is_verified_to_its_last_transfer() {
+    let mut log = TestLog::new(4, Parameters::default());
+    let transfers = sign_transfers(&log.network, 0..3074);
+    let block = log.append_block(START_UNIX_MS, &transfers[..3073]);
+    let mut chunks = split_block(&block, 192);
+    assert_eq!(verify_chunks(&log, 1, &chunks).unwrap().len(), 3073);
+    chunks.last_mut().unwrap().transfers = TransferList::from_iter([transfers[3073].to_ref()]);
+    let expected = ProofError::WrongTransfers(Height(1)).into();
+    assert_eq!(verify_chunks(&log, 1, &chunks), Err(expected));
+}

@@ -1,18 +1,20 @@
 //! `morrow follow`.
 
-use std::fmt::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
 use morrow_client::{FollowConfig, Follower, VerifiedBlock};
-use morrow_types::{Height, LogHeader};
+use morrow_types::{Height, LogHeader, TransferRef};
+use tokio::sync::mpsc;
 
 use crate::client::connection::ConnectionArguments;
 use crate::client::run_async;
-use crate::output::{UsageError, print_line};
+use crate::output::{UsageError, print_line, write_output};
 
-/// The size of one write to standard output, which is that of a pipe's buffer.
-const WRITE_BYTES: usize = 64 * 1024;
+/// The size of one write to standard output.
+const WRITE_BYTES: usize = 128 * 1024;
+/// The most that Linux grants by default. With 64 KiB, the reader and the writer take turns.
+const PIPE_BYTES: usize = 1024 * 1024;
 
 /// Print verified blocks in order, running on into live ones
 ///
@@ -52,18 +54,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let connectors = arguments.connection.nodes.get_connectors()?;
     let (network, verifier) = arguments.connection.load_network()?;
     let mut follower = Follower::new(network, verifier, connectors, config);
+    // This fails harmlessly if standard output is not a pipe.
+    let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdout(), PIPE_BYTES);
+    let print_block = match arguments.json {
+        true => print_block_json,
+        false => print_block_summary,
+    };
+    // Receiving, verifying and printing each get a thread. In a spawned task, verifying would
+    // share a worker with the connection that wakes it.
     run_async(1, async {
-        while let Some(block) = follower.next_block().await? {
-            print_block(&block, arguments.json)?;
+        let (sender, mut blocks) = mpsc::channel(1);
+        let printer = tokio::task::spawn_blocking(move || {
+            std::iter::from_fn(|| blocks.blocking_recv()).try_for_each(|block| print_block(&block))
+        });
+        let result = async move {
+            while let Some(block) = follower.next_block().await? {
+                sender.send(block).await?;
+            }
+            Ok(())
         }
-        Ok(())
+        .await;
+        printer.await?.and(result)
     })
 }
 
-fn print_block(block: &VerifiedBlock, is_json: bool) -> Result<()> {
-    if is_json {
-        return print_line(BlockJson(block));
-    }
+fn print_block_summary(block: &VerifiedBlock) -> Result<()> {
     let header = block.get_header();
     let LogHeader {
         height,
@@ -77,41 +92,58 @@ fn print_block(block: &VerifiedBlock, is_json: bool) -> Result<()> {
     ))
 }
 
-/// Formats a block as it is written, with no copy of the whole line. Every value is a number,
-/// hexadecimal digits or letters from A to Z, so nothing needs escaping.
-struct BlockJson<'a>(&'a VerifiedBlock);
-
-impl fmt::Display for BlockJson<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let header = self.0.get_header();
-        let LogHeader {
-            height,
-            view,
-            timestamp_ms,
-            first_sequence,
-            ..
-        } = *header;
-        let digest = header.compute_digest();
-        let mut text = format!(
-            r#"{{"height":{height},"view":{view},"digest":"{digest}","timestamp_ms":{timestamp_ms},"transfers":["#
-        );
-        for (sequence, transfer) in self.0.iter() {
-            let separator = if sequence == first_sequence { "" } else { "," };
-            write!(
-                text,
-                r#"{separator}{{"sequence":{sequence},"sender":"{}","id":"{}","amount":{},"receiver":"{}","currency":"{}","memo":"{}"}}"#,
-                const_hex::Buffer::<32>::new().format(&transfer.get_sender().0),
-                transfer.get_id(),
-                transfer.get_amount(),
-                const_hex::Buffer::<32>::new().format(&transfer.get_receiver().0),
-                transfer.get_currency(),
-                const_hex::encode(transfer.get_memo()),
-            )?;
-            if text.len() >= WRITE_BYTES {
-                formatter.write_str(&text)?;
-                text.clear();
-            }
+/// Writes the line in parts, with no copy of the whole of it.
+fn print_block_json(block: &VerifiedBlock) -> Result<()> {
+    let header = block.get_header();
+    let LogHeader {
+        height,
+        view,
+        timestamp_ms,
+        first_sequence,
+        ..
+    } = *header;
+    let digest = header.compute_digest();
+    let mut buffer = format!(
+        r#"{{"height":{height},"view":{view},"digest":"{digest}","timestamp_ms":{timestamp_ms},"transfers":["#
+    )
+    .into_bytes();
+    for (sequence, transfer) in block.iter() {
+        if sequence != first_sequence {
+            buffer.push(b',');
         }
-        write!(formatter, "{text}]}}")
+        append_transfer_json(&mut buffer, sequence, transfer);
+        if buffer.len() >= WRITE_BYTES {
+            write_output(&buffer)?;
+            buffer.clear();
+        }
     }
+    buffer.extend_from_slice(b"]}\n");
+    write_output(&buffer)
+}
+
+/// Every value is a number, hexadecimal digits or letters from A to Z, so nothing needs escaping.
+/// `write!` would cost as much as verifying the transfer.
+fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferRef) {
+    let id = uuid::Uuid::from_bytes(*transfer.get_id().as_bytes()).hyphenated();
+    buffer.extend_from_slice(br#"{"sequence":"#);
+    buffer.extend_from_slice(itoa::Buffer::new().format(sequence).as_bytes());
+    buffer.extend_from_slice(br#","sender":""#);
+    append_hex(buffer, &transfer.get_sender().0);
+    buffer.extend_from_slice(br#"","id":""#);
+    buffer.extend_from_slice(id.encode_lower(&mut uuid::Uuid::encode_buffer()).as_bytes());
+    buffer.extend_from_slice(br#"","amount":"#);
+    buffer.extend_from_slice(itoa::Buffer::new().format(transfer.get_amount()).as_bytes());
+    buffer.extend_from_slice(br#","receiver":""#);
+    append_hex(buffer, &transfer.get_receiver().0);
+    buffer.extend_from_slice(br#"","currency":""#);
+    buffer.extend_from_slice(transfer.get_currency().as_bytes());
+    buffer.extend_from_slice(br#"","memo":""#);
+    append_hex(buffer, transfer.get_memo());
+    buffer.extend_from_slice(br#""}"#);
+}
+
+fn append_hex(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    let start = buffer.len();
+    buffer.resize(start + 2 * bytes.len(), 0);
+    const_hex::encode_to_slice(bytes, &mut buffer[start..]).expect("two digits for each byte");
 }

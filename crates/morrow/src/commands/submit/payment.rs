@@ -47,7 +47,7 @@ impl Payment {
             prefix,
             &self.receiver.0,
             &self.amount.to_le_bytes(),
-            self.currency.to_string().as_bytes(),
+            self.currency.as_bytes(),
             memo.as_bytes(),
         ])
     }
