@@ -54,7 +54,7 @@ fn measure_batches(name: &str, get_account: fn(usize) -> usize, batch_sizes: &[u
 fn main() {
     let batch_sizes = match std::env::args().nth(1) {
         Some(argument) => vec![argument.parse().expect("BATCH_SIZE is an integer")],
-        None => vec![1, 4, 8, 16, 32, 101, 256, 512, 1500, 4096],
+        None => vec![1, 2, 8, 32, 101, 256, 512, 1500, 4096],
     };
     measure_batches("distinct", |index| index, &batch_sizes);
     measure_batches("zipf", draw_zipf_account, &batch_sizes);

@@ -6,6 +6,8 @@
 //!
 //! `docs/cryptography.md` has the equations and the soundness arguments.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod batch;
 #[cfg(feature = "simulation")]
 pub mod benchmark;

@@ -7,7 +7,6 @@ use morrow_crypto::*;
 use proptest::prelude::*;
 use sha2::{Digest as _, Sha512};
 
-/// One message that the vectorized back end takes, and three that it cannot.
 const MESSAGES: [&[u8]; 4] = [b"\x08transfer body", b"", b"\x09short", b"\xffnot framed"];
 
 fn ask_oracle(item: &SignedMessage) -> bool {
@@ -208,18 +207,52 @@ fn unreduced_responses_are_refused() {
     }
 }
 
+/// Adds 1 to the first response and -1 to the second.
+fn add_offsets(batch: &mut [SignedMessage]) {
+    for (item, offset) in batch.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+        let response = Scalar::from_bytes_mod_order(*item.signature.0.last_chunk().unwrap());
+        item.signature.0[32..].copy_from_slice((response + offset).as_bytes());
+    }
+}
+
 #[test]
 fn offsetting_responses_fail_a_batch() {
     let mut batch: Vec<_> = (0..20)
         .map(|seed| sign_message(seed, MESSAGES[0]))
         .collect();
-    for (item, offset) in batch.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
-        let response = Scalar::from_bytes_mod_order(*item.signature.0.last_chunk().unwrap());
-        item.signature.0[32..].copy_from_slice((response + offset).as_bytes());
-    }
+    add_offsets(&mut batch);
     for verify_batch in [verify_signature_batch, PortableBls::verify_messages] {
         assert!((0..50).all(|byte| !verify_batch(&batch, [byte; 32])));
     }
+}
+
+/// Long batches use wider windows, and their messages end at every offset of a SHA-512 block.
+#[test]
+fn one_invalid_signature_fails_a_long_batch_at_every_index() {
+    let memo = [7; 4300];
+    let batch: Vec<_> = (0..400usize)
+        .map(|index| sign_message((index % 251 % 200) as u8, &memo[..index * 43 % memo.len()]))
+        .collect();
+    assert!(PortableBls::verify_messages(&batch, [0; 32]));
+    for index in 0..batch.len() {
+        let (mut changed, entropy) = (batch.clone(), hash_parts(&[&index.to_be_bytes()]).0);
+        assert!(verify_signature_batch(&batch[index..], entropy), "{index}");
+        let item = &mut changed[index];
+        match index % 4 {
+            0 => item.key.0[index % 32] ^= 1,
+            1 => item.signature.0[index % 32] ^= 1,
+            2 => item.signature.0[32 + index % 31] ^= 1,
+            _ => item.message = &memo[..item.message.len() + 1],
+        }
+        assert!(!verify_signature_batch(&changed, entropy), "{index}");
+    }
+}
+
+#[test]
+fn offsetting_responses_under_one_key_fail_a_batch() {
+    let mut batch = [sign_message(1, MESSAGES[0]); 2];
+    add_offsets(&mut batch);
+    assert!(!verify_signature_batch(&batch, [0; 32]));
 }
 
 proptest! {

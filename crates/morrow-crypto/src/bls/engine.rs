@@ -63,7 +63,7 @@ pub fn select_engine(allow_ifma: bool) -> Selection {
     {
         use std::sync::LazyLock;
 
-        use super::native::Ifma;
+        use crate::avx512::Ifma;
 
         static IFMA: LazyLock<Option<Ifma>> = LazyLock::new(Ifma::detect);
         if allow_ifma && let Some(engine) = &*IFMA {

@@ -24,7 +24,7 @@ use self::{
 use crate::{
     Curve, Digest, Field, ShareBytes, Signature, SignedMessage, SigningKey,
     curve::{Equation, Weight},
-    ed25519::Library,
+    ed25519,
 };
 
 /// The IETF ciphersuite of every threshold signature: minimal signature size, basic scheme.
@@ -89,11 +89,11 @@ impl<const ALLOW_IFMA: bool> Curve for Bls12<ALLOW_IFMA> {
     }
 
     fn verify_message(item: &SignedMessage) -> bool {
-        Library::select(ALLOW_IFMA).verify_signature(item)
+        crate::verify_signature(item)
     }
 
     fn verify_messages(items: &[SignedMessage], entropy: [u8; 32]) -> bool {
-        Library::select(ALLOW_IFMA).verify_batch(items, entropy)
+        ed25519::verify_batch(items, entropy, ALLOW_IFMA)
     }
 
     fn hash_parts(parts: &[&[u8]]) -> Digest {

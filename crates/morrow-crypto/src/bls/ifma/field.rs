@@ -12,9 +12,8 @@ use std::{arch::x86_64::*, array};
 
 use blst::blst_fp;
 
-use crate::bls::native::get_words;
+use crate::avx512::{LANE_COUNT, get_words, pack_words, transpose};
 
-pub const LANE_COUNT: usize = 8;
 const LIMB_COUNT: usize = 8;
 const LIMB_BITS: u32 = 52;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
@@ -183,32 +182,9 @@ fn sum_limb_products<const N: usize, const M: usize>(pairs: [[(&Limbs, &Limbs); 
     propagate_carries(result)
 }
 
-/// Exchanges lanes and limbs.
-#[inline]
-#[target_feature(enable = "avx512f")]
-pub fn transpose(rows: Limbs) -> Limbs {
-    let (mut pairs, mut quads, mut columns) = (rows, rows, rows);
-    for i in [0, 2, 4, 6] {
-        pairs[i] = _mm512_unpacklo_epi64(rows[i], rows[i + 1]);
-        pairs[i + 1] = _mm512_unpackhi_epi64(rows[i], rows[i + 1]);
-    }
-    for i in [0, 1, 4, 5] {
-        quads[i] = _mm512_shuffle_i64x2::<0x88>(pairs[i], pairs[i + 2]);
-        quads[i + 2] = _mm512_shuffle_i64x2::<0xdd>(pairs[i], pairs[i + 2]);
-    }
-    for i in [0, 1, 2, 3] {
-        columns[i] = _mm512_shuffle_i64x2::<0x88>(quads[i], quads[i + 4]);
-        columns[i + 4] = _mm512_shuffle_i64x2::<0xdd>(quads[i], quads[i + 4]);
-    }
-    columns
-}
-
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub fn import_lanes(values: [blst_fp; LANE_COUNT]) -> Limbs {
-    let rows = values.map(|value| {
-        let [a, b, c, d, e, f, g, h] = split_limbs(&value.l).map(|limb| limb as i64);
-        _mm512_setr_epi64(a, b, c, d, e, f, g, h)
-    });
+    let rows = values.map(|value| pack_words(split_limbs(&value.l)));
     sum_limb_products([[(&transpose(rows), &broadcast(&IMPORT_FACTOR))]])
 }
 

@@ -7,7 +7,8 @@ use std::{arch::x86_64::*, array};
 
 use blst::{blst_fp, blst_fp2, blst_fp6, blst_fp12};
 
-use super::field::{Element, LANE_COUNT, export_lanes, import_lanes};
+use super::field::{Element, export_lanes, import_lanes};
+use crate::avx512::{LANE_COUNT, pack_words};
 
 /// The magnitude of the curve parameter z.
 const PARAMETER: u64 = 0xd201_0000_0001_0000;
@@ -85,8 +86,7 @@ fn select_lanes(
     lanes: &[usize; LANE_COUNT],
     output: &mut Element<2>,
 ) {
-    let [a, b, c, d, e, f, g, h] = lanes.map(|lane| lane as i64);
-    let indexes = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
+    let indexes = pack_words(lanes.map(|lane| lane as u64));
     for (i, limb) in output.0.as_flattened_mut().iter_mut().enumerate() {
         *limb = _mm512_permutex2var_epi64(
             first.0.as_flattened()[i],

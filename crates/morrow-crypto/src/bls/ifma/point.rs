@@ -7,10 +7,11 @@ use std::{arch::x86_64::*, array};
 
 use blst::blst_fp;
 
-use super::field::{
-    Constant, Element, LANE_COUNT, ONE, broadcast, export_lanes, import_lanes, transpose,
+use super::field::{Constant, Element, ONE, broadcast, export_lanes, import_lanes};
+use crate::{
+    avx512::{LANE_COUNT, pack_words, transpose},
+    bls::multiply::Addend,
 };
-use crate::bls::multiply::Addend;
 
 /// The coordinates X, Y and Z, each a product and so below 2p.
 #[derive(Clone, Copy)]
@@ -230,8 +231,7 @@ impl<const D: usize> Entry<D> {
     #[target_feature(enable = "avx512f")]
     fn get_identity() -> Self {
         let mut coordinates = [[_mm512_setzero_si512(); D]; 3];
-        let [a, b, c, d, e, f, g, h] = ONE.map(|limb| limb as i64);
-        coordinates[1][0] = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
+        coordinates[1][0] = pack_words(ONE);
         Self(coordinates)
     }
 }

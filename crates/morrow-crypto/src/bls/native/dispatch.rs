@@ -1,6 +1,6 @@
 //! The run-time gate in front of the IFMA arithmetic.
 
-use std::{arch::x86_64::__m512i, sync::OnceLock};
+use std::sync::OnceLock;
 
 use blst::{blst_fp, blst_fp2, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
@@ -8,26 +8,16 @@ use super::{
     CurvePoint, PairingLoops,
     pairing::{LineArray, exponentiate_with, get_line_factors},
 };
+use crate::avx512::{Ifma, LANE_COUNT};
 use crate::bls::{
     ifma::{
-        field::{Constant, LANE_COUNT, import_constant},
+        field::{Constant, import_constant},
         pairing,
         point::{Coordinates, Entry, Points},
     },
     multiply::{Addend, Backend, sum_lanes},
     naf::NafBackend,
 };
-
-/// Exists only if the CPU supports AVX-512F and AVX-512 IFMA.
-#[derive(Clone, Copy)]
-pub struct Ifma(());
-
-impl Ifma {
-    pub fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma"))
-            .then_some(Self(()))
-    }
-}
 
 impl PairingLoops for Ifma {
     fn run_miller_loops(&self, points: [blst_p1_affine; 2], lines: [&LineArray; 2]) -> blst_fp12 {
@@ -40,11 +30,6 @@ impl PairingLoops for Ifma {
         // SAFETY: `self` proves that the CPU has the features.
         exponentiate_with(value, |base| unsafe { pairing::raise_to_parameter(base) })
     }
-}
-
-pub fn get_words(vector: __m512i) -> [u64; 8] {
-    // SAFETY: both types are 64 bytes of plain integers.
-    unsafe { std::mem::transmute(vector) }
 }
 
 /// Converts an affine point to projective coordinates; `blst` encodes the identity as (0, 0).

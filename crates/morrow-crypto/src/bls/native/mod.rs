@@ -1,4 +1,4 @@
-//! Every `unsafe` block of the crate: the calls into `blst` and the CPU feature dispatch.
+//! Every `unsafe` block of the BLS code: the calls into `blst` and the CPU feature dispatch.
 
 #![allow(unsafe_code)]
 
@@ -10,8 +10,6 @@ mod point;
 mod scalar;
 
 pub use affine::{add_pairs, apply_affine_endomorphism};
-#[cfg(target_arch = "x86_64")]
-pub use dispatch::{Ifma, get_words};
 pub use pairing::{Lines, PairingLoops, compute_lines};
 pub use point::{CurvePoint, decode_uncompressed, encode_uncompressed, hash_to_g1};
 pub use scalar::Scalar;

@@ -1,0 +1,121 @@
+//! The ZIP-215 batch equation on AVX-512 IFMA. It handles public values and one-time weights only.
+//!
+//! With a secret weight `z` per signature `(R, s)` and its challenge `k`, the equation is
+//! `8 (Σ z R + Σ z k A - (Σ z s) B) = 0`. Signatures with equal keys `A` share one term.
+
+mod field;
+mod point;
+mod sum;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+
+use commonware_cryptography::{Hasher as _, Sha512};
+use commonware_parallel::Sequential;
+use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
+use rand_chacha::{ChaCha20Rng, rand_core::Rng};
+
+use self::sum::{Term, check_sum};
+use super::SignedMessage;
+use crate::avx512::Ifma;
+
+/// How many challenges are copied and hashed together.
+const HASHED_CHUNK_LENGTH: usize = 64;
+
+/// A sum of products of a weight and a scalar. Each is below 2^379, so 2^133 of them fit.
+#[derive(Clone, Copy, Default)]
+struct ProductSum([u64; 8]);
+
+impl ProductSum {
+    fn add_product(&mut self, weight: [u64; 2], scalar: &[u8; 32]) {
+        for (shift, factor) in weight.into_iter().enumerate() {
+            let (words, mut carry) = (split_words(scalar), 0);
+            for (index, sum) in self.0[shift..].iter_mut().enumerate() {
+                let word = words.get(index).copied().unwrap_or(0);
+                (*sum, carry) = word.carrying_mul_add(factor, *sum, carry);
+            }
+        }
+    }
+
+    fn reduce(&self) -> Scalar {
+        let mut bytes = [0; 64];
+        bytes.copy_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
+        Scalar::from_bytes_mod_order_wide(&bytes)
+    }
+}
+
+fn split_words(bytes: &[u8; 32]) -> [u64; 4] {
+    std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
+}
+
+/// Returns `R` and `s`.
+fn split_signature<'a>(item: &'a SignedMessage) -> (&'a [u8; 32], &'a [u8; 32]) {
+    let halves = item.signature.0.as_chunks().0;
+    (&halves[0], &halves[1])
+}
+
+/// Returns SHA-512 of `R || A || message` for each item, as a scalar.
+fn compute_challenges(items: &[SignedMessage]) -> Vec<Scalar> {
+    let mut challenges = Vec::with_capacity(items.len());
+    let mut inputs = vec![Vec::new(); items.len().min(HASHED_CHUNK_LENGTH)];
+    for chunk in items.chunks(HASHED_CHUNK_LENGTH) {
+        for (input, item) in inputs.iter_mut().zip(chunk) {
+            input.clear();
+            for part in [split_signature(item).0, &item.key.0, item.message] {
+                input.extend_from_slice(part);
+            }
+        }
+        let digests = Sha512::hash_many(&inputs[..chunk.len()], &Sequential);
+        challenges.extend(
+            digests
+                .iter()
+                .map(|digest| Scalar::from_bytes_mod_order_wide(&digest.0)),
+        );
+    }
+    challenges
+}
+
+/// Returns `None` if any `s` is not below the group order.
+fn list_terms(items: &[SignedMessage], mut random: ChaCha20Rng) -> Option<Vec<Term>> {
+    let max_response = (-Scalar::ONE).to_bytes();
+    let mut terms = Vec::with_capacity(2 * items.len() + 1);
+    // Keys stay in the order of first use, so that the arithmetic is the same in every run.
+    let mut key_indexes = HashMap::with_capacity(items.len());
+    let mut key_sums = Vec::with_capacity(items.len());
+    let mut response_sum = ProductSum::default();
+    for (item, challenge) in items.iter().zip(compute_challenges(items)) {
+        let (commitment, response) = split_signature(item);
+        if response.iter().rev().gt(max_response.iter().rev()) {
+            return None;
+        }
+        // With 126 bits, the signed digits of a weight end below bit 128.
+        let weight = [random.next_u64(), random.next_u64() >> 2];
+        let key_index = *key_indexes.entry(&item.key.0).or_insert_with(|| {
+            key_sums.push((item.key.0, ProductSum::default()));
+            key_sums.len() - 1
+        });
+        key_sums[key_index]
+            .1
+            .add_product(weight, challenge.as_bytes());
+        response_sum.add_product(weight, response);
+        terms.push(Term {
+            point: *commitment,
+            scalar: [weight[0], weight[1], 0, 0],
+        });
+    }
+    let keys = key_sums.iter().map(|(key, sum)| (*key, sum.reduce()));
+    let base = (ED25519_BASEPOINT_COMPRESSED.0, -response_sum.reduce());
+    terms.extend(keys.chain([base]).map(|(point, scalar)| Term {
+        point,
+        scalar: split_words(scalar.as_bytes()),
+    }));
+    Some(terms)
+}
+
+/// Returns whether ZIP-215 accepts every item, except with probability 2^-126.
+#[allow(unsafe_code)]
+pub fn verify_batch(_: Ifma, items: &[SignedMessage], random: ChaCha20Rng) -> bool {
+    // SAFETY: the `Ifma` value proves that the CPU has the features.
+    list_terms(items, random).is_some_and(|terms| unsafe { check_sum(&terms) })
+}
