@@ -200,8 +200,9 @@ class HistoryTest(CheckTest):
         self.assert_violations("forged")
 
     def test_detects_missing_block(self) -> None:
-        for log in (self.record.blocks, *self.record.digests):
-            del log[1]
+        del self.record.blocks[1]
+        for digests in self.record.digests:
+            del digests[1]
         self.assertEqual(self.assert_violations("gap", "lost").violations["gap"], 2)
 
     def test_detects_timestamp_regression(self) -> None:
