@@ -14,6 +14,7 @@ use morrow_types::{
 };
 
 use super::Lanes;
+use super::erasure::decode_shards;
 use super::lane::Usage;
 use crate::Work;
 use crate::context::Context;
@@ -321,26 +322,7 @@ impl DecodeTask {
             .fragments
             .iter()
             .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
-        let originals: BTreeMap<usize, &[u8]> = shards
-            .clone()
-            .filter(|(index, _)| *index < threshold)
-            .collect();
-        let recovery =
-            shards.filter_map(|(index, data)| Some((index.checked_sub(threshold)?, data)));
-        let recovery_count = network.validator_count - threshold;
-        let restored =
-            reed_solomon_simd::decode(threshold, recovery_count, originals.clone(), recovery)
-                .ok()?;
-        let get_shard = |index| {
-            originals
-                .get(&index)
-                .copied()
-                .or(restored.get(&index).map(Vec::as_slice))
-        };
-        let bytes = (0..threshold)
-            .map(get_shard)
-            .collect::<Option<Vec<&[u8]>>>()?
-            .concat();
+        let bytes = decode_shards(threshold, network.validator_count, &shards.collect())?;
         work.hashed_bytes += bytes.len();
         borsh::BorshDeserialize::deserialize(&mut bytes.as_slice()).ok()
     }

@@ -10,6 +10,7 @@
 mod admission;
 mod cut;
 mod dispersal;
+mod erasure;
 mod flush;
 mod intake;
 mod lane;
