@@ -1,21 +1,45 @@
-//! Creates files without overwriting, and keeps secret files private to their owner.
+//! Creates files durably and without overwriting, and keeps secret files private to their owner.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use morrow_storage::create_directory;
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
-/// Creates and syncs a file. Fails if `path` exists.
+/// Creates a file and its missing directories durably. Fails if `path` exists.
 pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     create_file(path, contents.as_ref(), 0o644)
 }
 
-/// Creates and syncs a file that only its owner can read. Fails if `path` exists.
+/// Like [`create_public_file`], for a file that only its owner can read.
 pub fn create_secret_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     create_file(path, contents.as_ref(), 0o600)
+}
+
+/// Creates a file that is durable on return, and complete or absent after an error or a crash.
+/// `write` fills it under a temporary name. Fails if `path` exists or its directory does not.
+pub fn create_file_atomically<T>(
+    path: &Path,
+    mode: u32,
+    write: impl FnOnce(&mut NamedTempFile) -> Result<T>,
+) -> Result<T> {
+    let create = || {
+        let directory = std::path::absolute(path)?.with_file_name("");
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(&directory)?;
+        let value = write(&mut file)?;
+        // This also reports the errors that a network file system would defer to `close`.
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path).map_err(|cause| cause.error)?;
+        File::open(directory)?.sync_all()?;
+        anyhow::Ok(value)
+    };
+    create().with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// Reads a secret file, and refuses one that other users can access.
@@ -33,14 +57,6 @@ pub fn read_secret_file(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
 }
 
 fn create_file(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
-    let write = || -> io::Result<()> {
-        let directory = std::path::absolute(path)?.with_file_name("");
-        fs::create_dir_all(&directory)?;
-        let mut options = OpenOptions::new();
-        let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(contents)?;
-        file.sync_all()?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
+    create_directory(&std::path::absolute(path)?.with_file_name(""), 0o777)?;
+    create_file_atomically(path, mode, |file| Ok(file.write_all(contents)?))
 }

@@ -31,7 +31,7 @@ mod threads;
 mod workers;
 
 pub use config::{ApiConfig, ApiTlsConfig, Config, HttpConfig, Limits, PeerConfig};
-pub use files::{create_public_file, create_secret_file, read_secret_file};
+pub use files::{create_file_atomically, create_public_file, create_secret_file, read_secret_file};
 pub use keys::ValidatorKeys;
 pub use layout::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, Host, NetworkLayout, get_validator_directory,

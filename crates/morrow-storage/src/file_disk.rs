@@ -1,8 +1,8 @@
 //! A directory of the operating system's file system.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ impl FileDisk {
     /// Creates the directory if it is missing, and locks it until the disk is dropped.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        create_directory(path).map_err(|cause| to_error("create directory", path, cause))?;
+        create_directory(path, 0o777)?;
         let mut disk = Self::open_read_only(path)?;
         disk.directory.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StorageError::Locked(path.to_owned()),
@@ -73,13 +73,16 @@ fn to_error(operation: &'static str, path: &Path, cause: io::Error) -> StorageEr
     StorageError::from_io(operation, &path.display().to_string(), cause)
 }
 
-/// Creates `path` and its missing ancestors durably.
-fn create_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(&path)?;
-    let mut parents = path.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+/// Creates the directory `path` and its missing ancestors with `mode`, and syncs their entries.
+pub fn create_directory(path: &Path, mode: u32) -> Result<()> {
+    let create = || {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
+        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+        let mut parents = path.ancestors().skip(1).take(missing_count);
+        parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create().map_err(|cause| to_error("create directory", path, cause))
 }
 
 impl Disk for FileDisk {

@@ -36,11 +36,11 @@ pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;
 pub use disk::{Disk, DiskFile, DiskSpace};
 pub use error::StorageError;
-pub use file_disk::FileDisk;
+pub use file_disk::{FileDisk, create_directory};
 pub use lookup::{Lookup, Resolution};
 #[cfg(feature = "simulation")]
 pub use memory::{DiskFault, MemoryDisk};
-pub use open::{Opened, initialize, open, open_reader, read_evidence};
+pub use open::{Opened, count_segments_to_rebuild, initialize, open, open_reader, read_evidence};
 pub use options::{Options, SpaceLevel};
 pub use reader::BlockReader;
 pub use scrub::ScrubCursor;

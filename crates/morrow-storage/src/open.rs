@@ -6,7 +6,7 @@ use morrow_types::{Evidence, LogRecord, Network, Restored, ValidatorIndex, View}
 
 use crate::directory::Directory;
 use crate::error::Result;
-use crate::manifest::{MANIFEST_NAME, parse_segment_name};
+use crate::manifest::{MANIFEST_NAME, Manifest, parse_segment_name};
 use crate::recovery::{replay_segments, restore_batches, restore_checkpoint, restore_window};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
@@ -81,6 +81,19 @@ pub fn open(
         reader,
         restored,
     })
+}
+
+/// Returns how many segments a start would read in full because the manifest is missing or damaged.
+pub fn count_segments_to_rebuild(disk: impl Disk + 'static, network: &Network) -> Result<usize> {
+    let directory = Directory::new(disk, network.id, None);
+    if Manifest::read(&directory)?.is_some() {
+        return Ok(0);
+    }
+    let names = directory.list_files()?;
+    Ok(names
+        .iter()
+        .filter_map(|name| parse_segment_name(name))
+        .count())
 }
 
 /// Returns a reader of the blocks stored now. It writes nothing, so the validator may be running.

@@ -1,6 +1,6 @@
 //! Finds damage before a reader needs the data.
 
-use morrow_types::Finality;
+use morrow_types::{Finality, Height};
 
 use crate::BlockReader;
 use crate::error::Result;
@@ -12,10 +12,21 @@ use crate::store::Store;
 pub struct ScrubCursor {
     /// The height and page at which the current pass continues.
     next: Option<(u64, usize)>,
+    /// Whether the current pass skipped the highest blocks.
+    is_partial: bool,
     pass_count: u64,
 }
 
 impl ScrubCursor {
+    /// Returns a cursor that verifies the blocks from `height` downward before its first pass.
+    pub fn start_at(height: Height) -> Self {
+        Self {
+            next: Some((height.0, 0)),
+            is_partial: true,
+            pass_count: 0,
+        }
+    }
+
     /// Returns the number of completed passes over all stored blocks.
     pub fn get_pass_count(&self) -> u64 {
         self.pass_count
@@ -33,7 +44,7 @@ impl BlockReader {
             let run = self.store.get_catalog().find_previous_run(start_height);
             let Some(height) = run.map(|run| *run.end()) else {
                 cursor.next = None;
-                cursor.pass_count += 1;
+                cursor.pass_count += u64::from(!std::mem::take(&mut cursor.is_partial));
                 return Ok(());
             };
             let page_index = if height == start_height {

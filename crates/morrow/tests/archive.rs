@@ -52,6 +52,10 @@ impl Fixture {
         let text = if expected_code == 0 {
             output.stdout
         } else {
+            assert!(
+                output.stdout.is_empty(),
+                "a failed command printed a result"
+            );
             output.stderr
         };
         String::from_utf8(text).unwrap()
@@ -87,6 +91,8 @@ fn exported_ranges_verify_link_and_give_receipts() {
     fixture.run(&format!("{find} b --output receipt.json"), 0);
     let receipt = fixture.run_json("verify receipt.json --genesis genesis.json --json");
     assert_eq!(receipt["sequence"], 38);
+    let error = fixture.run(&format!("{find} b --output a"), 1);
+    assert!(error.contains("cannot create a"), "{error}");
 }
 
 #[test]

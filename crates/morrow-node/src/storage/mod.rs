@@ -5,9 +5,10 @@ mod logs;
 mod reader;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_storage::{FileDisk, Opened, Options};
+use morrow_storage::{FileDisk, Opened, Options, count_segments_to_rebuild};
 use morrow_types::{Network, ValidatorIndex};
 
 pub use self::block_server::BlockServer;
@@ -30,6 +31,15 @@ pub fn open(disk: FileDisk, setup: &Setup) -> Result<Opened> {
         stop_free_bytes: limits.disk_stop_mib.map(to_bytes),
         ..Options::default()
     };
-    morrow_storage::open(disk, &setup.network, setup.index, options)
-        .with_context(|| format!("cannot open data directory {}", directory.display()))
+    let describe_failure = || format!("cannot open data directory {}", directory.display());
+    let disk = Arc::new(disk);
+    let segment_count =
+        count_segments_to_rebuild(disk.clone(), &setup.network).with_context(describe_failure)?;
+    if segment_count > 0 {
+        tracing::warn!(
+            segment_count,
+            "the manifest is missing or damaged; reading every segment to rebuild it"
+        );
+    }
+    morrow_storage::open(disk, &setup.network, setup.index, options).with_context(describe_failure)
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use morrow_core::Input;
 use morrow_storage::{BlockReader, ScrubCursor, SpaceLevel, StorageError};
+use morrow_types::Height;
 
 use crate::MIB;
 use crate::driver::InputSender;
@@ -50,9 +51,12 @@ impl Reader {
         None
     }
 
-    /// Verifies all stored blocks from the newest to the oldest, repeatedly.
+    /// Verifies all stored blocks from the newest to the oldest, repeatedly. It starts at a random
+    /// height, so that a validator that restarts often still reaches every block.
     pub fn scrub_blocks(&self, mib_per_second: u32) -> ! {
-        let mut cursor = ScrubCursor::default();
+        let (first, last) = (self.blocks.get_first_height(), self.blocks.get_height());
+        let height = Height(rand::random_range(first.0.min(last.0)..=last.0));
+        let mut cursor = ScrubCursor::start_at(height);
         loop {
             let pass_count = cursor.get_pass_count();
             self.read(|blocks| blocks.scrub(&mut cursor, mib_per_second as usize * MIB));

@@ -325,7 +325,12 @@ pub fn damage_bytes(disk: &MemoryDisk, bytes: &[u8]) {
 
 /// Runs one pass of the scrub and returns the damaged heights.
 pub fn scrub_blocks(reader: &BlockReader, step_bytes: usize) -> Vec<u64> {
-    let (mut cursor, mut heights) = (ScrubCursor::default(), Vec::new());
+    finish_scrub(reader, ScrubCursor::default(), step_bytes)
+}
+
+/// Scrubs from `cursor` to the end of the first pass, and returns the damaged heights.
+pub fn finish_scrub(reader: &BlockReader, mut cursor: ScrubCursor, step_bytes: usize) -> Vec<u64> {
+    let mut heights = Vec::new();
     while cursor.get_pass_count() == 0 {
         match reader.scrub(&mut cursor, step_bytes) {
             Err(StorageError::Damaged(height)) => heights.push(height.0),

@@ -212,3 +212,17 @@ fn the_scrub_finds_damage_in_any_page_with_small_steps() {
     }
     assert_eq!(scrub_blocks(&opened.reader, 1), [5, 3, 2]);
 }
+
+#[test]
+fn a_scrub_that_starts_in_the_middle_wraps_around_before_its_pass_ends() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    let mut chain = Chain::new(create_network());
+    write_records(&mut opened, &chain.add_blocks(5, 2, 1_000));
+    for height in [1, 3, 5] {
+        let transfer = chain.get_block(height).body.get(0).unwrap();
+        damage_bytes(&disk, transfer.as_bytes());
+    }
+    let cursor = morrow_storage::ScrubCursor::start_at(Height(3));
+    assert_eq!(finish_scrub(&opened.reader, cursor, 1), [3, 1, 5]);
+}

@@ -1,11 +1,9 @@
 //! Prints what is known about one transfer.
 
 use std::fmt;
-use std::fs::File;
-use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use morrow_client::ReceiptFile;
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, Network, Receipt, TransferId};
@@ -96,6 +94,5 @@ pub fn write_receipt_file(path: &Path, network: &Network, receipt: &Receipt) -> 
     if morrow_types::read_text_file(path).is_ok_and(|existing| existing == text) {
         return Ok(());
     }
-    let result = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
-    result.with_context(|| format!("cannot create {}", path.display()))
+    morrow_node::create_public_file(path, text)
 }

@@ -8,7 +8,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 /// Version 1 has one header and no optional fields.
 const STATE_FORMAT_VERSION: u32 = 2;
+const REWRITE_BUFFER_BYTES: u64 = 1 << 20;
 
 /// Survives a rename within a file system, and differs in a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +85,19 @@ pub fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
     File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
+/// Writes the same bytes again. After a failed sync in an earlier run, the page cache can hold
+/// entries that never reached the disk, and a sync alone would skip them.
+fn rewrite_file(path: &Path, length: u64) -> std::io::Result<()> {
+    // On Linux, a descriptor in append mode ignores the offset of a write.
+    let file = OpenOptions::new().read(true).write(true).open(path)?;
+    for offset in (0..length).step_by(REWRITE_BUFFER_BYTES as usize) {
+        let mut buffer = vec![0; REWRITE_BUFFER_BYTES.min(length - offset) as usize];
+        file.read_exact_at(&mut buffer, offset)?;
+        file.write_all_at(&buffer, offset)?;
+    }
+    Ok(())
+}
+
 impl StateFile {
     /// Creates the state file of a new account. Fails if `path` exists.
     pub fn create(path: &Path, sender: PublicKey) -> Result<()> {
@@ -124,6 +138,7 @@ impl StateFile {
             _ => {}
         }
         file.set_len(length)?;
+        rewrite_file(path, length)?;
         Self::start(file, path, (last_header != Some(header)).then_some(header))
     }
 

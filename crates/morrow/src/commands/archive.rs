@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{ChainVerifier, VerifiedBlock};
 use morrow_crypto::{Digest, GroupVerifier, PublicKey};
+use morrow_node::create_file_atomically;
 use morrow_storage::{ArchiveReader, FileDisk, export_archive, open_reader};
 use morrow_types::{Height, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
@@ -138,19 +139,12 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
         bail!("{source} holds heights {lowest} to {highest}, not height {height}");
     }
 
-    let output = std::path::absolute(&arguments.output)?;
-    let describe_failure = || format!("cannot create {}", output.display());
+    let output = &arguments.output;
     ensure!(!output.exists(), "{} already exists", output.display());
-    let parent = output.parent().with_context(describe_failure)?;
-    let file = tempfile::NamedTempFile::new_in(parent).with_context(describe_failure)?;
-    export_archive(&reader, first..=last, BufWriter::new(&file)).with_context(describe_failure)?;
-    file.as_file().sync_all().with_context(describe_failure)?;
-    let summary = verify_archive(file.path(), network, verifier)?;
-    file.persist_noclobber(&output)
-        .with_context(describe_failure)?;
-    File::open(parent)?
-        .sync_all()
-        .with_context(describe_failure)?;
+    let summary = create_file_atomically(output, 0o600, |file| {
+        export_archive(&reader, first..=last, BufWriter::new(&mut *file))?;
+        verify_archive(file.path(), network, verifier)
+    })?;
     print_summary(&summary, arguments.common.json)
 }
 
@@ -189,9 +183,10 @@ fn find_receipt(arguments: ReceiptArguments) -> Result<()> {
         let path = arguments.archive.display();
         format!("{path} does not hold transfer {id} of {sender}; it may be in other blocks")
     })?;
-    TransferResult::from_receipt("verified", &receipt).print(arguments.common.json)?;
-    let write = |path: PathBuf| write_receipt_file(&path, &network, &receipt);
-    arguments.output.map_or(Ok(()), write)
+    if let Some(path) = &arguments.output {
+        write_receipt_file(path, &network, &receipt)?;
+    }
+    TransferResult::from_receipt("verified", &receipt).print(arguments.common.json)
 }
 
 /// Passes each verified block of the archive to `visit`, until that returns a value.

@@ -28,7 +28,7 @@ enum Step {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Verify exported proofs offline. Exits 0 if there is at least one and all are valid
+    /// Verify exported proofs offline. Exits 1 if any is invalid
     Verify {
         /// The network's genesis.json
         #[arg(long, value_name = "FILE")]
@@ -89,7 +89,9 @@ fn verify_file(genesis_path: &Path, path: &Path, is_json: bool) -> Result<()> {
     let network = genesis.to_network();
     let keys = KeySet::<Bls>::new(&genesis.threshold, &genesis.get_identities())?;
     let text = read_text_file(path)?;
-    ensure!(!text.trim().is_empty(), "{} holds no proof", path.display());
+    if text.trim().is_empty() && !is_json {
+        return print_line(format_args!("{} holds no proof", path.display()));
+    }
     for (number, line) in (1..)
         .zip(text.lines())
         .filter(|(_, line)| !line.trim().is_empty())

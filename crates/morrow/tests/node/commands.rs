@@ -106,7 +106,8 @@ async fn attacker_is_named_and_its_evidence_verifies_offline() {
     assert_failure(&verify(&relabeled), 1, "differ from those in proof");
     let forged = relabeled.replace("\"proof\":\"0003", "\"proof\":\"0002");
     assert_failure(&verify(&forged), 1, "identity signature of validator 2");
-    assert_failure(&verify("\n"), 1, "holds no proof");
+    let output = verify("\n");
+    assert!(output.status.success() && output.stdout.ends_with(b"holds no proof\n"));
 
     let mut attack = create_command(&["attack", "--behavior", "silent", "--colluders", "3"]);
     assert_failure(

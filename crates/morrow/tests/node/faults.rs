@@ -14,31 +14,17 @@ use rustix::process::Signal;
 use crate::support::*;
 
 /// Validator 3 is absent, so no block can become durable without the syncs of validator 0.
+#[cfg(target_os = "linux")]
 async fn check_failed_sync(file_pattern: &str, error: Errno, expected_log: &str) {
     let mut network = TestNetwork::initialize(&[]);
-    let (library, trigger) = (
-        network.get_path(0, "fail_sync.so"),
-        network.get_path(0, "trigger"),
-    );
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/fail_sync.c");
-    let mut compiler = Command::new("cc");
-    compiler
-        .args(["-shared", "-fPIC", source, "-o"])
-        .arg(&library);
-    assert!(compiler.status().unwrap().success());
-    let mut command = network.create_validator_command(0);
-    command
-        .env("LD_PRELOAD", library)
-        .env("TRIGGER_PATH", &trigger);
-    command
-        .env("FILE_PATTERN", file_pattern)
-        .env("ERROR_NUMBER", error.raw_os_error().to_string());
-    network.spawn(0, command);
+    let shim = crate::disk_shim::DiskShim::compile();
+    let command = network.create_validator_command(0);
+    network.spawn(0, shim.disturb_syncs(command, file_pattern, Some(error)));
     network.start_validators(1..3);
     let earlier_height = get_max_height(&network.submit_transfers(10, 0).await);
     let earlier_blocks = network.read_blocks(1, earlier_height);
 
-    fs::write(trigger, "").unwrap();
+    shim.create_trigger();
     let (client, transfer) = (
         network.create_client(),
         network.create_transfers(1, 0).remove(0),

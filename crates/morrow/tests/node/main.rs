@@ -5,6 +5,10 @@ mod api_limits;
 mod bad_input;
 mod client_support;
 mod commands;
+#[cfg(target_os = "linux")]
+mod disk_shim;
+#[cfg(target_os = "linux")]
+mod durability;
 mod faults;
 mod load;
 mod signatures;

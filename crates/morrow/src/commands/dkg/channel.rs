@@ -65,7 +65,10 @@ impl Channel {
             let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
                 .tempfile_in(&self.path)?;
             file.write_all(message.as_bytes())?;
-            anyhow::Ok(file.persist(&path)?)
+            // This also reports the errors that a network file system would defer to `close`.
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            anyhow::Ok(File::open(&self.path)?.sync_all()?)
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
         Ok(true)

@@ -9,16 +9,14 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_dkg::{Board, Card, MemberSecret, Message, Participant, Roster};
-use morrow_node::read_secret_file;
-use tempfile::NamedTempFile;
+use morrow_node::{create_secret_file, read_secret_file};
+use morrow_storage::create_directory;
 use zeroize::Zeroizing;
 
 use super::roster::{format_json, load_roster};
@@ -48,9 +46,7 @@ pub struct Member {
 
 impl MemberDirectory {
     pub fn create(path: &Path) -> Result<Self> {
-        (DirBuilder::new().recursive(true).mode(0o700))
-            .create(path.join(MESSAGE_DIRECTORY_NAME))
-            .with_context(|| format!("cannot create {}", path.display()))?;
+        create_directory(&path.join(MESSAGE_DIRECTORY_NAME), 0o700)?;
         Self::open(path)
     }
 
@@ -60,6 +56,9 @@ impl MemberDirectory {
             format!("{path} is not a member directory; `morrow dkg card` creates one")
         })?;
         (lock.try_lock()).with_context(|| format!("another process uses {}", path.display()))?;
+        // A killed run may have left files that are visible and whose entries are not yet durable.
+        (lock.sync_all().and_then(|()| File::open(path)?.sync_all()))
+            .with_context(|| format!("cannot sync {}", path.display()))?;
         Ok(Self {
             path: path.to_owned(),
             _lock: lock,
@@ -71,7 +70,7 @@ impl MemberDirectory {
         if !path.exists() {
             let digits = Zeroizing::new(hex::encode(MemberSecret::generate().as_bytes()));
             let text = Zeroizing::new([SECRET_PREFIX, digits.as_bytes(), b"\n"].concat());
-            create_file_atomically(&path, &text)?;
+            create_secret_file(&path, &*text)?;
         }
         self.load_secret()
     }
@@ -103,13 +102,13 @@ impl MemberDirectory {
     }
 
     pub fn mark_finished(&self) -> Result<()> {
-        create_file_atomically(&self.path.join(FINISHED_FILE_NAME), b"")
+        create_secret_file(&self.path.join(FINISHED_FILE_NAME), b"")
     }
 
     fn save_once(&self, name: &str, text: &str, difference: &str) -> Result<PathBuf> {
         let path = self.path.join(name);
         if !path.exists() {
-            create_file_atomically(&path, text.as_bytes())?;
+            create_secret_file(&path, text.as_bytes())?;
         }
         ensure!(
             fs::read(&path)? == text.as_bytes(),
@@ -156,7 +155,7 @@ impl Member {
         let bundle = borsh::to_vec(&Vec::from_iter(messages.iter().map(Message::as_bytes)))?;
         let name = format!("{}.{BUNDLE_EXTENSION}", hash_parts(&[&bundle]));
         let path = self.directory.path.join(MESSAGE_DIRECTORY_NAME).join(name);
-        create_file_atomically(&path, &bundle)?;
+        create_secret_file(&path, &bundle)?;
         messages.into_iter().for_each(|m| self.add_message(m));
         Ok(())
     }
@@ -172,17 +171,4 @@ impl Member {
         self.stored.insert(message.get_digest(), message.clone());
         self.board.insert(message);
     }
-}
-
-/// Creates a synced file with mode 0600, which is absent or complete after a crash.
-fn create_file_atomically(path: &Path, contents: &[u8]) -> Result<()> {
-    let write = || {
-        let directory = path.parent().context("the path has no parent")?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        anyhow::Ok(File::open(directory)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
 }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, NetworkLayout, create_public_file, get_validator_directory,
 };
+use morrow_storage::create_directory;
 use morrow_types::{Genesis, Parameters};
 use rayon::prelude::*;
 
@@ -54,8 +55,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "{} already exists, and nothing is overwritten; choose another directory",
         ceremony_directory.display()
     );
-    fs::create_dir_all(&directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
+    create_directory(&directory, 0o777)?;
     let work_directory = tempfile::tempdir_in(&directory)?;
     let public_directory = work_directory.path().join(CEREMONY_DIRECTORY_NAME);
     let rehearsal = Rehearsal {
@@ -64,7 +64,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         roster: public_directory.join("roster.json"),
         channel: public_directory.join("channel"),
     };
-    fs::create_dir_all(&rehearsal.channel)?;
+    create_directory(&rehearsal.channel, 0o777)?;
 
     rehearsal.assemble_roster(&layout, &parameters)?;
     rehearsal.step_until_complete()?;

@@ -1,0 +1,55 @@
+// Preloaded into a process, to observe and disturb its writes. Unset variables have no effect.
+//
+// CALL_LOG: a file that gets the line "NAME INODE BYTES" for each sync and positioned write.
+// TRIGGER_PATH, FILE_PATTERN, ERROR_NUMBER: once the trigger file exists, the next sync of a path
+// that contains the pattern fails with that error, and later ones succeed. With the error 0, such
+// syncs instead append a byte to the trigger file and block until it is removed or the test dies.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void log_call(const char *name, int descriptor, size_t byte_count) {
+    struct stat status;
+    if (getenv("CALL_LOG") && fstat(descriptor, &status) == 0) {
+        int log = open(getenv("CALL_LOG"), O_WRONLY | O_CREAT | O_APPEND, 0600);
+        dprintf(log, "%s %lu %zu\n", name, (unsigned long)status.st_ino, byte_count);
+        close(log);
+    }
+}
+
+static int sync_file(long call_number, int descriptor) {
+    char link[64], path[4096] = {0};
+    const char *trigger = getenv("TRIGGER_PATH");
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (trigger && readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FILE_PATTERN"))) {
+        int error_number = atoi(getenv("ERROR_NUMBER"));
+        if (error_number != 0 && unlink(trigger) == 0) {
+            errno = error_number;
+            return -1;
+        }
+        pid_t parent = getppid();
+        int marker = error_number == 0 ? open(trigger, O_WRONLY | O_APPEND) : -1;
+        if (marker >= 0) {
+            dprintf(marker, ".");
+            close(marker);
+            while (access(trigger, F_OK) == 0 && getppid() == parent) usleep(10000);
+        }
+    }
+    log_call("sync", descriptor, 0);
+    return syscall(call_number, descriptor);
+}
+
+int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
+
+int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
+
+ssize_t pwrite64(int descriptor, const void *bytes, size_t byte_count, off64_t offset) {
+    log_call("write", descriptor, byte_count);
+    return syscall(SYS_pwrite64, descriptor, bytes, byte_count, offset);
+}

@@ -1,0 +1,58 @@
+//! Preloads `disk_shim.c`, which records, fails or blocks the syncs of a process.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use rustix::io::Errno;
+use tempfile::TempDir;
+
+pub struct DiskShim {
+    directory: TempDir,
+}
+
+impl DiskShim {
+    pub fn compile() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/disk_shim.c");
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", source, "-o", "shim.so"]);
+        assert!(compiler.current_dir(&directory).status().unwrap().success());
+        Self { directory }
+    }
+
+    pub fn get_trigger_path(&self) -> PathBuf {
+        self.directory.path().join("trigger")
+    }
+
+    pub fn create_trigger(&self) {
+        fs::write(self.get_trigger_path(), "").unwrap();
+    }
+
+    /// After the trigger, a sync of a path with `pattern` fails with `error`, or blocks if `None`.
+    pub fn disturb_syncs(
+        &self,
+        mut command: Command,
+        pattern: &str,
+        error: Option<Errno>,
+    ) -> Command {
+        let error_number = error.map_or(0, Errno::raw_os_error);
+        command
+            .env("LD_PRELOAD", self.directory.path().join("shim.so"))
+            .env("TRIGGER_PATH", self.get_trigger_path())
+            .env("FILE_PATTERN", pattern)
+            .env("ERROR_NUMBER", error_number.to_string());
+        command
+    }
+
+    /// Runs `command` to a successful end, and returns its calls as `NAME INODE BYTES`, in order.
+    pub fn record_calls(&self, mut command: Command) -> Vec<String> {
+        let log = self.directory.path().join("calls");
+        fs::write(&log, "").unwrap();
+        command.env("LD_PRELOAD", self.directory.path().join("shim.so"));
+        let output = command.env("CALL_LOG", &log).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let text = fs::read_to_string(log).unwrap();
+        text.lines().map(str::to_owned).collect()
+    }
+}
