@@ -4,22 +4,10 @@
 
 use std::sync::LazyLock;
 
-use morrow_crypto::CombinedSignature;
-use morrow_fuzz::{FIXTURE, SUBJECT, apply_edits};
+use morrow_fuzz::{FIXTURE, SUBJECT, apply_edits, sign_certificate};
 use morrow_types::{Certificate, encode};
 
-static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let statement = SUBJECT.to_certificate_statement(&FIXTURE.network);
-    let seed = statement.seed.map(|seed| FIXTURE.dealing.sign(&seed));
-    let signature = CombinedSignature {
-        vote: FIXTURE.dealing.sign(&statement.vote),
-        seed,
-    };
-    encode(&Certificate {
-        subject: SUBJECT,
-        signature,
-    })
-});
+static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| encode(&sign_certificate(SUBJECT)));
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     for bytes in [input, &apply_edits(&VALID, input)] {

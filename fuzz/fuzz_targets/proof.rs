@@ -2,14 +2,14 @@
 
 #![no_main]
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{PublicKey, Signer, SigningKey};
-use morrow_fuzz::{FIXTURE, SUBJECT, apply_edits, create_chain};
+use morrow_crypto::{PublicKey, SigningKey};
+use morrow_fuzz::{FIXTURE, SUBJECT, apply_edits, create_chain, sign_vote};
 use morrow_types::{
     Evidence, Receipt, Subject, Transfer, TransferFields, TransferId, TransferList, ValidatorIndex,
-    View, Vote, encode,
+    View, encode,
 };
 
 /// A transfer, a receipt, and evidence against a validator that signed two proposals.
@@ -27,10 +27,7 @@ static VALID: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
         view: View(7),
         proposal: Default::default(),
     };
-    let [first, second] = [SUBJECT, other].map(|subject| Vote {
-        subject,
-        shares: Arc::new(FIXTURE.signers[1].sign(&subject.to_vote_statement(&FIXTURE.network))),
-    });
+    let [first, second] = [SUBJECT, other].map(|subject| sign_vote(1, subject));
     let signer = ValidatorIndex(1);
     [
         encode(&fields.sign(&FIXTURE.network, &key).unwrap()),

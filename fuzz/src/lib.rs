@@ -1,9 +1,11 @@
 //! A four-validator network, and inputs that start from valid encodings.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use morrow_crypto::{Bls, Dealing, Digest, KeySet, ShareSigner, SigningKey, deal_keys};
-use morrow_types::{Genesis, Network, Parameters, Subject, View};
+use morrow_crypto::{
+    Bls, CombinedSignature, Dealing, Digest, KeySet, ShareSigner, Signer, SigningKey, deal_keys,
+};
+use morrow_types::{Certificate, Genesis, Network, Parameters, Subject, View, Vote};
 
 pub const SUBJECT: Subject = Subject::Notarize {
     view: View(7),
@@ -11,6 +13,7 @@ pub const SUBJECT: Subject = Subject::Notarize {
 };
 
 pub struct Fixture {
+    pub genesis: Genesis,
     pub network: Network,
     pub dealing: Dealing,
     pub keys: KeySet<Bls>,
@@ -34,8 +37,24 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
         keys: KeySet::new(&genesis.threshold, &genesis.get_identities()).unwrap(),
         signers: (0..).zip(&secrets.identities).map(create_signer).collect(),
         dealing,
+        genesis,
     }
 });
+
+pub fn sign_vote(signer: usize, subject: Subject) -> Vote {
+    let statement = subject.to_vote_statement(&FIXTURE.network);
+    let shares = Arc::new(FIXTURE.signers[signer].sign(&statement));
+    Vote { subject, shares }
+}
+
+pub fn sign_certificate(subject: Subject) -> Certificate {
+    let statement = subject.to_certificate_statement(&FIXTURE.network);
+    let signature = CombinedSignature {
+        vote: FIXTURE.dealing.sign(&statement.vote),
+        seed: statement.seed.map(|seed| FIXTURE.dealing.sign(&seed)),
+    };
+    Certificate { subject, signature }
+}
 
 /// Applies `edits`, read as (two-byte offset, mask) triples, so that a short input is nearly valid.
 /// A mask of zero truncates instead.
@@ -55,6 +74,14 @@ pub fn apply_edits(valid: &[u8], edits: &[u8]) -> Vec<u8> {
 /// The block builder of the storage tests.
 #[path = "../../crates/morrow-storage/tests/storage/chain.rs"]
 pub mod chain;
+
+/// The in-memory driver of the core's scripted tests.
+#[path = "../../crates/morrow-core/tests/scripted/cluster.rs"]
+pub mod cluster;
+
+/// The framing of peer connections, which the node does not export.
+#[path = "../../crates/morrow-node/src/peer/frame.rs"]
+pub mod frame;
 
 /// Returns three certified blocks of the fixture's network, and the records that store them.
 pub fn create_chain() -> (chain::Chain, Vec<morrow_types::DataRecord>) {
