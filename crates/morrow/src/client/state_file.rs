@@ -87,7 +87,7 @@ pub fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
 
 /// Writes the same bytes again. After a failed sync in an earlier run, the page cache can hold
 /// entries that never reached the disk, and a sync alone would skip them.
-fn rewrite_file(path: &Path, length: u64) -> std::io::Result<()> {
+pub fn rewrite_file(path: &Path, length: u64) -> std::io::Result<()> {
     // On Linux, a descriptor in append mode ignores the offset of a write.
     let file = OpenOptions::new().read(true).write(true).open(path)?;
     for offset in (0..length).step_by(REWRITE_BUFFER_BYTES as usize) {

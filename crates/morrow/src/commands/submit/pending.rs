@@ -12,7 +12,7 @@ use morrow_types::TransferId;
 
 use super::generate_id;
 use super::payment::Payment;
-use crate::client::state_file::sync_parent_directory;
+use crate::client::state_file::{rewrite_file, sync_parent_directory};
 
 /// The file that holds the id of one payment's unfinished transfer.
 pub struct PendingFile {
@@ -56,6 +56,7 @@ impl PendingFile {
             id
         } else {
             tracing::info!("resuming an earlier run of this payment, which reported no result");
+            rewrite_file(&self.path, text.len() as u64)?;
             text.trim().parse()?
         };
         file.sync_all()?;
