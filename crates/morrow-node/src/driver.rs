@@ -18,7 +18,7 @@ use crate::api::{Reply, ReplySender};
 use crate::observer::Observer;
 use crate::peer::{BulkReceiver, Destination, Mesh, MeshHandle, Wakeup};
 use crate::snapshot::SnapshotCell;
-use crate::storage::BlockServer;
+use crate::storage::{BlockServer, LogWriter};
 use crate::workers::Workers;
 
 const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
@@ -73,8 +73,8 @@ pub struct Driver {
     pub submissions: Receiver<Vec<(Ticket, Transfer)>>,
     pub replies: ReplySender,
     pub workers: Workers,
-    pub vote_log: Sender<LogRecord>,
-    pub data_log: Sender<DataRecord>,
+    pub vote_log: LogWriter<LogRecord>,
+    pub data_log: LogWriter<DataRecord>,
     pub block_server: BlockServer,
     pub observer: Observer,
     pub snapshot: SnapshotCell,
@@ -89,6 +89,8 @@ impl Driver {
             let now = self.clock.get_now();
             self.handle_inputs(now);
             let replies = self.perform_outputs(now)?;
+            self.vote_log.flush();
+            self.data_log.flush();
             self.bulk.flush();
             self.control.flush();
             // A client that holds a receipt must see its height in the status.
@@ -101,7 +103,8 @@ impl Driver {
             self.replies.send(replies);
             let end_time = self.clock.0.elapsed();
             (self.turn_seconds).observe((end_time - now.monotonic).as_secs_f64());
-            self.control.wait(self.get_timeout(end_time))?;
+            let busy_time = self.workers.get_consensus_job_age();
+            self.control.wait(self.get_timeout(end_time), busy_time)?;
         }
         Ok(())
     }
@@ -141,9 +144,8 @@ impl Driver {
             match output {
                 Output::Send { to, message } => self.send_message(Destination::Peer(to), message),
                 Output::Broadcast(message) => self.send_message(Destination::All, message),
-                // A closed log has already reported its failure.
-                Output::WriteLog(record) => drop(self.vote_log.send(record)),
-                Output::WriteData(record) => drop(self.data_log.send(record)),
+                Output::WriteLog(record) => self.vote_log.push(record),
+                Output::WriteData(record) => self.data_log.push(record),
                 Output::Job(job) => self.workers.submit(job),
                 Output::ServeBlock {
                     to,

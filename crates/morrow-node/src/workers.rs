@@ -1,12 +1,13 @@
 //! One thread pool per job priority, so that no job waits for a running job of a lower priority.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use crossbeam_channel::{Receiver, Sender};
 use morrow_core::{Input, Job, Priority};
 use morrow_crypto::Verifier;
+use parking_lot::{Condvar, Mutex};
 use prometheus::Histogram;
 
 use crate::driver::InputSender;
@@ -17,20 +18,28 @@ use crate::threads::{Supervisor, ThreadClass};
 const CONSENSUS_THREAD_COUNT: usize = 2;
 const BLOCK_THREAD_COUNT: usize = 2;
 
-/// The queues have no limit of their own, because the machine limits its jobs in flight.
 pub struct Workers {
-    consensus: Sender<(Job, Instant)>,
-    block: Sender<(Job, Instant)>,
-    bulk: Sender<(Job, Instant)>,
+    consensus: Arc<Pool>,
+    block: Arc<Pool>,
+    bulk: Arc<Pool>,
 }
 
-#[derive(Clone)]
-struct Worker {
-    jobs: Receiver<(Job, Instant)>,
-    verifier: Arc<dyn Verifier>,
-    inputs: InputSender,
+/// Not a channel, whose receivers yield the processor several times before they sleep.
+struct Pool {
+    state: Mutex<PoolState>,
+    has_job: Condvar,
     wait_seconds: Histogram,
     run_seconds: Histogram,
+}
+
+#[derive(Default)]
+struct PoolState {
+    /// It has no limit of its own, because the machine limits its jobs in flight.
+    queue: VecDeque<(Job, Instant)>,
+    /// Queued and running jobs.
+    unfinished_count: usize,
+    /// When a job was last submitted or finished. `None` while the pool is idle.
+    changed_at: Option<Instant>,
 }
 
 impl Workers {
@@ -42,19 +51,18 @@ impl Workers {
         metrics: &Metrics,
     ) -> Result<Self> {
         let spawn_pool = |name: &'static str, class, thread_count| -> Result<_> {
-            let (sender, jobs) = crossbeam_channel::unbounded();
             let labels = [name.trim_end_matches("-job")];
-            let worker = Worker {
-                jobs,
-                verifier: verifier.clone(),
-                inputs: inputs.clone(),
+            let pool = Arc::new(Pool {
+                state: Mutex::default(),
+                has_job: Condvar::new(),
                 wait_seconds: metrics.job_wait_seconds.with_label_values(&labels),
                 run_seconds: metrics.job_seconds.with_label_values(&labels),
-            };
-            for worker in vec![worker; thread_count] {
-                supervisor.spawn(name, class, || worker.run())?;
+            });
+            for _ in 0..thread_count {
+                let (pool, verifier, inputs) = (pool.clone(), verifier.clone(), inputs.clone());
+                supervisor.spawn(name, class, move || pool.run_jobs(&*verifier, &inputs))?;
             }
-            Ok(sender)
+            Ok(pool)
         };
         Ok(Self {
             consensus: spawn_pool(
@@ -73,18 +81,49 @@ impl Workers {
             Priority::Block => &self.block,
             Priority::Bulk => &self.bulk,
         };
-        // A closed pool has already reported its failure.
-        let _ = pool.send((job, Instant::now()));
+        pool.push_job(job);
+    }
+
+    /// Returns for how long consensus has waited for a share or certificate job, or zero.
+    pub fn get_consensus_job_age(&self) -> Duration {
+        let changed_at = self.consensus.state.lock().changed_at;
+        changed_at.map_or(Duration::ZERO, |time| time.elapsed())
     }
 }
 
-impl Worker {
-    fn run(self) -> Result<()> {
-        for (job, queued_at) in &self.jobs {
-            self.wait_seconds.observe(queued_at.elapsed().as_secs_f64());
-            let output = (self.run_seconds).observe_closure_duration(|| job.run(&*self.verifier));
-            self.inputs.send(Input::JobDone(output));
+impl Pool {
+    fn push_job(&self, job: Job) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        state.queue.push_back((job, now));
+        state.unfinished_count += 1;
+        state.changed_at = Some(now);
+        drop(state);
+        self.has_job.notify_one();
+    }
+
+    fn wait_for_job(&self) -> Job {
+        let mut state = self.state.lock();
+        loop {
+            if let Some((job, queued_at)) = state.queue.pop_front() {
+                self.wait_seconds.observe(queued_at.elapsed().as_secs_f64());
+                return job;
+            }
+            self.has_job.wait(&mut state);
         }
-        Ok(())
+    }
+
+    fn finish_job(&self) {
+        let mut state = self.state.lock();
+        state.unfinished_count -= 1;
+        state.changed_at = (state.unfinished_count > 0).then(Instant::now);
+    }
+
+    fn run_jobs(&self, verifier: &dyn Verifier, inputs: &InputSender) -> Result<()> {
+        loop {
+            let job = self.wait_for_job();
+            let output = (self.run_seconds).observe_closure_duration(|| job.run(verifier));
+            self.finish_job();
+            inputs.send(Input::JobDone(output));
+        }
     }
 }

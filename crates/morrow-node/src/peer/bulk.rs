@@ -25,7 +25,7 @@ pub fn spawn_bulk_thread(
     let (inbound, receiver) = crossbeam_channel::bounded(MAX_INBOUND_TURNS);
     supervisor.spawn("bulk", ThreadClass::Data, move || {
         loop {
-            mesh.wait(IDLE_TIMEOUT)?;
+            mesh.wait(IDLE_TIMEOUT, Duration::ZERO)?;
             let mut inputs = Vec::new();
             mesh.receive(|input| inputs.push(input));
             if !inputs.is_empty() {

@@ -14,6 +14,8 @@ pub const MESSAGE_COST: usize = 256;
 const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(20);
 /// A pause adds to each message delay, so it takes at most this fraction of Δ.
 const PAUSES_PER_DELAY_BOUND: u32 = 32;
+/// How many times longer a pause can be while the validator waits for its own work.
+pub const MAX_PAUSE_FACTOR: u32 = 4;
 /// A shorter pause costs a wake-up and saves none.
 const MIN_PAUSE: Duration = Duration::from_micros(200);
 

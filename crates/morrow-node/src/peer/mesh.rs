@@ -15,7 +15,7 @@ use morrow_types::{Channel, Message, Network, ValidatorIndex, ValidatorSet};
 
 use super::frame::{HEADER_BYTES, encode_frame};
 use super::handle::{Destination, MeshHandle};
-use super::limits::{MAX_TURN_BYTES, MESSAGE_COST, MeshLimits};
+use super::limits::{MAX_PAUSE_FACTOR, MAX_TURN_BYTES, MESSAGE_COST, MeshLimits};
 use super::link::{Link, LinkError};
 use super::wakeup::Wakeup;
 use crate::metrics::TrafficMetrics;
@@ -69,7 +69,8 @@ pub struct Mesh {
     /// Peers whose first malformed message was logged.
     logged_peers: ValidatorSet,
     read_buffer: Vec<u8>,
-    pause_deadline: Option<Instant>,
+    /// When this turn read from a peer, which starts the pause.
+    read_at: Option<Instant>,
     metrics: TrafficMetrics,
 }
 
@@ -104,7 +105,7 @@ impl Mesh {
             writable: PeerQueue::new(validator_count),
             logged_peers: ValidatorSet::default(),
             read_buffer: vec![0; limits.read_bytes],
-            pause_deadline: None,
+            read_at: None,
             limits,
             metrics,
         };
@@ -116,12 +117,17 @@ impl Mesh {
     }
 
     /// Blocks until a peer is ready, the [`Wakeup`] is notified or `timeout` has passed.
-    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+    ///
+    /// After a turn that read, it first pauses. `busy_time` is for how long the caller has waited
+    /// for an urgent notification. Input is of little use before that, so the pause grows with it.
+    pub fn wait(&mut self, timeout: Duration, busy_time: Duration) -> io::Result<()> {
         let now = Instant::now();
         let deadline = now + self.limit_timeout(now, timeout);
-        let pause_deadline = self.pause_deadline.take().map(|end| end.min(deadline));
-        if let Some(end) = pause_deadline.filter(|end| *end > now) {
-            self.wakeup.pause_until(end);
+        if let Some((read_at, pause)) = self.read_at.take().zip(self.limits.pause) {
+            let end = deadline.min(read_at + busy_time.clamp(pause, pause * MAX_PAUSE_FACTOR));
+            if end > now {
+                self.wakeup.pause_until(end);
+            }
         }
         let timeout = deadline.saturating_duration_since(Instant::now());
         match self.poll.poll(&mut self.events, Some(timeout)) {
@@ -154,7 +160,7 @@ impl Mesh {
             }
         }
         if turn_bytes > 0 {
-            self.pause_deadline = self.limits.pause.map(|pause| now + pause);
+            self.read_at = Some(now);
         }
     }
 
@@ -230,6 +236,7 @@ impl Mesh {
     }
 
     fn attach(&mut self, peer: usize, mut link: Link) {
+        self.remove_link(peer);
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registry = self.poll.registry();
         match registry.register(&mut link.socket, Token(peer), interest) {
@@ -290,7 +297,16 @@ impl Mesh {
     fn close(&mut self, peer: usize, error: &LinkError) {
         tracing::debug!(peer, channel = ?self.channel, %error, "peer disconnected");
         self.metrics.disconnects.inc();
-        self.links[peer] = None;
+        self.remove_link(peer);
+    }
+
+    /// mio requires a source to be deregistered before it is dropped.
+    fn remove_link(&mut self, peer: usize) {
+        if let Some(mut link) = self.links[peer].take()
+            && let Err(error) = self.poll.registry().deregister(&mut link.socket)
+        {
+            tracing::debug!(peer, %error, "cannot deregister a peer's socket");
+        }
     }
 }
 

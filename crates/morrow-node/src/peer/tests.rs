@@ -120,7 +120,9 @@ impl Endpoint {
     /// Runs one turn. A malformed message is `None`.
     fn run_turn(&mut self) -> Vec<(u16, Option<Message>)> {
         let mut inputs = Vec::new();
-        self.mesh.wait(Duration::from_millis(5)).unwrap();
+        self.mesh
+            .wait(Duration::from_millis(5), Duration::ZERO)
+            .unwrap();
         self.mesh.receive(|input| match input {
             Input::Message { from, message } => inputs.push((from.0, Some(message))),
             Input::Malformed { from } => inputs.push((from.0, None)),

@@ -2,10 +2,10 @@
 //!
 //! The queues have no limit of their own, because the machine limits its unsynced writes.
 
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
-use crossbeam_channel::{Receiver, Sender};
 use morrow_core::Input;
 use morrow_storage::{DataLog, StorageError, VoteLog};
 use morrow_types::{DataRecord, Height, LogRecord};
@@ -15,8 +15,33 @@ use tokio::sync::watch;
 use super::Reader;
 use crate::threads::{Supervisor, ThreadClass};
 
-/// The thread ends once the sender is dropped and every record is synced.
-pub type LogThread<Record> = (Sender<Record>, JoinHandle<()>);
+/// The thread ends once the writer is dropped and every flushed record is synced.
+pub type LogThread<Record> = (LogWriter<Record>, JoinHandle<()>);
+
+/// Passes the records of a turn to the thread together. One at a time, the thread would sync the
+/// first alone, and a vote would wait for a second sync behind its certificate.
+pub struct LogWriter<Record> {
+    pending: Vec<Record>,
+    sender: Sender<Vec<Record>>,
+}
+
+impl<Record> LogWriter<Record> {
+    fn new() -> (Self, Receiver<Vec<Record>>) {
+        let (pending, (sender, receiver)) = (Vec::new(), channel());
+        (Self { pending, sender }, receiver)
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.pending.push(record);
+    }
+
+    pub fn flush(&mut self) {
+        if !self.pending.is_empty() {
+            // A closed log has already reported its failure.
+            let _ = self.sender.send(std::mem::take(&mut self.pending));
+        }
+    }
+}
 
 pub fn spawn_vote_log(
     supervisor: &Supervisor,
@@ -25,7 +50,7 @@ pub fn spawn_vote_log(
         inputs, metrics, ..
     }: Reader,
 ) -> Result<LogThread<LogRecord>> {
-    let (sender, records) = crossbeam_channel::unbounded();
+    let (writer, records) = LogWriter::new();
     let sync_seconds = metrics.sync_seconds.with_label_values(&["vote"]);
     let thread = supervisor.spawn("vote-log", ThreadClass::Consensus, move || {
         let commit = |log: &mut VoteLog, group: &[LogRecord]| {
@@ -39,7 +64,7 @@ pub fn spawn_vote_log(
         commit_groups(&mut log, &records, &sync_seconds, commit, report)
             .context("cannot write the vote log")
     })?;
-    Ok((sender, thread))
+    Ok((writer, thread))
 }
 
 /// Also publishes the highest readable block on `stored_height`.
@@ -54,7 +79,7 @@ pub fn spawn_data_log(
     }: Reader,
     stored_height: watch::Sender<Height>,
 ) -> Result<LogThread<DataRecord>> {
-    let (sender, records) = crossbeam_channel::unbounded();
+    let (writer, records) = LogWriter::new();
     let sync_seconds = metrics.sync_seconds.with_label_values(&["data"]);
     let thread = supervisor.spawn("data-log", ThreadClass::Data, move || {
         let commit = |log: &mut DataLog, group: &[DataRecord]| {
@@ -70,24 +95,39 @@ pub fn spawn_data_log(
         commit_groups(&mut log, &records, &sync_seconds, commit, report)
             .context("cannot write the data log")
     })?;
-    Ok((sender, thread))
+    Ok((writer, thread))
 }
 
 /// Calls `report` with the number of synced records after each commit. Stops at the first error.
 fn commit_groups<Log, Record>(
     log: &mut Log,
-    records: &Receiver<Record>,
+    records: &Receiver<Vec<Record>>,
     sync_seconds: &Histogram,
     commit: impl Fn(&mut Log, &[Record]) -> Result<(), StorageError>,
     report: impl Fn(&mut Log, u64) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
     let mut count = 0;
-    for first in records {
-        let mut group = vec![first];
-        group.extend(records.try_iter().take(records.len()));
+    for mut group in records {
+        group.extend(records.try_iter().flatten());
         sync_seconds.observe_closure_duration(|| commit(log, &group))?;
         count += group.len() as u64;
         report(log, count)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_of_one_turn_are_passed_together() {
+        let (mut writer, groups) = LogWriter::new();
+        writer.flush();
+        writer.push(1);
+        writer.push(2);
+        assert!(groups.try_recv().is_err());
+        writer.flush();
+        assert_eq!(groups.try_iter().collect::<Vec<_>>(), [[1, 2]]);
+    }
 }
