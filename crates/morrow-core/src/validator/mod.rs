@@ -21,6 +21,9 @@ use crate::restart::Restart;
 use crate::tally::{Position, Tally};
 use crate::{Event, Input, Machine, Now, Output, Refusal, Status, Ticket, VotingState};
 
+/// The longest wait of a routine finalization for another broadcast, in percent of Δ.
+const FINALIZATION_HOLD: u32 = 50;
+
 /// The settings of one validator.
 #[derive(Clone, Copy)]
 pub struct Config {
@@ -255,10 +258,13 @@ impl Validator {
 
     fn release_synced(&mut self) {
         let context = &mut self.context;
-        while let Some(message) = context
-            .outbox
-            .pop_synced(context.log.synced, context.data.synced)
+        let (log_count, data_count) = (context.log.synced, context.data.synced);
+        if let Some(since) = (context.outbox).hold_finalization(context.now, log_count, data_count)
+            && !context.is_due(since + context.get_delay(FINALIZATION_HOLD))
         {
+            return;
+        }
+        while let Some(message) = context.outbox.pop_synced(log_count, data_count) {
             if let Message::Vote(vote) = &message {
                 if matches!(vote.subject, Subject::Notarize { .. }) {
                     self.lanes.flush_reports(context);
