@@ -319,3 +319,30 @@ fn notarization_that_was_overtaken_still_gets_a_finalize_vote() {
             .contains(&Subject::Finalize { view, proposal })
     );
 }
+
+#[test]
+fn routine_finalization_waits_for_the_stored_vote_for_at_most_half_a_delay_bound() {
+    // The stored vote follows the finalization by one sequencing job.
+    for (job_ms, expects_stored_vote) in [(30, true), (80, false)] {
+        let mut cluster = Cluster::start_all(4);
+        cluster.run_until(|cluster| cluster.get_status(0).durable_height >= Height(3));
+        cluster.job_duration = std::time::Duration::from_millis(job_ms);
+        let view = cluster.get_status(0).view;
+        let is_finalize = |subject: &Subject| {
+            matches!(subject, Subject::Finalize { .. }) && subject.get_view() == Some(view)
+        };
+        cluster.run_until(|cluster| cluster.list_certified(0).iter().any(is_finalize));
+        let is_forwarded = |cluster: &Cluster| {
+            cluster.sent.iter().any(|(from, _, message)| {
+                *from == 0 && matches!(message, Message::Certificate(c) if is_finalize(&c.subject))
+            })
+        };
+        let vote_count = cluster.list_votes(0).len();
+        cluster.run_for(25);
+        assert!(!is_forwarded(&cluster));
+        cluster.run_for(if expects_stored_vote { 10 } else { 30 });
+        assert!(is_forwarded(&cluster));
+        let has_stored_vote = cluster.list_votes(0).len() > vote_count;
+        assert_eq!(has_stored_vote, expects_stored_vote);
+    }
+}

@@ -9,8 +9,10 @@ use morrow_types::{
     Batch, BatchId, Channel, Genesis, Message, Parameters, TransferFields, TransferId,
     TransferList, ValidatorIndex, View, encode,
 };
-use tokio::io::AsyncWriteExt;
+use prometheus::IntCounter;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsStream;
 
 use super::handshake::Connection;
 use super::*;
@@ -29,6 +31,7 @@ struct Endpoint {
     address: String,
     mesh: Mesh,
     _other_mesh: Mesh,
+    disconnects: IntCounter,
 }
 
 impl TestNetwork {
@@ -69,6 +72,7 @@ impl TestNetwork {
             address,
             mesh,
             _other_mesh,
+            disconnects: metrics.get_traffic_metrics(channel).disconnects,
         }
     }
 
@@ -281,4 +285,100 @@ async fn slow_peer_misses_messages_but_gets_the_others_whole_and_in_order() {
     }
     let expected = (1..=queued_count as u64).map(|view| Message::Ready(View(view)));
     assert!(received.into_iter().eq(expected));
+}
+
+/// Returns validator 0's control mesh, and validator 1's connection to it.
+async fn connect_control() -> (Endpoint, Connection) {
+    let network = TestNetwork::new(1);
+    let endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
+    let handshaker = network.create_handshaker(1);
+    let connection = endpoint.connect(&handshaker, Channel::Control).await;
+    (endpoint, connection.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_frames_before_a_close_are_delivered_and_a_truncated_one_is_not() {
+    let frame = frame::encode_frame(&Message::Ready(View(1)));
+    for sends_close_notify in [true, false] {
+        let (mut endpoint, mut connection) = connect_control().await;
+        let bytes = [&frame[..], &frame[..frame.len() - 1]].concat();
+        connection.stream.write_all(&bytes).await.unwrap();
+        connection.stream.flush().await.unwrap();
+        if sends_close_notify {
+            connection.stream.shutdown().await.unwrap();
+        } else {
+            drop(connection);
+        }
+        let (mut inputs, deadline) = (Vec::new(), Instant::now() + TIMEOUT);
+        while endpoint.disconnects.get() == 0 {
+            assert!(Instant::now() < deadline);
+            inputs.extend(endpoint.run_turn());
+        }
+        assert_eq!(inputs, [(1, Some(Message::Ready(View(1))))]);
+    }
+}
+
+/// rustls updates its keys after 2^24 records, and the other end must answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn messages_pass_in_both_directions_after_key_updates() {
+    let (mut endpoint, mut connection) = connect_control().await;
+    for view in 1..=40 {
+        let message = Message::Ready(View(view));
+        let frame = frame::encode_frame(&message);
+        let TlsStream::Client(stream) = &mut connection.stream else {
+            unreachable!();
+        };
+        stream.get_mut().1.refresh_traffic_keys().unwrap();
+        stream.write_all(&frame).await.unwrap();
+        stream.flush().await.unwrap();
+        assert_eq!(endpoint.receive_inputs(1), [(1, Some(message.clone()))]);
+
+        endpoint.mesh.send(Destination::All, &message);
+        endpoint.run_turn();
+        let mut received = vec![0; frame.len()];
+        let read = tokio::time::timeout(TIMEOUT, stream.read_exact(&mut received));
+        read.await.unwrap().unwrap();
+        assert_eq!(received, frame);
+    }
+}
+
+/// epoll keeps a closed descriptor's registration while a duplicate of it is open.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removed_link_is_deregistered() {
+    let network = TestNetwork::new(1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+    let accepted = listener.accept().await.unwrap().0;
+    let duplicate = socket2::SockRef::from(&accepted).try_clone().unwrap();
+    let [acceptor, dialer] = [0, 1].map(|index| network.create_handshaker(index));
+    let (accepted, _dialed) = tokio::join!(
+        acceptor.accept(accepted),
+        dialer.connect(socket.unwrap(), ValidatorIndex(0), Channel::Control)
+    );
+    let peer = ValidatorIndex(1);
+    let registration = Registry::new(2).register(peer, Channel::Control, 0, true);
+    let link = link::Link::new(
+        accepted.unwrap().stream,
+        Channel::Control,
+        registration.unwrap(),
+    );
+    let metrics = Metrics::new()
+        .unwrap()
+        .get_traffic_metrics(Channel::Control);
+    let (mut mesh, handle) =
+        Mesh::new(Channel::Control, &network.genesis.to_network(), metrics).unwrap();
+    handle.attach(peer, link.unwrap());
+    mesh.wait(Duration::ZERO, Duration::ZERO).unwrap();
+
+    let inode = format!("ino:{:x} ", rustix::fs::fstat(&duplicate).unwrap().st_ino);
+    let is_registered = || {
+        let files = std::fs::read_dir("/proc/self/fdinfo").unwrap();
+        let mut texts = files.filter_map(|file| std::fs::read_to_string(file.ok()?.path()).ok());
+        texts.any(|text| text.contains(&inode))
+    };
+    assert!(is_registered());
+    duplicate.shutdown(std::net::Shutdown::Read).unwrap();
+    mesh.receive(|_| {});
+    assert!(!is_registered());
 }

@@ -162,3 +162,40 @@ impl ClientCertVerifier for MemberVerifier {
 
     define_signature_methods!();
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    /// Returns whether the dialer and the listener each accept the other end.
+    async fn run_handshake(client: ClientConfig, server: ServerConfig) -> (bool, bool) {
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let name = ServerName::try_from("peer").unwrap();
+        let (dialed, accepted) = tokio::join!(
+            TlsConnector::from(Arc::new(client)).connect(name, client_stream),
+            TlsAcceptor::from(Arc::new(server)).accept(server_stream)
+        );
+        (dialed.is_ok(), accepted.is_ok())
+    }
+
+    #[tokio::test]
+    async fn public_key_of_a_member_is_refused_without_its_private_key() {
+        let [member, outsider] = [1, 2].map(|seed| SigningKey::from_seed([seed; 32]));
+        let (client, server) = create_configs(&member, &[member.public_key()]).unwrap();
+        let result = run_handshake(client.clone(), server.clone()).await;
+        assert_eq!(result, (true, true));
+
+        let key = Arc::new(CertifiedKey::new(
+            create_certified_key(&member).unwrap().cert,
+            create_certified_key(&outsider).unwrap().key,
+        ));
+        let (mut false_client, mut false_server) = (client.clone(), server.clone());
+        false_client.client_auth_cert_resolver =
+            Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone()));
+        false_server.cert_resolver = Arc::new(AlwaysResolvesServerRawPublicKeys::new(key));
+        assert!(!run_handshake(false_client, server).await.1);
+        assert!(!run_handshake(client, false_server).await.0);
+    }
+}
