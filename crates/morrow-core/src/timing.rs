@@ -29,6 +29,13 @@ pub struct Timing {
     pub early_flush_lead: u32,
     /// How long past the pace time the leader waits for reports of the batches that it has heard of.
     pub batch_wait: u32,
+    /// From this many ordered bytes per second, CPU time and bandwidth matter more than latency.
+    pub heavy_load_bytes_per_second: u32,
+    /// Under heavy load, how long half of the validators wait for the others to verify a batch.
+    pub verification_deferral: u32,
+    /// Under heavy load, how long spare validators wait for a batch to be available without their
+    /// shard. 0 turns this off.
+    pub spare_echo_delay: u32,
     /// How long a report waits for others before it is broadcast.
     pub report_delay: u32,
     /// How long a notarized block can hold back the next one before it is finalized.
@@ -69,6 +76,9 @@ impl Default for Timing {
             flush_lead: 70,
             early_flush_lead: 130,
             batch_wait: 100,
+            heavy_load_bytes_per_second: 8 << 20,
+            verification_deferral: 300,
+            spare_echo_delay: 600,
             report_delay: 400,
             finalization_wait: 400,
             strict_finalization_wait: 150,

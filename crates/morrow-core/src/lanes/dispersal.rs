@@ -3,7 +3,7 @@
 //! The owner sends shard i to validator i, who echoes it to all. Any `threshold` shards restore the
 //! batch, so every link carries n / `threshold` times the data, however uneven the lanes are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use morrow_types::{
 };
 
 use super::Lanes;
+use super::division::is_spare_echo;
 use super::erasure::decode_shards;
 use super::lane::Usage;
 use crate::Work;
@@ -29,8 +30,8 @@ const SHARD_OVERHEAD_BYTES: usize = 1024;
 /// How long an assembly is kept, in percent of Δ. The owner's resend starts a new one.
 const ASSEMBLY_LIFETIME: u32 = 1000;
 
-/// Up to this many ordered bytes per second, links have room for more redundancy than f needs.
-const LIGHT_LOAD_BYTES_PER_SECOND: u64 = 8 << 20;
+/// The limit on shards whose echo is held back.
+const MAX_SPARE_ECHOES: usize = 2048;
 
 /// What the fragments of one batch have in common.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,10 +64,8 @@ fn get_max_shard_length(network: &Network) -> usize {
 
 /// Returns how many shards should restore `batch`. A quorum costs the fewest bytes, but includes
 /// distant validators. Under light load a smaller batch needs only the nearest ones.
-pub(super) fn choose_threshold(context: &Context, batch: &Batch, block_bytes: usize) -> usize {
-    let network = &context.network;
-    let bytes_per_second = block_bytes as u64 * 1000 / network.parameters.block_interval_ms;
-    if bytes_per_second > LIGHT_LOAD_BYTES_PER_SECOND {
+pub(super) fn choose_threshold(network: &Network, batch: &Batch, is_heavy_load: bool) -> usize {
+    if is_heavy_load {
         return network.quorum;
     }
     let byte_count = batch.transfers.as_bytes().len() + BATCH_HEADER_BYTES;
@@ -137,6 +136,8 @@ pub(super) struct Dispersal {
     usage: Vec<Usage>,
     /// By sender.
     unconfirmed_bytes: Vec<usize>,
+    /// Own shards that are echoed only if their batch is not available at the given time.
+    spare_echoes: VecDeque<(Duration, Arc<Fragment>)>,
 }
 
 impl Dispersal {
@@ -145,6 +146,7 @@ impl Dispersal {
             assemblies: BTreeMap::new(),
             usage: vec![Usage::default(); validator_count],
             unconfirmed_bytes: vec![0; validator_count],
+            spare_echoes: VecDeque::new(),
         }
     }
 
@@ -261,9 +263,35 @@ impl Lanes {
         if is_own_shard {
             let byte_count = fragment.data.len() * usize::from(fragment.threshold);
             self.record_arrival(context, lane, fragment.batch_index, byte_count);
-            context.broadcast(Message::Fragment(Arc::clone(&fragment)));
+            self.echo_shard(context, Arc::clone(&fragment));
         }
         self.dispersal.insert(context, fragment, from == lane);
+    }
+
+    fn echo_shard(&mut self, context: &mut Context, fragment: Arc<Fragment>) {
+        let spare_echoes = &mut self.dispersal.spare_echoes;
+        if is_spare_echo(context, &fragment, self.spare_count)
+            && spare_echoes.len() < MAX_SPARE_ECHOES
+            && context.timing.spare_echo_delay > 0
+        {
+            let echo_at = context.now + context.get_delay(context.timing.spare_echo_delay);
+            context.is_due(echo_at);
+            spare_echoes.push_back((echo_at, fragment));
+        } else {
+            context.broadcast(Message::Fragment(fragment));
+        }
+    }
+
+    pub(super) fn send_overdue_echoes(&mut self, context: &mut Context) {
+        while let Some((_, fragment)) = self
+            .dispersal
+            .spare_echoes
+            .pop_front_if(|(echo_at, _)| context.is_due(*echo_at))
+        {
+            if fragment.batch_index > self.lanes[fragment.lane.as_usize()].get_available_index() {
+                context.broadcast(Message::Fragment(fragment));
+            }
+        }
     }
 
     fn needs_fragment(&self, context: &Context, from: ValidatorIndex, fragment: &Fragment) -> bool {

@@ -95,6 +95,6 @@ impl Lanes {
             })
             .map(|(arrival, _)| arrival.byte_count)
             .sum();
-        awaited_bytes > self.estimate_block_bytes() / STRAGGLER_FRACTION
+        awaited_bytes > self.block_bytes / STRAGGLER_FRACTION
     }
 }

@@ -33,6 +33,8 @@ pub(super) enum Source {
 
 pub(super) struct Intake {
     queues: Vec<VecDeque<(Arc<Batch>, Source)>>,
+    /// Batches that other validators verify first, each with the end of its wait.
+    deferred: Vec<(Duration, Arc<Batch>)>,
     /// The lanes with a non-empty queue, in turn order.
     turns: VecDeque<ValidatorIndex>,
     /// Queued or running. A forged copy from one source must not hide another source's.
@@ -49,6 +51,7 @@ impl Intake {
     pub fn new(validator_count: usize) -> Self {
         Self {
             queues: vec![VecDeque::new(); validator_count],
+            deferred: Vec::new(),
             turns: VecDeque::new(),
             pending: BTreeSet::new(),
             usage: vec![Usage::default(); validator_count],
@@ -76,23 +79,53 @@ impl Intake {
 
     /// Returns whether the batch was not already pending from `source`.
     pub fn push(&mut self, context: &Context, batch: Arc<Batch>, source: Source) -> bool {
-        if !self.pending.insert((batch.id, source)) {
-            return false;
+        let is_new = self.register(&batch, source);
+        if is_new {
+            self.enqueue(context, batch, source);
         }
-        let (lane, byte_count) = (batch.id.lane, batch.transfers.as_bytes().len());
+        is_new
+    }
+
+    /// Keeps an owner's batch out of the queues until f + 1 validators report it, or a timeout.
+    pub fn defer(&mut self, context: &mut Context, batch: Arc<Batch>) {
+        if self.register(&batch, Source::Owner) {
+            let until = context.now + context.get_delay(context.timing.verification_deferral);
+            context.is_due(until);
+            self.deferred.push((until, batch));
+        }
+    }
+
+    fn register(&mut self, batch: &Batch, source: Source) -> bool {
+        let is_new = self.pending.insert((batch.id, source));
+        if is_new && source == Source::Owner {
+            let usage = &mut self.usage[batch.id.lane.as_usize()];
+            usage.count += 1;
+            usage.bytes += batch.transfers.as_bytes().len();
+        }
+        is_new
+    }
+
+    fn enqueue(&mut self, context: &Context, batch: Arc<Batch>, source: Source) {
+        let lane = batch.id.lane;
         if self.turns.is_empty() {
             self.start_at = context.now + context.get_delay(POOLING_DELAY);
-        }
-        if source == Source::Owner {
-            self.usage[lane.as_usize()].count += 1;
-            self.usage[lane.as_usize()].bytes += byte_count;
         }
         if self.queues[lane.as_usize()].is_empty() {
             self.turns.push_back(lane);
         }
-        self.queued_bytes += byte_count;
+        self.queued_bytes += batch.transfers.as_bytes().len();
         self.queues[lane.as_usize()].push_back((batch, source));
-        true
+    }
+
+    /// Queues the deferred batches whose wait is over.
+    pub fn release_deferred(&mut self, context: &mut Context, lanes: &[Lane]) {
+        let is_over = |(until, batch): &mut (Duration, Arc<Batch>)| {
+            is_vouched(context, lanes, &batch.id) || context.is_due(*until)
+        };
+        let released: Vec<_> = self.deferred.extract_if(.., is_over).collect();
+        for (_, batch) in released {
+            self.enqueue(context, batch, Source::Owner);
+        }
     }
 
     /// A signature costs a third less in a full pool, so batches wait for others while that
@@ -118,12 +151,7 @@ impl Intake {
                 && let Some((batch, source)) = self.pop_next()
             {
                 byte_count += batch.transfers.as_bytes().len();
-                // An honest validator has verified what f + 1 report, so a slow one can catch up.
-                let reporter_count = lanes[batch.id.lane.as_usize()]
-                    .get_reporters(&batch.id)
-                    .len();
-                let is_vouched = source != Source::Owner
-                    || reporter_count >= context.network.get_honest_threshold();
+                let is_vouched = source != Source::Owner || is_vouched(context, lanes, &batch.id);
                 entries.push(Entry {
                     batch,
                     source,
@@ -156,6 +184,11 @@ impl Intake {
             }
         }
     }
+}
+
+/// An honest validator has verified what f + 1 report.
+fn is_vouched(context: &Context, lanes: &[Lane], id: &BatchId) -> bool {
+    lanes[id.lane.as_usize()].get_reporters(id).len() >= context.network.get_honest_threshold()
 }
 
 struct Entry {

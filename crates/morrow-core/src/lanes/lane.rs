@@ -19,7 +19,7 @@ const MAX_UNORDERED_BATCHES: usize = 512;
 const MAX_UNAVAILABLE_BATCHES: usize = 32;
 /// The bytes of such batches that any lane may have. Ordered traffic raises it to the maximum.
 const MIN_UNAVAILABLE_BYTES: usize = 1 << 20;
-const MAX_UNAVAILABLE_BYTES: usize = 8 << 20;
+const MAX_UNAVAILABLE_BYTES: usize = 12 << 20;
 /// The limit on entries that one reporter has introduced and that are not available.
 const MAX_INTRODUCED_TIPS: u16 = 96;
 

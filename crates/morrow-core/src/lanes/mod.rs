@@ -10,6 +10,7 @@
 mod admission;
 mod cut;
 mod dispersal;
+mod division;
 mod erasure;
 mod flush;
 mod intake;
@@ -68,6 +69,11 @@ pub(crate) struct Lanes {
     resender: Resender,
     /// The timestamp of the latest expanded cut.
     expanded_ms: u64,
+    /// The transfer bytes that a recent block interval ordered.
+    block_bytes: usize,
+    is_heavy_load: bool,
+    /// How many validators the division of work can do without. 0 unless the load is heavy.
+    spare_count: usize,
     fetcher: Fetcher<BatchId>,
     /// By peer, the batch that would continue its answer, and the bytes of that answer so far.
     answers: Vec<Option<(BatchId, usize)>>,
@@ -98,6 +104,9 @@ impl Lanes {
             reporter: Reporter::default(),
             resender: Resender::default(),
             expanded_ms: 0,
+            block_bytes: 0,
+            is_heavy_load: false,
+            spare_count: 0,
             fetcher: Fetcher::new(),
             answers: vec![None; count],
             unsynced: VecDeque::new(),
@@ -151,13 +160,23 @@ impl Lanes {
                 .is_penalized(owner, Offense::InvalidBatch, context.now)
         {
             let is_requested = self.fetcher.contains(&batch.id);
+            let is_unvouched =
+                lane.get_reporters(&batch.id).len() < context.network.get_honest_threshold();
             self.record_arrival(
                 context,
                 owner,
                 batch.id.index,
                 batch.transfers.as_bytes().len(),
             );
-            self.intake.push(context, batch, Source::Owner);
+            if self.spare_count > 0
+                && !is_requested
+                && is_unvouched
+                && !division::is_first_verifier(context, &batch.id)
+            {
+                self.intake.defer(context, batch);
+            } else {
+                self.intake.push(context, batch, Source::Owner);
+            }
             if is_requested {
                 self.intake.expedite();
             }
@@ -165,9 +184,14 @@ impl Lanes {
         }
     }
 
-    /// Returns the transfer bytes that a recent block interval ordered.
-    fn estimate_block_bytes(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.recent_bytes).sum()
+    fn update_load(&mut self, context: &Context) {
+        self.block_bytes = self.lanes.iter().map(|lane| lane.recent_bytes).sum();
+        self.is_heavy_load = division::is_heavy_load(context, self.block_bytes);
+        self.spare_count = if self.is_heavy_load {
+            division::count_spare_validators(context)
+        } else {
+            0
+        };
     }
 
     fn is_full(&self) -> bool {
@@ -257,8 +281,10 @@ impl Lanes {
     pub fn advance(&mut self, context: &mut Context, schedule: Schedule) {
         self.schedule = schedule;
         self.advance_owner(context);
+        self.intake.release_deferred(context, &self.lanes);
         self.intake.start_jobs(context, &self.lanes, &schedule);
-        self.reporter.poll(context, &schedule);
+        self.reporter.poll(context, &schedule, self.is_heavy_load);
+        self.send_overdue_echoes(context);
     }
 
     /// A voter that lacks a proposed tip needs these reports now.
@@ -296,6 +322,7 @@ impl Lanes {
             }
         }
         self.dispersal.expire(context.now);
+        self.update_load(context);
         self.repair_own_lane(context);
     }
 }

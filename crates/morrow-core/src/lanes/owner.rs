@@ -227,7 +227,7 @@ impl Lanes {
         self.owner
             .sent
             .insert(index, (Arc::clone(&hashed.batch), tickets));
-        transmit_batch(context, &hashed.batch, self.estimate_block_bytes());
+        transmit_batch(context, &hashed.batch, self.is_heavy_load);
         self.record_arrival(
             context,
             context.index,
@@ -276,14 +276,14 @@ impl Lanes {
     }
 }
 
-pub(super) fn transmit_batch(context: &mut Context, batch: &Arc<Batch>, block_bytes: usize) {
+pub(super) fn transmit_batch(context: &mut Context, batch: &Arc<Batch>, is_heavy_load: bool) {
     let count = context.network.validator_count;
     let is_large = batch.transfers.as_bytes().len() * (count - 1) > DIRECT_BURST_BYTES;
     let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS).then(|| {
         encode_fragments(
             &context.network,
             batch,
-            choose_threshold(context, batch, block_bytes),
+            choose_threshold(&context.network, batch, is_heavy_load),
         )
     });
     let Some(fragments) = fragments.flatten() else {

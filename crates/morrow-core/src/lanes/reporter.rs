@@ -35,7 +35,7 @@ impl Reporter {
         self.pending_bytes += byte_count;
     }
 
-    pub fn poll(&mut self, context: &mut Context, schedule: &Schedule) {
+    pub fn poll(&mut self, context: &mut Context, schedule: &Schedule, is_heavy_load: bool) {
         if self.pending.is_empty() {
             return;
         }
@@ -47,7 +47,7 @@ impl Reporter {
             context.now
         } else if schedule.is_urgent {
             self.broadcast_at + context.get_delay(20)
-        } else if self.pending_bytes >= LARGE_BACKLOG_BYTES {
+        } else if is_heavy_load || self.pending_bytes >= LARGE_BACKLOG_BYTES {
             self.broadcast_at + context.get_delay(50)
         } else {
             self.pending_since

@@ -52,14 +52,13 @@ impl Lanes {
             let index = lane.ordered_index + 1;
             let filler =
                 HashedBatch::new(context.index, index, Digest::ZERO, TransferList::default());
-            transmit_batch(context, &filler.batch, 0);
+            transmit_batch(context, &filler.batch, self.is_heavy_load);
             self.store_batch(context, filler);
         }
     }
 
     /// Repeats the oldest batches that few report, once a probe shows that they are not queued.
     fn resend_scarce_batches(&mut self, context: &mut Context) {
-        let block_bytes = self.estimate_block_bytes();
         let (resender, lane) = (&mut self.resender, &self.lanes[context.index.as_usize()]);
         // What f + 1 validators report, the others fetch. But f of those may have reported to the
         // owner alone, or have lost the batch, so a lane that is stuck relies on no report.
@@ -82,7 +81,7 @@ impl Lanes {
         {
             let mut byte_count = 0;
             for batch in scarce.iter().filter(|batch| batch.id.index <= probe.index) {
-                transmit_batch(context, batch, block_bytes);
+                transmit_batch(context, batch, self.is_heavy_load);
                 byte_count += batch.transfers.as_bytes().len();
                 if byte_count > lane.get_window().bytes / 2 {
                     break;

@@ -49,6 +49,8 @@ pub struct Cluster {
     pub sent: Vec<(usize, Option<usize>, Message)>,
     pub answers: BTreeMap<Ticket, Answer>,
     pub job_count: usize,
+    /// The Ed25519 signatures that all validators have verified.
+    pub signature_count: usize,
     /// How long every job takes.
     pub job_duration: Duration,
     running_jobs: VecDeque<(Duration, usize, morrow_core::Job)>,
@@ -97,6 +99,7 @@ impl Cluster {
             sent: Vec::new(),
             answers: BTreeMap::new(),
             job_count: 0,
+            signature_count: 0,
             job_duration: Duration::ZERO,
             running_jobs: VecDeque::new(),
             filter: Box::new(|_, _, _| true),
@@ -241,6 +244,14 @@ impl Cluster {
         self.sign_transfer(&fields)
     }
 
+    pub fn create_large_transfer(&mut self) -> Transfer {
+        let fields = TransferFields {
+            memo: vec![7; MAX_MEMO_BYTES],
+            ..self.create_fields()
+        };
+        self.sign_transfer(&fields)
+    }
+
     pub fn submit(&mut self, index: usize, transfer: &Transfer) -> Ticket {
         self.counter += 1;
         let ticket = Ticket(self.counter);
@@ -327,7 +338,7 @@ impl Cluster {
         while let Some((_, index, job)) =
             self.running_jobs.pop_front_if(|entry| entry.0 <= self.time)
         {
-            self.handle(index, Input::JobDone(job.run(&self.verifier)));
+            self.run_job(index, job);
         }
         for index in 0..self.nodes.len() {
             self.sync_logs(index);
@@ -383,12 +394,18 @@ impl Cluster {
         for job in jobs {
             self.job_count += 1;
             if self.job_duration.is_zero() {
-                self.handle(index, Input::JobDone(job.run(&self.verifier)));
+                self.run_job(index, job);
             } else {
                 self.running_jobs
                     .push_back((self.time + self.job_duration, index, job));
             }
         }
+    }
+
+    fn run_job(&mut self, index: usize, job: morrow_core::Job) {
+        let output = job.run(&self.verifier);
+        self.signature_count += output.get_work().signature_count;
+        self.handle(index, Input::JobDone(output));
     }
 
     fn apply_output(&mut self, index: usize, output: Output) {

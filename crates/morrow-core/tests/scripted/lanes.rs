@@ -6,14 +6,6 @@ use morrow_types::*;
 
 use crate::cluster::{Answer, Cluster, to_index};
 
-fn create_large_transfer(cluster: &mut Cluster) -> Transfer {
-    let fields = TransferFields {
-        memo: vec![7; MAX_MEMO_BYTES],
-        ..cluster.create_fields()
-    };
-    cluster.sign_transfer(&fields)
-}
-
 fn create_batch(lane: usize, index: u64, parent: Digest, transfers: &[Transfer]) -> Arc<Batch> {
     HashedBatch::new(
         to_index(lane),
@@ -29,9 +21,7 @@ fn busy_lane_is_erasure_coded_with_f_validators_down() {
     let mut cluster = Cluster::new(16, Parameters::default());
     (0..11).for_each(|index| cluster.start(index));
     cluster.run_for(4000);
-    let transfers: Vec<Transfer> = (0..1500)
-        .map(|_| create_large_transfer(&mut cluster))
-        .collect();
+    let transfers: Vec<Transfer> = (0..1500).map(|_| cluster.create_large_transfer()).collect();
     cluster.handle(
         0,
         Input::Submit((0..).map(Ticket).zip(transfers.clone()).collect()),
@@ -164,7 +154,7 @@ fn owner_moves_its_lane_although_earlier_forks_fill_every_window() {
 fn full_queue_refuses_at_once() {
     let mut cluster = Cluster::new(4, Parameters::default());
     cluster.start(0);
-    let transfer = create_large_transfer(&mut cluster);
+    let transfer = cluster.create_large_transfer();
     let tickets: Vec<Ticket> = (0..6000).map(|_| cluster.submit(0, &transfer)).collect();
     assert_eq!(cluster.answers.get(&tickets[3000]), None);
     assert_eq!(

@@ -4,6 +4,7 @@
 mod catch_up;
 mod cluster;
 mod consensus;
+mod division;
 mod hostile_peers;
 mod lanes;
 mod pace;
