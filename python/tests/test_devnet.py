@@ -5,12 +5,15 @@ import signal
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
+
 from devnet import TIMEOUT_S, Devnet, run_morrow, start_devnet
 from morrow_client import (
     Acknowledged,
     Client,
     Conflict,
     Expired,
+    FormatError,
     Found,
     Invalid,
     NotYetKnown,
@@ -18,7 +21,9 @@ from morrow_client import (
     Receipt,
     SigningKey,
     Transfer,
+    Unknown,
     generate_transfer_id,
+    load_nodes,
 )
 
 KEY = SigningKey.generate()
@@ -102,3 +107,16 @@ def test_ceremony_network_over_mutual_tls(tmp_path: Path) -> None:
     ):
         receipt = get_receipt(client.submit(sign_transfer(client)))
         assert receipt.transfer in next(client.follow(receipt.height)).transfers
+
+        node = load_nodes(devnet.directory / "nodes.json")[0]
+        assert node.tls is not None
+        misnamed = replace(node, tls=replace(node.tls, server_name="other.example"))
+        with Client(client.network, [misnamed]) as misnamed_client:
+            assert isinstance(misnamed_client.submit(receipt.transfer, timeout_s=2), Unknown)
+        authority = node.tls.ca_certificate
+        authority.write_text("\ufeff" + authority.read_text(), newline="\r\n")
+        with Client(client.network, [node]) as resaved_client:
+            assert get_receipt(resaved_client.submit(receipt.transfer)) == receipt
+        authority.write_text("")
+        with pytest.raises(FormatError, match="has no PEM certificate"):
+            Client(client.network, [node])

@@ -1,10 +1,12 @@
 """The gRPC channel to one validator, and the decoding of what it sends."""
 
 from ipaddress import ip_address
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import grpc
 
+from ._encoding import read_text_file
 from ._proto import morrow_pb2 as proto
 from .errors import FormatError, ProofError
 from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
@@ -99,11 +101,19 @@ def _open_channel(node: Node) -> grpc.Channel:
     if node.tls.server_name is not None:
         options.append(("grpc.ssl_target_name_override", node.tls.server_name))
     credentials = grpc.ssl_channel_credentials(
-        root_certificates=node.tls.ca_certificate.read_bytes(),
-        private_key=node.tls.private_key.read_bytes(),
-        certificate_chain=node.tls.certificate.read_bytes(),
+        root_certificates=_read_pem_file(node.tls.ca_certificate, "CERTIFICATE"),
+        private_key=_read_pem_file(node.tls.private_key, "PRIVATE KEY"),
+        certificate_chain=_read_pem_file(node.tls.certificate, "CERTIFICATE"),
     )
     return grpc.secure_channel(target, credentials, options)
+
+
+def _read_pem_file(path: Path, label: str) -> bytes:
+    """gRPC takes empty root certificates as a request to trust every public authority."""
+    text = read_text_file(path).removeprefix("\ufeff")
+    if f"{label}-----" not in text:
+        raise FormatError(f"{path} has no PEM {label.lower()}")
+    return text.encode()
 
 
 def describe_error(error: grpc.RpcError) -> str:

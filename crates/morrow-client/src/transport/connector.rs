@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, proto};
+use morrow_types::read_text_file;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
 use super::{ClientError, await_response, describe_error};
@@ -96,24 +97,27 @@ fn is_loopback(host: &str) -> bool {
 }
 
 fn load_tls_config(credentials: &ClientCredentials) -> Result<ClientTlsConfig, ClientError> {
-    let read_file = |path: &Path| {
-        std::fs::read(path).map_err(|source| ClientError::Credentials {
-            path: path.to_owned(),
-            source,
-        })
-    };
+    let authority = read_pem_file(&credentials.ca_certificate, "CERTIFICATE")?;
     let identity = Identity::from_pem(
-        read_file(&credentials.certificate)?,
-        read_file(&credentials.private_key)?,
+        read_pem_file(&credentials.certificate, "CERTIFICATE")?,
+        read_pem_file(&credentials.private_key, "PRIVATE KEY")?,
     );
     let config = ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(read_file(
-            &credentials.ca_certificate,
-        )?))
+        .ca_certificate(Certificate::from_pem(authority))
         .identity(identity)
         .timeout(CONNECT_TIMEOUT);
     Ok(match &credentials.server_name {
         Some(name) => config.domain_name(name),
         None => config,
     })
+}
+
+/// tonic accepts an authority file without a certificate, and then blames every validator.
+fn read_pem_file(path: &Path, label: &'static str) -> Result<String, ClientError> {
+    let text = read_text_file(path)?;
+    if !text.contains(&format!("{label}-----")) {
+        let path = path.to_owned();
+        return Err(ClientError::MissingPemSection { path, label });
+    }
+    Ok(text)
 }

@@ -7,6 +7,7 @@ mod follower;
 mod lookup;
 mod stream;
 
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -17,7 +18,7 @@ pub use follower::{FollowConfig, Follower};
 pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
-use morrow_types::{Height, ValidatorIndex};
+use morrow_types::{FileError, Height, ValidatorIndex};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,11 +32,10 @@ pub enum ClientError {
     UnknownValidator(ValidatorIndex),
     #[error("cannot use node URL {url:?}: {reason}")]
     InvalidUrl { url: String, reason: String },
-    #[error("cannot read {}", path.display())]
-    Credentials {
-        path: PathBuf,
-        source: std::io::Error,
-    },
+    #[error(transparent)]
+    Credentials(#[from] FileError),
+    #[error("{} has no PEM section {label}", path.display())]
+    MissingPemSection { path: PathBuf, label: &'static str },
     #[error("request to {url} failed: {reason}")]
     Request { url: String, reason: String },
     #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]
@@ -89,8 +89,14 @@ fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
     let root = std::iter::successors(Some(error), |error| error.source())
         .last()
         .unwrap_or(error);
+    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     let text = match root.downcast_ref::<tonic::Status>() {
         Some(status) => format!("{:?}: {}", status.code(), status.message()),
+        // TLS 1.3 refuses a client's certificate only after the client has finished its handshake.
+        None if root.downcast_ref().is_some_and(is_broken_pipe) => {
+            "the validator closed the connection, as it does for an unlisted client certificate"
+                .to_owned()
+        }
         None => root.to_string(),
     };
     text.chars()

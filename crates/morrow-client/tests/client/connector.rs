@@ -44,6 +44,23 @@ fn url_without_credentials_must_be_http_on_loopback() {
     }
 }
 
+#[test]
+fn authority_file_needs_a_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut credentials = write_credentials(directory.path());
+    let text = std::fs::read_to_string(&credentials.certificate).unwrap();
+    std::fs::write(&credentials.certificate, format!("\u{feff}{text}")).unwrap();
+    Connector::new("https://localhost:7001", Some(&credentials)).unwrap();
+    credentials.ca_certificate = credentials.private_key.clone();
+    let error = Connector::new("https://localhost:7001", Some(&credentials)).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("client.key has no PEM section CERTIFICATE"),
+        "{error}"
+    );
+}
+
 /// A submit stream reconnects for ever, so a socket that outlives its call exhausts the descriptors.
 #[tokio::test]
 async fn socket_to_a_silent_server_closes_after_its_call_is_dropped() {
