@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 /// Version 1 has one header and no optional fields.
 const STATE_FORMAT_VERSION: u32 = 2;
 const REWRITE_BUFFER_BYTES: u64 = 1 << 20;
+/// Above what `submit` appends between two syncs: 60,000 entries of at most 1.1 KB.
+const MAX_UNSYNCED_BYTES: u64 = 128 << 20;
 
 /// Survives a rename within a file system, and differs in a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,12 +87,13 @@ pub fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
     File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
-/// Writes the same bytes again. After a failed sync in an earlier run, the page cache can hold
+/// Writes the end of the file again. After a failed sync in an earlier run, the page cache can hold
 /// entries that never reached the disk, and a sync alone would skip them.
 pub fn rewrite_file(path: &Path, length: u64) -> std::io::Result<()> {
     // On Linux, a descriptor in append mode ignores the offset of a write.
     let file = OpenOptions::new().read(true).write(true).open(path)?;
-    for offset in (0..length).step_by(REWRITE_BUFFER_BYTES as usize) {
+    let start = length.saturating_sub(MAX_UNSYNCED_BYTES);
+    for offset in (start..length).step_by(REWRITE_BUFFER_BYTES as usize) {
         let mut buffer = vec![0; REWRITE_BUFFER_BYTES.min(length - offset) as usize];
         file.read_exact_at(&mut buffer, offset)?;
         file.write_all_at(&buffer, offset)?;
