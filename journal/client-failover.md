@@ -25,7 +25,6 @@ fault p99 is 1,220 ms. All numbers are from this model unless stated, and are de
 | A timeout that adapts to observed latency | A hostile validator supplies the samples and can raise it |
 | HTTP/2 pings for liveness | They say nothing of readiness or identity. A heartbeat on the stream carries both, and its index stops two addresses of one validator from counting twice toward f + 1. |
 | A status call as the probe | A censor answers it. Only a real transfer tests ordering. |
-| Blame a validator as soon as it misses one block | It would save a censored transfer about 0.3 s, but an honest lane misses a cut under ordinary load. Not measured. |
 
 ## The design
 
@@ -83,26 +82,46 @@ was also changed to answer a duplicate at once. A review showed that a validator
 slot in the next block. With that undone, a false `invalid` cost 1,260 ms at p99, because the client ignored the
 liar's valid receipts too. It now ignores a validator only for a false proof. The figures above predate this.
 
+**Censors that start in mid-block.** A second reader found that every test began its attack on a block boundary, and that
+none limited a censor's resends. With the start moved in steps of 200 ms, in 30 s runs, the 1.8 s timeout often fired just
+after a cut, and the resend lost another block. Blaming a validator for one missed block had been rejected unmeasured, on a
+guess of 0.3 s of gain. With a margin it is safe enough: the block must hold a transfer that was sent well after.
+
+| Worst start, p99 and maximum in ms | Censoring | Late `busy` | Delaying |
+|---|---|---|---|
+| Timeout only | 2,300 and 3,230 | 2,660 and 4,310 | 2,580 and 3,240 |
+| Also when overtaken by 2Δ | 1,780 and 2,440 | 2,280 and 2,990 | 2,340 and 3,040 |
+| **Also when overtaken by 4Δ** | 1,780 and 2,490 | 2,280 and 2,990 | 2,370 and 3,040 |
+
+The larger margin costs almost nothing. In the simulator (31 validators, 150 views, three seeds) p99 moved by under 3% for
+`censor`, `censor-stall`, `mixed`, `withhold-batches` and `chaos`, so hostile leaders gained nothing from the rule. On seven
+real processes with two censors, p99 was 2,288, 2,693 and 2,574 ms before and 2,580, 2,047 and 2,306 after: the ranges overlap.
+
+**A single bank.** It compared its validator with one other, a censor a third of the time. Comparing with eight cut p99 from
+3,540 to 2,980 ms and the maximum from 5,230 to 4,230, with 49 scattered censors. With censors at consecutive indexes it gains
+nothing, because the round robin picks eight of them.
+
 ## Result
 
 | 49 of 150, from second 5 | p99 of the whole run | Maximum | Resends of 120,000 |
 |---|---|---|---|
 | Honest | 1,220 ms | 1,230 ms | 0 |
 | Crashed | 1,220 | 1,230 | 1,233 |
-| Frozen | 1,260 | 2,230 | 1,868 |
+| Frozen | 1,260 | 2,230 | 1,820 |
 | Always `busy` | 1,230 | 1,270 | 3,538 |
 | False `expired` | 1,230 | 1,240 | 251 |
 | False `invalid` | 1,230 | 1,240 | 1,728 |
-| Censoring | 1,550 | 3,220 | 3,064 |
-| Delaying by 4 s | 1,840 | 3,240 | 2,874 |
-| Late `busy` | 2,230 | 4,240 | 2,514 |
-| Dropping the stream | 1,300 | 2,680 | 2,992 |
+| Censoring | 1,340 | 2,480 | 1,967 |
+| Censoring and `busy` | 1,270 | 2,230 | 2,283 |
+| Delaying by 4 s | 1,300 | 2,490 | 1,967 |
+| Late `busy` | 1,300 | 2,550 | 1,967 |
+| Dropping the stream | 1,300 | 2,230 | 1,967 |
 
-For the last four, p99 from second 10 on is at most 1,240 ms. A 15 s stall suspends nobody and resends 3,240 of
+For the last five, p99 from second 10 on is at most 1,240 ms. A 15 s stall suspends nobody and resends under 6,000 of
 60,000 transfers.
 
 ## Open
 
 - A validator that keeps receipts just under the 1.8 s timeout is never suspended.
 - A hostile leader that omits an honest lane can get its validator suspended for some seconds.
-- A single bank learns more slowly than a client that speaks for all banks: 2,850 ms of p99 in a 20 s run.
+- A single bank learns more slowly than a client that speaks for all banks.
