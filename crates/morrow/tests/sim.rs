@@ -154,3 +154,23 @@ fn bad_usage_exits_with_2_and_names_the_cause() {
         assert!(error.contains(expected), "{arguments}: {error}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn trace_does_not_depend_on_the_core_count() {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let allowed = sched_getaffinity(None).unwrap();
+    let [single, parallel] = [1, 8].map(|core_count| {
+        let mut cores = CpuSet::new();
+        let indexes = (0..CpuSet::MAX_CPU).filter(|index| allowed.is_set(*index));
+        indexes.take(core_count).for_each(|index| cores.set(index));
+        // A child process inherits the affinity of this thread.
+        sched_setaffinity(None, &cores).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let arguments = "run --scenario chaos --seed 9 --validators 7 --trace trace";
+        run_sim(directory.path(), arguments, 0);
+        std::fs::read(directory.path().join("trace")).unwrap()
+    });
+    assert!(single == parallel);
+}

@@ -12,6 +12,8 @@ mod handshake;
 mod limits;
 mod link;
 mod mesh;
+#[cfg(test)]
+mod mesh_tests;
 mod registry;
 #[cfg(test)]
 mod tests;

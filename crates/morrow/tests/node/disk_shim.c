@@ -2,8 +2,7 @@
 //
 // CALL_LOG: a file that gets the line "NAME INODE BYTES" for each sync and positioned write.
 // TRIGGER_PATH, FILE_PATTERN, ERROR_NUMBER: once the trigger file exists, the next sync of a path
-// that contains the pattern fails with that error, and later ones succeed. With the error 0, such
-// syncs instead append a byte to the trigger file and block until it is removed or the test dies.
+// that contains the pattern fails with that error, and later ones succeed.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -27,19 +26,10 @@ static int sync_file(long call_number, int descriptor) {
     char link[64], path[4096] = {0};
     const char *trigger = getenv("TRIGGER_PATH");
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    if (trigger && readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FILE_PATTERN"))) {
-        int error_number = atoi(getenv("ERROR_NUMBER"));
-        if (error_number != 0 && unlink(trigger) == 0) {
-            errno = error_number;
-            return -1;
-        }
-        pid_t parent = getppid();
-        int marker = error_number == 0 ? open(trigger, O_WRONLY | O_APPEND) : -1;
-        if (marker >= 0) {
-            dprintf(marker, ".");
-            close(marker);
-            while (access(trigger, F_OK) == 0 && getppid() == parent) usleep(10000);
-        }
+    if (trigger && readlink(link, path, sizeof path - 1) > 0 &&
+        strstr(path, getenv("FILE_PATTERN")) && unlink(trigger) == 0) {
+        errno = atoi(getenv("ERROR_NUMBER"));
+        return -1;
     }
     log_call("sync", descriptor, 0);
     return syscall(call_number, descriptor);

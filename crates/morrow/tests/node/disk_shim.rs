@@ -1,4 +1,4 @@
-//! Preloads `disk_shim.c`, which records, fails or blocks the syncs of a process.
+//! Preloads `disk_shim.c`, which records or fails the syncs of a process.
 
 use std::fs;
 use std::path::PathBuf;
@@ -21,7 +21,7 @@ impl DiskShim {
         Self { directory }
     }
 
-    pub fn get_trigger_path(&self) -> PathBuf {
+    fn get_trigger_path(&self) -> PathBuf {
         self.directory.path().join("trigger")
     }
 
@@ -29,19 +29,13 @@ impl DiskShim {
         fs::write(self.get_trigger_path(), "").unwrap();
     }
 
-    /// After the trigger, a sync of a path with `pattern` fails with `error`, or blocks if `None`.
-    pub fn disturb_syncs(
-        &self,
-        mut command: Command,
-        pattern: &str,
-        error: Option<Errno>,
-    ) -> Command {
-        let error_number = error.map_or(0, Errno::raw_os_error);
+    /// After the trigger, one sync of a path that contains `pattern` fails with `error`.
+    pub fn inject_sync_error(&self, mut command: Command, pattern: &str, error: Errno) -> Command {
         command
             .env("LD_PRELOAD", self.directory.path().join("shim.so"))
             .env("TRIGGER_PATH", self.get_trigger_path())
             .env("FILE_PATTERN", pattern)
-            .env("ERROR_NUMBER", error_number.to_string());
+            .env("ERROR_NUMBER", error.raw_os_error().to_string());
         command
     }
 

@@ -46,7 +46,7 @@ fn keys_genesis_and_ceremony_files_are_durable_in_new_directories() {
 fn failed_sync_leaves_no_partial_key_file() {
     let (shim, network) = (DiskShim::compile(), TestNetwork::reserve());
     let command = network.create_client_command("keygen --output bank.key");
-    let mut command = shim.disturb_syncs(command, "/", Some(Errno::NOSPC));
+    let mut command = shim.inject_sync_error(command, "/", Errno::NOSPC);
     shim.create_trigger();
     assert_failure(&command.output().unwrap(), 1, "No space left on device");
     assert_eq!(fs::read_dir(&network.directory).unwrap().count(), 0);

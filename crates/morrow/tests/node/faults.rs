@@ -19,7 +19,7 @@ async fn check_failed_sync(file_pattern: &str, error: Errno, expected_log: &str)
     let mut network = TestNetwork::initialize(&[]);
     let shim = crate::disk_shim::DiskShim::compile();
     let command = network.create_validator_command(0);
-    network.spawn(0, shim.disturb_syncs(command, file_pattern, Some(error)));
+    network.spawn(0, shim.inject_sync_error(command, file_pattern, error));
     network.start_validators(1..3);
     let earlier_height = get_max_height(&network.submit_transfers(10, 0).await);
     let earlier_blocks = network.read_blocks(1, earlier_height);

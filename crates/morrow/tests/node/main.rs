@@ -10,6 +10,7 @@ mod disk_shim;
 #[cfg(target_os = "linux")]
 mod durability;
 mod faults;
+mod largest_block;
 mod load;
 mod signatures;
 mod submit;
