@@ -7,6 +7,8 @@ mod answer;
 #[cfg(feature = "grpc")]
 mod block_receipts;
 #[cfg(feature = "grpc")]
+mod codec;
+#[cfg(feature = "grpc")]
 mod convert;
 mod nodes;
 
@@ -15,6 +17,8 @@ use std::time::Duration;
 pub use answer::{Answer, BusyReason, Inclusion};
 #[cfg(feature = "grpc")]
 pub use block_receipts::{OrderedSubmission, decode_block_receipts, encode_block_receipts};
+#[cfg(feature = "grpc")]
+pub use codec::BoundedMessage;
 #[cfg(feature = "grpc")]
 pub use convert::{DecodeError, encode_results};
 pub use nodes::{

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use morrow_api::proto::submit_stream_response::Response;
-use morrow_api::{DecodeError, MAX_MESSAGE_ENTRIES, decode_block_receipts, proto};
+use morrow_api::{DecodeError, decode_block_receipts, proto};
 use morrow_crypto::Digest;
 use morrow_types::ValidatorIndex;
 use tokio::sync::mpsc;
@@ -149,9 +149,6 @@ impl SubmitStream {
     }
 
     fn decode_results(&self, message: proto::TaggedResults) -> Result<Vec<Input>, StreamError> {
-        if message.results.len() > MAX_MESSAGE_ENTRIES {
-            return Err(format!("a message has more than {MAX_MESSAGE_ENTRIES} results").into());
-        }
         let decode = |proto::TaggedResult { tag, result }| {
             let answer = result
                 .ok_or(DecodeError::MissingField("result"))?

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use morrow_api::{
-    HEARTBEAT_INTERVAL, MAX_MESSAGE_ENTRIES, encode_block_receipts, encode_results, proto,
-};
+use morrow_api::{HEARTBEAT_INTERVAL, encode_block_receipts, encode_results, proto};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tonic::{Status, Streaming};
 
@@ -64,20 +62,10 @@ impl SubmitStream {
                 let request = request?;
                 self.has_more_requests = request.is_some();
                 let submissions = request.unwrap_or_default().submissions;
-                check_submission_count(submissions.len())?;
                 encode_messages(self.session.submit(submissions))
             }
         })
     }
-}
-
-fn check_submission_count(count: usize) -> Result<(), Status> {
-    if count > MAX_MESSAGE_ENTRIES {
-        return Err(Status::invalid_argument(format!(
-            "the request has {count} submissions, above the limit of {MAX_MESSAGE_ENTRIES}"
-        )));
-    }
-    Ok(())
 }
 
 fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
