@@ -5,15 +5,20 @@
 use std::fmt::Debug;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use morrow_api::proto::submit_stream_response::Response;
 use morrow_api::{
-    Answer, OrderedSubmission, decode_block_receipts, encode_block_receipts, encode_results, proto,
+    Answer, BoundedMessage, MAX_REQUEST_BYTES, OrderedSubmission, decode_block_receipts,
+    encode_block_receipts, encode_results, proto,
 };
 use morrow_fuzz::{apply_edits, create_chain};
 use morrow_types::{BlockChunk, Transfer};
 use prost::Message;
 
-type Check = fn(&[u8]);
+const FIRST_REPEATING_SELECTOR: u8 = 249;
+const MAX_REPEATED_BYTES: usize = 8;
+
+type Check = fn(Bytes);
 
 /// A valid encoding of each message that has a conversion, and the check of that conversion.
 static CASES: LazyLock<Vec<(Vec<u8>, Check)>> = LazyLock::new(|| {
@@ -69,7 +74,7 @@ static CASES: LazyLock<Vec<(Vec<u8>, Check)>> = LazyLock::new(|| {
     ]
 });
 
-fn check_transfer(bytes: bytes::Bytes) {
+fn check_transfer(bytes: Bytes) {
     if let Ok(transfer) = Transfer::decode(bytes.clone()) {
         assert_eq!(transfer.to_bytes(), bytes);
         let transfer = transfer.to_ref();
@@ -78,21 +83,21 @@ fn check_transfer(bytes: bytes::Bytes) {
     }
 }
 
-fn check_submit_request(bytes: &[u8]) {
-    if let Ok(request) = proto::SubmitRequest::decode(bytes) {
+fn check_submit_request(bytes: Bytes) {
+    if let Ok(request) = proto::SubmitRequest::decode_bounded(bytes) {
         check_transfer(request.transfer);
     }
 }
 
-fn check_stream_request(bytes: &[u8]) {
-    let request = proto::SubmitStreamRequest::decode(bytes).unwrap_or_default();
+fn check_stream_request(bytes: Bytes) {
+    let request = proto::SubmitStreamRequest::decode_bounded(bytes).unwrap_or_default();
     for submission in request.submissions {
         check_transfer(submission.transfer);
     }
 }
 
-fn check_lookup_request(bytes: &[u8]) {
-    if let Ok(request) = proto::GetReceiptRequest::decode(bytes)
+fn check_lookup_request(bytes: Bytes) {
+    if let Ok(request) = proto::GetReceiptRequest::decode_bounded(bytes)
         && let Ok((sender, id)) = request.parse()
     {
         assert_eq!(proto::GetReceiptRequest::new(&sender, &id), request);
@@ -105,18 +110,18 @@ fn check_conversion<M: From<T>, T: TryFrom<M> + Clone + PartialEq + Debug>(messa
     }
 }
 
-fn check_response<M, T>(bytes: &[u8])
+fn check_response<M, T>(bytes: Bytes)
 where
-    M: Message + Default + From<T>,
+    M: BoundedMessage + From<T>,
     T: TryFrom<M> + Clone + PartialEq + Debug,
 {
-    if let Ok(message) = M::decode(bytes) {
+    if let Ok(message) = M::decode_bounded(bytes) {
         check_conversion::<M, T>(message);
     }
 }
 
-fn check_stream_response(bytes: &[u8]) {
-    let message = proto::SubmitStreamResponse::decode(bytes).unwrap_or_default();
+fn check_stream_response(bytes: Bytes) {
+    let message = proto::SubmitStreamResponse::decode_bounded(bytes).unwrap_or_default();
     match message.response {
         Some(Response::Receipts(receipts)) => {
             let entry_count = receipts.entries.len();
@@ -133,9 +138,14 @@ fn check_stream_response(bytes: &[u8]) {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    if let Some((&selector, input)) = bytes.split_first() {
-        let (valid, check) = &CASES[usize::from(selector) % CASES.len()];
-        check(input);
-        check(&apply_edits(valid, input));
+    let Some((&selector, input)) = bytes.split_first() else {
+        return;
+    };
+    let (valid, check) = &CASES[usize::from(selector) % CASES.len()];
+    check(input.to_vec().into());
+    check(apply_edits(valid, input).into());
+    // Protobuf merges concatenated messages, so a short input can stand for one of the full length.
+    if selector >= FIRST_REPEATING_SELECTOR && (1..=MAX_REPEATED_BYTES).contains(&input.len()) {
+        check(input.repeat(MAX_REQUEST_BYTES / input.len()).into());
     }
 });
