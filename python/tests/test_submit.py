@@ -77,7 +77,7 @@ def test_false_receipts_are_refused(mock: MockNetwork) -> None:
             assert result.cause == UnknownCause.FALSE_ANSWER
 
 
-def test_liar_is_not_asked_first_again(mock: MockNetwork) -> None:
+def test_source_of_a_false_receipt_is_not_asked_first_again(mock: MockNetwork) -> None:
     receipt, other = order_transfers(mock)
     mock.set_responders(respond_with(other))
     client = mock.create_client(node_count=2)

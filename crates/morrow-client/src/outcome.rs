@@ -22,7 +22,7 @@ pub enum Outcome {
     Unknown(UnknownCause),
 }
 
-/// The latest obstacle to a submission whose result is unknown.
+/// The latest failure of a submission whose result is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UnknownCause {
     /// No validator could be reached.

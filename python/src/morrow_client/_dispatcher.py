@@ -12,7 +12,7 @@ from google.protobuf.message import DecodeError
 
 from ._connection import Connection, describe_error
 from ._proto import morrow_pb2 as proto
-from ._requests import Request, Result, Verdict
+from ._requests import Request, Result, RetryAction
 from .errors import FormatError, ProofError
 from .outcome import Unknown, UnknownCause
 
@@ -27,7 +27,7 @@ _MAX_RETRY_DELAY_S = 2.0
 _CALL_TIMEOUT_FACTOR = 4
 _SUSPENSION_FACTOR = 8
 _MIN_CALL_TIMEOUT_S = 5.0
-_LIAR_SUSPENSION_S = 300.0
+_FALSE_ANSWER_SUSPENSION_S = 300.0
 
 
 @dataclass(frozen=True)
@@ -114,18 +114,18 @@ class Dispatcher(Generic[Result]):
             ):
                 self._start_call(pending, connection, now, expiry=answer)
                 return
-            verdict = request.handle_answer(connection.index, answer)
+            action = request.handle_answer(connection.index, answer)
         except grpc.RpcError as error:
             is_silent = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
             cause = UnknownCause.NO_ANSWER if is_silent else UnknownCause.UNREACHABLE
-            request.obstacle = Unknown(cause, f"{connection.url}: {describe_error(error)}")
+            request.last_failure = Unknown(cause, f"{connection.url}: {describe_error(error)}")
             self._suspend_connection(connection, now)
-            verdict = Verdict.RETRY_LATER
+            action = RetryAction.RETRY_LATER
         except (DecodeError, FormatError, ProofError) as error:
-            request.obstacle = Unknown(UnknownCause.FALSE_ANSWER, f"{connection.url}: {error}")
-            connection.suspend_until(now + _LIAR_SUSPENSION_S)
-            verdict = Verdict.EXCLUDE
-        if verdict is Verdict.RETRY_LATER:
+            request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, f"{connection.url}: {error}")
+            connection.suspend_until(now + _FALSE_ANSWER_SUSPENSION_S)
+            action = RetryAction.EXCLUDE
+        if action is RetryAction.RETRY_LATER:
             # The delay grows with every refusal, so that an overloaded network gets fewer calls.
             delay_s = _MIN_RETRY_DELAY_S * 2 ** min(pending.retry_count, 16)
             pending.retry_at[connection] = now + min(delay_s, _MAX_RETRY_DELAY_S)
@@ -134,7 +134,7 @@ class Dispatcher(Generic[Result]):
                 pending.paused_until = pending.retry_at[connection]
         else:
             pending.excluded.add(connection)
-        if verdict is Verdict.EXCLUDE_AND_SUSPEND:
+        if action is RetryAction.EXCLUDE_AND_SUSPEND:
             self._suspend_connection(connection, now)
 
     def _advance_request(self, pending: _Pending[Result]) -> None:

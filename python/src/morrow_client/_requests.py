@@ -28,7 +28,7 @@ from .transfer import Transfer
 Result = TypeVar("Result")
 
 
-class Verdict(Enum):
+class RetryAction(Enum):
     """What to do with a validator whose answer did not end the request."""
 
     RETRY_LATER = auto()
@@ -42,7 +42,7 @@ class Request(ABC, Generic[Result]):
     def __init__(self, network: Network, trusted: int | None, message: bytes) -> None:
         self.message = message
         self.result: Result | None = None
-        self.obstacle = Unknown(UnknownCause.NO_ANSWER)
+        self.last_failure = Unknown(UnknownCause.NO_ANSWER)
         self._network = network
         self._trusted = trusted
         self._expired_by: set[int] = set()
@@ -52,7 +52,7 @@ class Request(ABC, Generic[Result]):
         """Returns how many validators to ask at once."""
 
     @abstractmethod
-    def handle_answer(self, validator: int, answer: proto.TransferResult) -> Verdict:
+    def handle_answer(self, validator: int, answer: proto.TransferResult) -> RetryAction:
         """Raises `FormatError` or `ProofError` for an answer that no honest validator gives."""
 
     @abstractmethod
@@ -68,18 +68,18 @@ class Request(ABC, Generic[Result]):
 
     def _confirm_expiry(self, validator: int) -> bool:
         self._expired_by.add(validator)
-        self.obstacle = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
+        self.last_failure = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
         return validator == self._trusted or len(self._expired_by) >= self._network.honest_threshold
 
-    def _handle_refusal(self, answer: proto.TransferResult) -> Verdict:
+    def _handle_refusal(self, answer: proto.TransferResult) -> RetryAction:
         match kind := answer.WhichOneof("result"):
             case "busy":
                 names = {number: name for name, number in proto.BusyReason.items()}
-                self.obstacle = Unknown(UnknownCause.BUSY, names.get(answer.busy.reason, ""))
-                return Verdict.RETRY_LATER
+                self.last_failure = Unknown(UnknownCause.BUSY, names.get(answer.busy.reason, ""))
+                return RetryAction.RETRY_LATER
             case "pruned":
-                self.obstacle = Unknown(UnknownCause.PRUNED)
-                return Verdict.EXCLUDE
+                self.last_failure = Unknown(UnknownCause.PRUNED)
+                return RetryAction.EXCLUDE
         raise ProofError(f"the result {kind} is false for this request")
 
 
@@ -94,7 +94,7 @@ class Submission(Request[Outcome]):
             return self._network.honest_threshold - len(self._expired_by)
         return 1
 
-    def handle_answer(self, validator: int, answer: proto.TransferResult) -> Verdict:
+    def handle_answer(self, validator: int, answer: proto.TransferResult) -> RetryAction:
         fields = self._transfer.fields
         match kind := answer.WhichOneof("result"):
             case "receipt" | "conflict":
@@ -107,17 +107,17 @@ class Submission(Request[Outcome]):
                     self.result = Expired()
                 elif not self._may_have_expired():
                     # The local clock may be wrong, so the claim still counts.
-                    return Verdict.EXCLUDE_AND_SUSPEND
+                    return RetryAction.EXCLUDE_AND_SUSPEND
             case "invalid" if not self._transfer.has_valid_signature(self._network):
                 self.result = Invalid()
             case "invalid":
                 raise ProofError("it calls a valid transfer invalid; it may run another genesis")
             case _:
                 return self._handle_refusal(answer)
-        return Verdict.EXCLUDE
+        return RetryAction.EXCLUDE
 
     def get_fallback_result(self) -> Outcome:
-        return self.obstacle
+        return self.last_failure
 
     def _may_have_expired(self) -> bool:
         parameters = self._network.parameters
@@ -139,7 +139,7 @@ class ReceiptLookup(Request[Lookup]):
         denial_count = max(len(self._expired_by), self._not_yet_known_count)
         return self._network.honest_threshold - denial_count if denial_count else 1
 
-    def handle_answer(self, validator: int, answer: proto.TransferResult) -> Verdict:
+    def handle_answer(self, validator: int, answer: proto.TransferResult) -> RetryAction:
         match answer.WhichOneof("result"):
             case "receipt":
                 receipt = self._verify_receipt(answer.receipt, self._sender, self._transfer_id)
@@ -153,7 +153,7 @@ class ReceiptLookup(Request[Lookup]):
                     self.result = NotYetKnown()
             case _:
                 return self._handle_refusal(answer)
-        return Verdict.EXCLUDE
+        return RetryAction.EXCLUDE
 
     def get_fallback_result(self) -> Lookup:
-        return NotYetKnown() if self._not_yet_known_count else self.obstacle
+        return NotYetKnown() if self._not_yet_known_count else self.last_failure

@@ -94,14 +94,14 @@ impl<C> Submitter<C> {
         link.widen_window(now, 2 * self.config.attempt_timeout);
         if attempt.is_none_or(|attempt| attempt.validator != from) {
             // The abandoned attempt succeeded, so its resend was needless.
-            self.punctuality.record_receipt(false);
+            self.lateness.record_receipt(false);
         }
         if let Some(attempt) =
             attempt.filter(|attempt| attempt.validator == from && height > attempt.known_height)
         {
             let is_on_time = now <= attempt.sent_at + self.config.attempt_timeout;
             link.record_delivery(now, attempt.sent_at, is_on_time);
-            self.punctuality.record_receipt(is_on_time);
+            self.lateness.record_receipt(is_on_time);
             if is_on_time {
                 self.frontier.record_delivery(now, attempt.sent_at);
             }

@@ -92,9 +92,9 @@ impl Link {
             .is_some_and(|heard_at| now.saturating_sub(heard_at) <= silence_timeout)
     }
 
-    /// Returns whether it has no suspension that still awaits a successful probe.
-    pub fn is_in_good_standing(&self) -> bool {
-        self.suspension.is_none()
+    /// Returns whether it has a suspension that still awaits a successful probe.
+    pub fn is_suspended(&self) -> bool {
+        self.suspension.is_some()
     }
 
     pub fn is_ignored(&self, now: Duration) -> bool {

@@ -19,7 +19,7 @@ use link::Link;
 use morrow_api::{Answer, Inclusion};
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{CertifiedHeader, Height, Network, Transfer, ValidatorIndex, ValidatorSet};
-use timers::{Frontier, Punctuality, RetryBudget};
+use timers::{Frontier, LatenessCounts, RetryBudget};
 
 use crate::{Outcome, ReceiptVerifier, UnknownCause};
 
@@ -132,7 +132,7 @@ pub struct Submitter<C> {
     known_height: Height,
     frontier: Frontier,
     budget: RetryBudget,
-    punctuality: Punctuality,
+    lateness: LatenessCounts,
     /// Transfers recently had to wait because every healthy validator was full.
     overloaded_until: Duration,
     ticked_at: Duration,
@@ -170,7 +170,7 @@ impl<C> Submitter<C> {
             known_height: Height(0),
             frontier: Frontier::default(),
             budget: RetryBudget::new(),
-            punctuality: Punctuality::default(),
+            lateness: LatenessCounts::default(),
             overloaded_until: now,
             ticked_at: now,
             statistics: Statistics::default(),

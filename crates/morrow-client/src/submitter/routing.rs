@@ -15,7 +15,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 impl<C> Submitter<C> {
     /// Returns the number of validators that are responsive, ready and not suspended.
-    pub fn count_healthy_validators(&self, now: Duration) -> usize {
+    pub(super) fn count_healthy_validators(&self, now: Duration) -> usize {
         self.links
             .iter()
             .filter(|link| self.is_healthy(now, link))
@@ -27,7 +27,7 @@ impl<C> Submitter<C> {
     }
 
     pub(super) fn is_healthy(&self, now: Duration, link: &Link) -> bool {
-        self.is_usable(now, link) && link.is_ready && link.is_in_good_standing()
+        self.is_usable(now, link) && link.is_ready && !link.is_suspended()
     }
 
     /// Sends the first waiting transfer that a validator can take.

@@ -26,7 +26,7 @@ const RECEIPT_SPREAD: u32 = 3;
 const OMISSION_MARGIN: u32 = 4;
 
 /// What to do with the attempts at one validator.
-enum Verdict {
+enum RetryAction {
     Wait,
     ResendOne,
     ResendAll,
@@ -64,12 +64,12 @@ impl Frontier {
 
 /// Recent receipts and resends, as counts that decay over one attempt timeout.
 #[derive(Debug, Default)]
-pub struct Punctuality {
+pub struct LatenessCounts {
     on_time: f64,
     late: f64,
 }
 
-impl Punctuality {
+impl LatenessCounts {
     /// A resend counts as this fraction of a late receipt, so that bulk resends limit themselves.
     const RESEND_WEIGHT: f64 = 0.25;
     /// The count that remains of one receipt after two attempt timeouts.
@@ -137,7 +137,7 @@ impl<C> Submitter<C> {
         let elapsed = now.saturating_sub(self.ticked_at);
         self.ticked_at = now;
         self.budget.add_time(elapsed);
-        self.punctuality.decay(elapsed, self.config.attempt_timeout);
+        self.lateness.decay(elapsed, self.config.attempt_timeout);
         if elapsed > HEARTBEAT_INTERVAL && !self.pending.is_empty() {
             // The client itself was stalled, so silence in that time says nothing about validators.
             for heard_at in self
@@ -188,18 +188,18 @@ impl<C> Submitter<C> {
     fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex, is_silent: bool) {
         while let Some(&attempt) = self.links[validator.as_usize()].attempts.front() {
             if self.is_awaited(&attempt) {
-                let verdict = match is_silent {
-                    true if self.punctuality.has_spare_capacity() => Verdict::ResendAll,
-                    true if self.budget.take_token() => Verdict::ResendOne,
-                    true => Verdict::Wait,
-                    false => self.judge_attempt(now, validator, attempt.sent_at),
+                let action = match is_silent {
+                    true if self.lateness.has_spare_capacity() => RetryAction::ResendAll,
+                    true if self.budget.take_token() => RetryAction::ResendOne,
+                    true => RetryAction::Wait,
+                    false => self.evaluate_attempt(now, validator, attempt.sent_at),
                 };
-                match verdict {
-                    Verdict::Wait => return,
-                    Verdict::ResendOne => self.retry(now, attempt.tag, UnknownCause::NoAnswer),
-                    Verdict::ResendAll => {
+                match action {
+                    RetryAction::Wait => return,
+                    RetryAction::ResendOne => self.retry(now, attempt.tag, UnknownCause::NoAnswer),
+                    RetryAction::ResendAll => {
                         let count = self.links[validator.as_usize()].in_flight_count;
-                        self.punctuality.late += Punctuality::RESEND_WEIGHT * count as f64;
+                        self.lateness.late += LatenessCounts::RESEND_WEIGHT * count as f64;
                         return self.retry_all(now, validator);
                     }
                 }
@@ -208,13 +208,13 @@ impl<C> Submitter<C> {
         }
     }
 
-    /// Judges the oldest attempt at `validator`. It may suspend the validator or charge the budget.
-    fn judge_attempt(
+    /// Evaluates the oldest attempt at `validator`. It may suspend the validator or charge the budget.
+    fn evaluate_attempt(
         &mut self,
         now: Duration,
         validator: ValidatorIndex,
         sent_at: Duration,
-    ) -> Verdict {
+    ) -> RetryAction {
         let timeout = self.config.attempt_timeout;
         // A validator with a backlog has receipts in every block in which others have them.
         let spread = RECEIPT_SPREAD * self.get_delay_bound();
@@ -226,21 +226,23 @@ impl<C> Submitter<C> {
         );
         // Waiting out the timeout could cost the resend one more block.
         let is_omitted = !is_backlog
-            && self.punctuality.has_spare_capacity()
+            && self.lateness.has_spare_capacity()
             && self.frontier.settled_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
         if (now < sent_at + timeout && !is_omitted) || (is_backlog && now < self.overloaded_until) {
-            return Verdict::Wait;
+            return RetryAction::Wait;
         }
         if self.frontier.settled_sent_at > sent_at + self.get_delay_bound() {
             self.suspend(now, validator, sent_at, false);
             let is_faster =
                 |link: &Link| link.on_time_sent_at > sent_at && self.is_healthy(now, link);
-            if self.punctuality.has_spare_capacity() && self.links.iter().any(is_faster) {
+            if self.lateness.has_spare_capacity() && self.links.iter().any(is_faster) {
                 return match is_backlog {
                     // Its newer transfers would miss one more block while each became overdue.
-                    false => Verdict::ResendAll,
-                    true if now >= sent_at + timeout * BACKLOG_TIMEOUT_FACTOR => Verdict::ResendOne,
-                    true => Verdict::Wait,
+                    false => RetryAction::ResendAll,
+                    true if now >= sent_at + timeout * BACKLOG_TIMEOUT_FACTOR => {
+                        RetryAction::ResendOne
+                    }
+                    true => RetryAction::Wait,
                 };
             }
         }
@@ -249,9 +251,9 @@ impl<C> Submitter<C> {
             false => self.budget.take_token(),
         };
         if is_allowed {
-            Verdict::ResendOne
+            RetryAction::ResendOne
         } else {
-            Verdict::Wait
+            RetryAction::Wait
         }
     }
 }

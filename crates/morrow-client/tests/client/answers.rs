@@ -237,7 +237,7 @@ fn invalid_is_checked_locally() {
 }
 
 #[test]
-fn timeout_is_unknown_and_names_the_last_obstacle() {
+fn timeout_is_unknown_and_names_the_last_failure() {
     let mut script = Script::new(|_| {});
     script.submit_signed(START_UNIX_MS);
     script.run_until_done();
