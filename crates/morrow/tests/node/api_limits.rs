@@ -128,33 +128,43 @@ async fn unfinished_requests_time_out_and_idle_streams_do_not() {
     assert_eq!(idle_code.await.unwrap(), Code::Ok);
 }
 
+/// Results of malformed transfers fill the stream's buffers before the receipt is due.
+async fn submit_without_reading(calls: &SendRequest<Bytes>, transfer: Bytes) -> impl Sized + use<> {
+    let (response, mut stream) = open_call(calls, SUBMIT_STREAM).await;
+    let response = response.await.unwrap();
+    for transfers in [
+        vec![Bytes::new(), transfer],
+        vec![Bytes::new()],
+        vec![Bytes::new()],
+    ] {
+        let to_submission = |transfer| proto::Submission { tag: 0, transfer };
+        let submissions = transfers.into_iter().map(to_submission).collect();
+        let message = prost::Message::encode_to_vec(&proto::SubmitStreamRequest { submissions });
+        stream.send_data(frame_message(&message), false).unwrap();
+    }
+    (response, stream)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unread_receipts_do_not_hold_their_blocks() {
     let network = TestNetwork::start(&[]);
     let (calls, client) = (connect(&network, 0).await, network.create_client());
     let (mut open_calls, mut resident_mib) = (Vec::new(), Vec::new());
     for _ in 0..40 {
-        let (response, mut stream) = open_call(&calls, SUBMIT_STREAM).await;
-        open_calls.push(response.await.unwrap());
-        let mut transfers = network.create_transfers(1_001, MAX_MEMO_BYTES);
-        let own_transfer = transfers.remove(0).to_bytes();
-        // Results of malformed transfers fill the stream's buffers before its receipt is due.
-        let requests = [vec![Bytes::new()], vec![Bytes::new(), own_transfer]].map(|transfers| {
-            let to_submission = |transfer| proto::Submission { tag: 0, transfer };
-            let submissions = transfers.into_iter().map(to_submission).collect();
-            let request = proto::SubmitStreamRequest { submissions };
-            frame_message(&prost::Message::encode_to_vec(&request))
-        });
+        let mut transfers = network.create_transfers(1_008, MAX_MEMO_BYTES);
+        let own_transfers = transfers.split_off(1_000);
         let submit_all = join_all(
             transfers
                 .into_iter()
                 .map(|transfer| client.submit(transfer)),
         );
-        let send_requests = async {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-            stream.send_data(requests.concat().into(), true).unwrap();
+        let open_streams = async {
+            for transfer in own_transfers {
+                open_calls.push(submit_without_reading(&calls, transfer.to_bytes()).await);
+                tokio::time::sleep(Duration::from_millis(15)).await;
+            }
         };
-        tokio::join!(submit_all, send_requests);
+        tokio::join!(submit_all, open_streams);
         resident_mib.push(network.get_metric(0, RESIDENT_BYTES) / MIB);
     }
     // 120 MiB of blocks lie between the two ranges.
