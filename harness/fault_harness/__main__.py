@@ -20,6 +20,7 @@ from .faults import DEFAULT_FAULTS, FAULT_KINDS
 from .measure import format_timeline
 from .monitor import monitor_network
 from .network import Network
+from .overload import OverloadOptions, run_overload
 from .probe import probe_network
 from .records import HarnessError, Report
 from .retention import run_retention
@@ -60,6 +61,23 @@ def handle_retention(arguments: Namespace) -> int:
     """Check pruning and archives on a network on this machine. It needs libfaketime."""
     prepare_local_run(arguments.records)
     return print_report(run_retention(arguments.binary, arguments.records))
+
+
+def handle_overload(arguments: Namespace) -> int:
+    """Offer a network on this machine 20 times its sustainable rate, collect and check."""
+    prepare_local_run(arguments.records)
+    options = OverloadOptions(
+        binary=arguments.binary,
+        validator_count=arguments.validators,
+        validator_cores=arguments.validator_cores,
+        memo_bytes=arguments.memo_bytes,
+        duration_seconds=arguments.duration,
+    )
+    report = run_overload(arguments.records, options)
+    check_records(
+        arguments.records, CheckOptions(stall_limit_seconds=arguments.stall_limit), report
+    )
+    return print_report(report)
 
 
 def handle_observe(arguments: Namespace) -> int:
@@ -157,6 +175,16 @@ def add_run_flags(parser: ArgumentParser) -> None:
     add("--seed", type=int, default=random.getrandbits(32), help="selects the faulty validators")
 
 
+def add_overload_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--validators", type=int, default=10)
+    first_core = str(min(os.sched_getaffinity(0)))
+    add("--validator-cores", metavar="LIST", default=first_core, help="shared by all validators")
+    add("--memo-bytes", type=int, default=13)
+    add("--duration", type=int, default=90, help="seconds of overload")
+    add("--stall-limit", type=float, default=5, help="allowed seconds with no block")
+
+
 def add_check_flags(parser: ArgumentParser) -> None:
     add = parser.add_argument
     add("--only", choices=GROUPS, help="run one group of checks")
@@ -180,18 +208,20 @@ def create_parser() -> ArgumentParser:
 
     run = add_command("run", handle_run)
     retention = add_command("retention", handle_retention)
+    overload = add_command("overload", handle_overload)
     observe = add_command("observe", handle_observe)
     collect = add_command("collect", handle_collect)
     check = add_command("check", handle_check)
     timeline = add_command("timeline", handle_timeline)
     default_binary = os.environ.get("MORROW_BINARY", "morrow")
-    for command in (run, retention, observe, collect):
+    for command in (run, retention, overload, observe, collect):
         command.add_argument("--binary", type=Path, default=default_binary, help="or MORROW_BINARY")
     for command in (observe, collect):
         command.add_argument("--directory", type=Path, required=True, help="the network directory")
     for command in (run, observe):
         command.add_argument("--sample-interval", type=float, default=0.2, help="in seconds")
     add_run_flags(run)
+    add_overload_flags(overload)
     add_check_flags(run)
     add_check_flags(check)
     collect.add_argument("--validator", type=int, metavar="I")

@@ -1,0 +1,170 @@
+"""Measures a local network's sustainable rate, offers 20 times that, and checks how it copes."""
+
+import json
+import logging
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from statistics import mean, median
+from threading import Event
+
+from .check import read_samples
+from .check_liveness import merge_samples
+from .measure import MAX_MEMORY_GROWTH, MIB
+from .monitor import monitor_network
+from .network import Network
+from .processes import Processes, create_network
+from .records import Report, Sample
+from .run import collect_logs
+
+logger = logging.getLogger(__name__)
+
+OVERLOAD_FACTOR = 20
+# The generator is asked for more, because the measured rate must reach the factor.
+RATE_MARGIN = 1.25
+FIRST_RATE = 250
+STEP_SECONDS = 9
+# The rate doubles until a smaller fraction of it is acknowledged.
+SATURATED_FRACTION = 0.7
+# Of the views and blocks per second at the first rate.
+MIN_PACE_FRACTION = 0.8
+# Of a validator's median memory in the first third of the steady state.
+MAX_MEMORY_PEAK = 1.5
+SAMPLE_INTERVAL_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class OverloadOptions:
+    binary: Path
+    validator_count: int
+    validator_cores: str
+    memo_bytes: int
+    duration_seconds: int
+
+
+@dataclass(frozen=True)
+class Flood:
+    """The report of `bench flood`, which covers the Unix times from `start` to `end`."""
+
+    offered_rate: float
+    acknowledged_rate: float
+    busy_rate: float
+    start: float
+    end: float
+
+
+def run_overload(records: Path, options: OverloadOptions) -> Report:
+    """Fills `records` for the other checks, and returns the violations of the overload rules."""
+    (records / "faults.jsonl").touch()
+    prefix, stop = ["taskset", "--cpu-list", options.validator_cores], Event()
+    with (
+        create_network(options.binary, records, options.validator_count) as network,
+        Processes(network, records, prefix) as processes,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        processes.start_validators(network.list_validators())
+        network.wait_until_recovered(network.list_validators())
+        monitor = pool.submit(
+            monitor_network, network, records, frozenset(), SAMPLE_INTERVAL_SECONDS, stop
+        )
+        try:
+            steps = measure_steps(network, records, options.memo_bytes)
+            rate = RATE_MARGIN * OVERLOAD_FACTOR * max(step.acknowledged_rate for step in steps)
+            duration = options.duration_seconds
+            flood = run_flood(network, records, max(1, round(rate)), options.memo_bytes, duration)
+        finally:
+            stop.set()
+        monitor.result()
+        collect_logs(network, records, frozenset())
+        processes.check_running()
+    report = Report()
+    check_overload(read_samples(records, frozenset()), steps, flood, report)
+    return report
+
+
+def measure_steps(network: Network, records: Path, memo_bytes: int) -> list[Flood]:
+    steps: list[Flood] = []
+    while True:
+        rate = FIRST_RATE << len(steps)
+        steps.append(run_flood(network, records, rate, memo_bytes, STEP_SECONDS))
+        if steps[-1].acknowledged_rate < SATURATED_FRACTION * rate:
+            return steps
+
+
+def run_flood(network: Network, records: Path, rate: int, memo_bytes: int, seconds: int) -> Flood:
+    """The first third is the warm-up."""
+    warmup_seconds = seconds // 3
+    command = [
+        *(str(network.binary), "bench", "flood", "--directory", str(network.directory), "--json"),
+        *("--rate", str(rate), "--memo-bytes", str(memo_bytes)),
+        *("--duration", str(seconds), "--warmup", str(warmup_seconds)),
+        *("--history", str(records / f"history-flood-{rate}.jsonl")),
+    ]
+    start = time.time()
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+    flood = Flood(**json.loads(output), start=start + warmup_seconds, end=start + seconds)
+    logger.info("%d/s offered, %d/s acknowledged", flood.offered_rate, flood.acknowledged_rate)
+    return flood
+
+
+def select_samples(series: list[Sample], flood: Flood) -> list[Sample]:
+    return [sample for sample in series if flood.start <= sample["time"] <= flood.end]
+
+
+def measure_pace(timeline: list[Sample], flood: Flood) -> dict[str, float]:
+    """Returns the views and the durable blocks per second."""
+    before = [sample for sample in timeline if sample["time"] <= flood.start]
+    until_end = before + select_samples(timeline, flood)
+    counts = {
+        "views": max(s["view"] for s in until_end) - max(s["view"] for s in before),
+        "blocks": max(s["durable_height"] for s in until_end)
+        - max(s["durable_height"] for s in before),
+    }
+    return {name: round(count / (flood.end - flood.start), 2) for name, count in counts.items()}
+
+
+def check_overload(
+    samples: dict[int, list[Sample]], steps: list[Flood], flood: Flood, report: Report
+) -> None:
+    sustainable_rate = max(step.acknowledged_rate for step in steps)
+    if not flood.offered_rate >= OVERLOAD_FACTOR * sustainable_rate > 0:
+        detail = f"{flood.offered_rate:.0f}/s offered, {sustainable_rate:.0f}/s sustainable"
+        report.add_violation("underload", detail)
+    if flood.acknowledged_rate == 0 or flood.busy_rate == 0:
+        report.add_violation("overload-answers", f"expected receipts and busy: {flood}")
+    timeline = merge_samples(samples)
+    light_pace, pace = measure_pace(timeline, steps[0]), measure_pace(timeline, flood)
+    # One block more or less in the short first step must not decide.
+    tolerance = 1 / (steps[0].end - steps[0].start)
+    if any(pace[name] < MIN_PACE_FRACTION * (light_pace[name] - tolerance) for name in pace):
+        report.add_violation("overload-pace", f"{pace} per second, and {light_pace} at light load")
+    report.figures["overload"] = {
+        "sustainable_rate": round(sustainable_rate),
+        **{name: round(value) for name, value in asdict(flood).items()},
+        "light_pace": light_pace,
+        "pace": pace,
+        "resident_mib": check_memory(samples, flood, report),
+    }
+
+
+def check_memory(samples: dict[int, list[Sample]], flood: Flood, report: Report) -> dict[str, int]:
+    """Block sizes move one validator's memory by over 10%, so that limit applies to the mean."""
+    firsts, lasts, peaks = [], [], []
+    for index, series in samples.items():
+        values = [sample["resident_bytes"] / MIB for sample in select_samples(series, flood)]
+        third = len(values) // 3
+        if third == 0:
+            report.add_violation("incomplete-record", f"validator {index} has no steady state")
+            return {}
+        firsts.append(median(values[:third]))
+        lasts.append(median(values[-third:]))
+        peaks.append(max(values))
+        if peaks[-1] > MAX_MEMORY_PEAK * firsts[-1]:
+            detail = f"validator {index}: from {firsts[-1]:.0f} to {peaks[-1]:.0f} MiB"
+            report.add_violation("memory-peak", detail)
+    figures = {"first": round(mean(firsts)), "last": round(mean(lasts)), "peak": round(max(peaks))}
+    if mean(lasts) > MAX_MEMORY_GROWTH * mean(firsts):
+        report.add_violation("memory-growth", f"{figures} MiB")
+    return figures
