@@ -151,10 +151,12 @@ impl Lanes {
 
     pub fn submit(&mut self, context: &mut Context, ticket: Ticket, transfer: Transfer) {
         if !self.owner.queue.check_room(context.now, ticket) {
-            return context.outputs.push_back(Output::Refuse {
+            let excess = std::iter::from_fn(|| self.owner.queue.pop_excess(ticket));
+            let refuse = |ticket| Output::Refuse {
                 ticket,
                 refusal: Refusal::Overloaded,
-            });
+            };
+            return context.outputs.extend(excess.chain([ticket]).map(refuse));
         }
         self.owner
             .rate

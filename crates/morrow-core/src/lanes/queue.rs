@@ -90,6 +90,19 @@ impl SubmissionQueue {
         has_room
     }
 
+    /// Removes the newest submission of the client of `ticket`, if it has over twice its congested
+    /// limit. The burst that began an overload could otherwise wait for minutes.
+    pub fn pop_excess(&mut self, ticket: Ticket) -> Option<Ticket> {
+        let queue = self.clients.get_mut(&ticket.get_client())?;
+        if queue.byte_count <= 2 * queue.congested_bytes? {
+            return None;
+        }
+        let (ticket, transfer) = queue.submissions.pop_back()?;
+        queue.byte_count -= get_length(&transfer);
+        self.byte_count -= get_length(&transfer);
+        Some(ticket)
+    }
+
     pub fn push(&mut self, ticket: Ticket, transfer: Transfer) {
         let queue = self.clients.entry(ticket.get_client()).or_default();
         if queue.submissions.is_empty() {
@@ -158,6 +171,18 @@ mod tests {
         assert!(fill_queue(&mut queue, 0, BANK) >= flood_count / 2);
         let tickets = [(); 4].map(|()| queue.pop(MAX_BATCH_BYTES).unwrap().0);
         assert_eq!(tickets, [FLOODER, BANK, FLOODER, BANK]);
+    }
+
+    #[test]
+    fn only_a_congested_client_loses_the_excess_of_its_burst() {
+        let mut queue = SubmissionQueue::default();
+        fill_queue(&mut queue, 0, FLOODER);
+        assert_eq!(queue.pop_excess(FLOODER), None);
+        fill_queue(&mut queue, 1, FLOODER);
+        while queue.pop_excess(FLOODER).is_some() {}
+        let length = get_length(&create_transfer());
+        assert_eq!(queue.len(), 2 * MIN_CONGESTED_BYTES / length);
+        assert_eq!(queue.get_byte_count(), queue.len() * length);
     }
 
     #[test]
