@@ -1,6 +1,7 @@
 //! `bench load` and `bench merge`, checked against the log.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::process::Stdio;
 
 use morrow_client::get_unix_ms;
@@ -8,7 +9,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::client_support::parse_json_lines;
-use crate::support::{TestNetwork, assert_failure, wait_until};
+use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
 
 const TRACE_HEADER: &str =
     "offset_us,validator,sender,receiver,amount,currency,memo_bytes,retry_of\n";
@@ -135,5 +136,57 @@ fn bad_trace_or_stopped_network_is_an_error() {
         &network.run_client("bench load --directory . --rate 5"),
         2,
         "--duration",
+    );
+}
+
+#[test]
+fn flood_is_refused_in_part_and_its_receipts_match_the_log() {
+    let mut network = TestNetwork::initialize(&[]);
+    for index in 0..VALIDATOR_COUNT {
+        network.edit_config(index, |config| {
+            config.limits.client_pending_mib = NonZeroU32::MIN
+        });
+    }
+    network.start_validators(0..VALIDATOR_COUNT);
+    let line =
+        "bench flood --directory . --rate 40000 --duration 8 --memo-bytes 4096 --history history";
+    let report = network.run_json(line).remove(0);
+    let [offered, acknowledged, busy] = ["offered_rate", "acknowledged_rate", "busy_rate"]
+        .map(|name| report[name].as_f64().unwrap());
+    assert!(
+        busy > 0.0 && (offered - acknowledged - busy).abs() < 1.0,
+        "{report}"
+    );
+    let describe = |line: &Value| ["id", "sequence"].map(|field| line[field].to_string());
+    let ordered: BTreeSet<_> = network
+        .read_ordered_transfers()
+        .iter()
+        .map(describe)
+        .collect();
+    let mut history = parse_json_lines(&network.read_file("history"));
+    history.retain(|line| line["status"] == "acknowledged");
+    assert_eq!(history.len() as f64, (8.0 * acknowledged).round());
+    assert!(history.iter().all(|line| ordered.contains(&describe(line))));
+}
+
+#[test]
+fn benchmarks_refuse_a_production_network() {
+    let network = TestNetwork::initialize(&[]);
+    let genesis = String::from_utf8(network.read_file("genesis.json")).unwrap();
+    let genesis = genesis.replace("dealer", "ceremony");
+    let load = "bench load --directory . --rate 1 --duration 1 --ready-timeout 0";
+    let assert_error =
+        |line: &str, expected| assert_failure(&network.run_client(line), 1, expected);
+    network.write_file("genesis.json", &genesis);
+    assert_error(load, "validators are ready");
+    network.write_file("genesis.json", genesis.replace("validator-2", "First Bank"));
+    assert_error(load, "--allow-production");
+    assert_error(
+        "bench flood --directory . --rate 1 --duration 1",
+        "--allow-production",
+    );
+    assert_error(
+        &format!("{load} --allow-production"),
+        "validators are ready",
     );
 }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::load::{Payment, Record, Recorder, Signer, create_output_file};
+use super::target::Target;
 use crate::client::connection::{load_network, read_node_list};
 use crate::client::run_async;
 use crate::output::{UsageError, print_json, print_line};
@@ -42,9 +43,8 @@ const ACCOUNT_COUNT: u64 = 1 << 16;
 /// Receipts are verified.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The network directory, which holds genesis.json and nodes.json
-    #[arg(long, value_name = "DIR")]
-    directory: PathBuf,
+    #[command(flatten)]
+    target: Target,
     /// Submissions per second, divided equally between the listed validators
     #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
     rate: u32,
@@ -101,8 +101,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn flood_network(arguments: &Arguments, records: mpsc::Sender<Record>) -> Result<Report> {
-    let (network, verifier) = load_network(&arguments.directory.join(GENESIS_FILE_NAME))?;
-    let list = read_node_list(&arguments.directory.join(NODES_FILE_NAME))?;
+    let directory = arguments.target.check_directory()?;
+    let (network, verifier) = load_network(&directory.join(GENESIS_FILE_NAME))?;
+    let list = read_node_list(&directory.join(NODES_FILE_NAME))?;
     let signer = Arc::new(Signer::new(network, rand::random(), get_unix_ms()));
     let (start, mut tasks) = (Instant::now(), Vec::new());
     for node in &list.nodes {

@@ -5,6 +5,7 @@ pub mod load;
 mod merge;
 #[cfg(feature = "simulation")]
 mod shares;
+mod target;
 
 /// Measure performance
 #[derive(clap::Args)]

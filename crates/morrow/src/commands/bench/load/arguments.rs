@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use clap::value_parser;
 use morrow_types::MAX_MEMO_BYTES;
 
+use crate::commands::bench::target::Target;
+
 /// Send transfers on a fixed schedule and measure the time to each verified receipt
 ///
 /// The load is open loop: latency runs from the scheduled send time, whatever happened before. It
@@ -12,9 +14,8 @@ use morrow_types::MAX_MEMO_BYTES;
 #[derive(clap::Parser)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
 pub struct Arguments {
-    /// The network directory, which holds genesis.json and nodes.json
-    #[arg(long, value_name = "DIR")]
-    pub directory: PathBuf,
+    #[command(flatten)]
+    pub target: Target,
     /// Generate uneven traffic at this many transfers per second, over all shards
     #[arg(long, value_name = "R", group = "source", requires = "duration", value_parser = value_parser!(u64).range(1..=10_000_000))]
     pub rate: Option<u64>,

@@ -87,7 +87,8 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         timeout,
         ..ClientConfig::default()
     };
-    let (client, validators) = open_directory(&arguments.directory, config.clone())?;
+    let directory = arguments.target.check_directory()?;
+    let (client, validators) = open_directory(directory, config.clone())?;
     // A JSON reader that parses numbers as doubles keeps 53 bits.
     let seed = arguments
         .seed
@@ -109,7 +110,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         .div_ceil(RATE_PER_CLIENT)
         .min(MAX_CLIENT_COUNT)
     {
-        clients.push(open_directory(&arguments.directory, config.clone())?.0);
+        clients.push(open_directory(directory, config.clone())?.0);
     }
     let measurement = run_async(clients.len() + STREAM_THREAD_COUNT, async {
         let ready_timeout = Duration::from_secs(arguments.ready_timeout.into());
