@@ -14,7 +14,8 @@ in Python would have been more independent, but cannot sign 20,000 transfers/s. 
 output: gaps, id ranges and uniqueness.
 
 **One reference log, and digests of the others.** `follow --json` prints about 260 bytes per transfer, so 16 logs
-of 1.2 million are 5 GB. The harness parses one log and keeps a SHA-256 per block of the rest. Each log is read
+of 1.2 million are 5 GB. The harness parses one log and keeps a SHA-256 per block of the rest, computed on each
+validator's own machine: 110 logs of 3.5 million transfers would be 65 GB through one client's link. Each log is read
 with `--node`: with `--directory`, `follow` fails over, and a validator with a hole would look whole.
 
 **One observer with one clock.** Validators' logs cannot time a recovery while their clocks are being moved, and
@@ -32,7 +33,23 @@ bug that matters: one wiped validator answering before its history is back.
 to be there passes when a copy fails.
 
 **Two stall limits, fixed before the first run.** Dedicated machines get the promised 5 s. The shared machine and
-CI get 20 s. The longest gap measured on either was 2.1 s.
+CI get 20 s.
+
+**The history is checked in shards, by the last digit of the sender.** Every rule concerns one sender, and the
+single-process check took minutes for 7 million transfers. Eight workers take 38 to 42 s, and reading the reference
+log 13 to 20 s. Shards by id would be more even under Zipf senders, but `forged` needs all of a sender's results.
+
+**Each machine records its own faults.** Copying times from the fault scheduler into the record by hand made a run
+hard to repeat. A fault is now one line per validator, timed by that machine's uptime, which clock jumps leave alone.
+
+**The audit is a separate flag.** The Python client verifies about 15,000 transfers a second and needs packages, so
+it runs on the small local records only. It removes the need to trust `follow` for signatures and proofs.
+
+**Retention runs under libfaketime.** The shortest period is an hour. Making the first blocks three hours in the past
+tests the shipped configuration in 90 s, where a test-only setting would not.
+
+**The five-view check reads the log's views.** A block in the log may have been finalized by a descendant, so the gap
+between blocks is a lower bound on the views between finalizations. The simulator checks the exact bound.
 
 ## Does it catch anything?
 
@@ -49,8 +66,26 @@ No run found a wrong answer. We expected one from faults during recovery, and ra
 at 7 validators: crash loops, interrupted wipes, flipped bits and rollbacks. Both runs acknowledged 450,000
 transfers with no violation, and blocks resumed within 0.9 s.
 
+## What the runs found
+
+| Finding | Run | Outcome |
+|---|---|---|
+| Congestion collapse when the link is the bottleneck | 4 validators with 20 Mbit/s and 4 KiB memos, at b51b5ea. From 500/s there was no receipt for 6 minutes, 6,949 transfers were ordered in all, and the longest gap was 74 s. | At c4639aa, 330/s are ordered under 20 times the load. Gaps of up to 29 s remain. |
+| A validator said it was ready 31 durable blocks behind | The same record, by the new `false-ready` rule | One sample at c4639aa, 2 blocks behind |
+| A wiped validator in a pruned network says `catching up`, not `pruned`, for a pruned transfer | `retention` | Open |
+| Catch-up at 4 to 6 times the live rate | 9 of 150 wiped at once, with 40 attackers and 2 cores each. The height stood still for up to 4 s at a time. | Open. One wiped validator of 7 reaches 24 to 33 times. |
+
+None was a wrong answer. We capped the bandwidth only as a cheap way to reach 20 times the sustainable load, and
+expected the same behavior as under a CPU limit. Every earlier overload had run on loopback. At 100 Mbit/s, 30 s of
+24,000/s at b51b5ea caused no stall, so a milder cap would have hidden it.
+
 ## What went wrong
 
+- **A backup did not survive the power cut.** In the run with 150 validators the copy was not synced, so the nine
+  "restored" validators started from height 0. They recovered, but after the samples had ended. The copy is now
+  synced, and the load runs 30 s longer.
+- **The bandwidth cap ended 12 s before the overload did** in the second run. Memory then rose to 442 MiB, so the
+  figures in the docs use only the samples before that. The growth check fails either way.
 - **The one-hour run lasted 28 minutes.** Other work exhausted the machine's memory, and every process stalled for
   up to 8 minutes at a time, longer than the transfer lifetime. That made an unplanned test: the four logs stayed
   identical, 3.36 million receipts matched them, and none of 609,106 `expired` answers was false.
@@ -67,7 +102,7 @@ transfers with no violation, and blocks resumed within 0.9 s.
   waited for a recovery and never printed the exit code, so it now checks for exits after each fault.
 - **Saturating a validator is hard.** Four validators sharing one core carried 4,000 transfers/s of 4 KiB with a
   p99 of 1.3 s. Ten on one core saturate below 2,000. The generator was then the limit, on a busy machine: 13,500/s
-  of the scheduled 40,000. Limiting the bandwidth between separate machines is the better way, and was not run.
+  of the scheduled 40,000. Limiting the bandwidth between separate machines is easier.
 - **Memory under that overload was bounded but not flat.** It went from 130 MiB to between 300 and 358 MiB on
   eight validators and came back within a minute. The cause is not known. The 256 MiB limit on held batches fits.
 - **The record of the rejoin on separate machines was lost.** A restart script did not wait for the old process to

@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from .network import Network, is_recovered
+from .network import Network
 from .records import Block, HarnessError, Header, format_json_line
 from .workers import create_worker_pool
 
@@ -17,9 +17,10 @@ def collect_reference(network: Network, records: Path, byzantine: frozenset[int]
     Call it after the clients have stopped, so that the log covers every result.
     """
     samples = network.fetch_samples(network.list_validators(byzantine))
-    source = next((index for index, sample in samples.items() if is_recovered(sample)), None)
-    if source is None:
-        raise HarnessError("no honest validator is ready with its whole history")
+    whole = [index for index, sample in samples.items() if sample["missing_block_count"] == 0]
+    if not whole:
+        raise HarnessError("no honest validator answers and holds its whole history")
+    source = max(whole, key=lambda index: samples[index]["durable_height"])
     last_height = max(sample["finalized_height"] for sample in samples.values()) + 1
     with (
         create_worker_pool() as pool,
