@@ -27,8 +27,13 @@ pub struct MemberSetup {
 
 /// Returns a hostile validator that resumes from `restored`.
 pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
+    // Its proposal then marks the pace time.
+    let timing = Timing {
+        batch_wait: 0,
+        ..setup.timing
+    };
     let validator =
-        Validator::new(setup.config, setup.forger.clone(), restored, now).with_timing(setup.timing);
+        Validator::new(setup.config, setup.forger.clone(), restored, now).with_timing(timing);
     let mut adversary = Adversary {
         validator,
         strategy: setup.coalition.behavior.create_strategy(),

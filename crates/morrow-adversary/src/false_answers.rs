@@ -50,6 +50,7 @@ impl FalseAnswers {
                 Some(self.forge_chunk(member, height, position))
             }
             Message::RestartQuery { nonce } => Some(self.forge_restart_answer(member, nonce)),
+            Message::Probe(_) => Some(Message::ProbeEcho(u64::MAX)),
             Message::GetProposal { view, .. } => self.proposal.as_deref().map(|old| {
                 Message::Proposal(Arc::new(Proposal {
                     view,
@@ -69,6 +70,7 @@ impl FalseAnswers {
         member.count_action(match answer {
             Message::RestartAnswer(_) => "false-restart-answer",
             Message::Proposal(_) | Message::FetchedBatch(_) => "false-fetch-answer",
+            Message::ProbeEcho(_) => "false-probe-echo",
             _ => "false-block",
         });
         member.send_to(from, answer);

@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{Batch, BatchId, DurableBlock, HashedBatch, Transfer, TransferList};
+use morrow_types::{
+    Batch, BatchId, DurableBlock, Fragment, HashedBatch, MerkleTree, Message, Transfer,
+    TransferList, ValidatorIndex, hash_leaf,
+};
 
 use crate::member::Member;
 
@@ -80,4 +83,28 @@ pub(crate) fn alter_amount(transfers: &TransferList) -> TransferList {
         *byte ^= 1;
     }
     TransferList::decode(bytes.into()).unwrap_or_default()
+}
+
+/// Returns a well-formed shard at `index` of a batch that does not exist, with any valid threshold.
+pub(crate) fn forge_fragment(
+    member: &mut Member,
+    lane: ValidatorIndex,
+    index: ValidatorIndex,
+    byte_count: usize,
+) -> Message {
+    let (network, data) = (
+        member.network,
+        member.draw_digest().0.repeat(byte_count / 32),
+    );
+    let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
+    let threshold = (member.random).usize(network.get_honest_threshold()..=network.quorum);
+    Message::Fragment(Arc::new(Fragment {
+        lane,
+        batch_index: u64::MAX,
+        root: tree.get_root(),
+        threshold: threshold as u16,
+        index,
+        path: tree.get_path(index.as_usize()),
+        data,
+    }))
 }

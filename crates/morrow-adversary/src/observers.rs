@@ -3,12 +3,15 @@
 //! They assume that the adversary's own links are fast. An honest validator sees the same messages
 //! later, so an attack that aims at an estimated deadline arrives just before the real one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet, View};
 
 use crate::member::Member;
+
+/// How many of the latest round trips give the delay.
+const ROUND_TRIP_COUNT: usize = 12;
 
 /// Finds the start of the view timeout.
 #[derive(Default)]
@@ -80,12 +83,41 @@ impl TipObserver {
             .retain(|id, _| get_ordered(id).is_some_and(|index| id.index > index));
     }
 
-    /// Returns the cut of the tips that were available at `time`.
-    pub fn build_cut(&self, member: &Member, time: Duration) -> Vec<BatchId> {
+    /// Returns the smallest cut that restarts the pace.
+    pub fn build_overdue_cut(&self, member: &Member) -> Vec<BatchId> {
+        let overdue_age = member.get_delay(member.timing.overdue_age);
+        let time = member.now.monotonic.saturating_sub(overdue_age);
         let available = self.tips.iter().filter(|(_, reports)| {
             reports.reporters.len() >= member.network.quorum && reports.broadcast_at <= time
         });
         let highest: BTreeMap<_, _> = available.map(|(id, _)| (id.lane, *id)).collect();
         highest.into_values().collect()
+    }
+}
+
+/// Finds the member's longest message delay to an honest validator.
+#[derive(Default)]
+pub(crate) struct DelayObserver {
+    round_trips: VecDeque<Duration>,
+}
+
+impl DelayObserver {
+    pub fn send_probe(member: &mut Member, peers: ValidatorSet) {
+        if let Some(peer) = member.random.choice(Vec::from_iter(peers.iter())) {
+            let now_micros = member.now.monotonic.as_micros() as u64;
+            member.send_to(peer, Message::Probe(now_micros));
+        }
+    }
+
+    pub fn observe_message(&mut self, member: &Member, message: &Message) {
+        if let Message::ProbeEcho(sent_at_micros) = message {
+            let sent_at = Duration::from_micros(*sent_at_micros);
+            (self.round_trips).push_front(member.now.monotonic.saturating_sub(sent_at));
+            self.round_trips.truncate(ROUND_TRIP_COUNT);
+        }
+    }
+
+    pub fn get_delay(&self) -> Duration {
+        self.round_trips.iter().max().copied().unwrap_or_default() / 2
     }
 }

@@ -58,6 +58,13 @@ impl Withholding {
         }
     }
 
+    /// Every member mutes the same one.
+    pub fn mute_one_validator(&mut self, member: &Member) {
+        if self.muted.is_empty() {
+            self.muted = member.draw_honest(0, 1);
+        }
+    }
+
     pub fn exclude_muted(&self, recipients: ValidatorSet) -> ValidatorSet {
         subtract_set(recipients, self.muted)
     }

@@ -65,7 +65,18 @@ const ACTIONS: &[(&str, &[&str])] = &[
             "missing-batch",
             "invalid-batch",
             "inconsistent-fragments",
+            "inconsistent-thresholds",
+            "leader-only-batch",
+            "leader-only-shard",
             "false-report",
+        ],
+    ),
+    (
+        "censor-deadline-stall",
+        &[
+            "deadline-proposal",
+            "deadline-finalization",
+            "silent-leader",
         ],
     ),
     ("replay-transfers", &["replayed-batch", "altered-transfer"]),

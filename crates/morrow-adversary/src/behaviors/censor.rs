@@ -109,9 +109,7 @@ impl Censor {
     }
 
     fn make_stale(&self, member: &Member, proposal: &mut Proposal) {
-        let overdue_age = member.get_delay(member.timing.overdue_age);
-        let overdue_at = member.now.monotonic.saturating_sub(overdue_age);
-        proposal.cut = self.tips.build_cut(member, overdue_at);
+        proposal.cut = self.tips.build_overdue_cut(member);
         let latest_ms = member.now.unix_ms + member.network.parameters.clock_skew_ms / 2;
         let (pace_ms, _) = member.get_next_pace_time();
         if pace_ms <= latest_ms {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{
-    BatchId, DurableBlock, Fragment, Height, MerkleTree, Message, Progress, Proposal, Subject,
-    ValidatorIndex, ValidatorSet, View, hash_leaf,
+    BatchId, DurableBlock, Height, Message, Progress, Proposal, Subject, ValidatorIndex,
+    ValidatorSet, View,
 };
 
 use super::Strategy;
 use crate::false_answers::FalseAnswers;
-use crate::lane::HostileLane;
+use crate::lane::{HostileLane, forge_fragment};
 use crate::member::Member;
 
 /// The time between bursts, in percent of Δ.
@@ -37,7 +37,7 @@ impl Flood {
         let (digest, rank) = (member.draw_digest(), member.random.u8(..10));
         let height = Height(member.random.u64(..=member.view.0));
         let sign_vote = |subject| Message::Vote(member.sign_vote(subject));
-        match digest.0[0] % 16 {
+        match digest.0[0] % 18 {
             0 => sign_vote(Subject::Notarize {
                 view,
                 proposal: digest,
@@ -69,7 +69,10 @@ impl Flood {
             },
             10 => Message::RestartQuery { nonce: [rank; 16] },
             11 => Message::Report((0..TIPS_PER_REPORT).map(|_| draw_tip(member)).collect()),
-            12 => Message::Fragment(Arc::new(create_echo(member))),
+            12 => {
+                let lane = draw_lane(member);
+                forge_fragment(member, lane, member.index, FRAGMENT_BYTES)
+            }
             13 => {
                 let transfers = self.lane.draw_transfers(member, 2);
                 Message::Batch(self.lane.create_batch(member, transfers))
@@ -79,6 +82,8 @@ impl Flood {
                 rank,
                 digest,
             },
+            15 => Message::Probe(view.0),
+            16 => Message::ProbeEcho(view.0),
             _ => {
                 let proposal = Arc::new(Proposal {
                     view: view.plus(1),
@@ -106,21 +111,6 @@ fn draw_tip(member: &mut Member) -> BatchId {
     }
 }
 
-/// Returns a well-formed echo of a fragment that the lane's owner never sent.
-fn create_echo(member: &mut Member) -> Fragment {
-    let data = member.draw_digest().0.repeat(FRAGMENT_BYTES / 32);
-    let tree = MerkleTree::new(vec![hash_leaf(&data); member.network.validator_count]);
-    Fragment {
-        lane: draw_lane(member),
-        batch_index: 1,
-        root: tree.get_root(),
-        threshold: member.network.quorum as u16,
-        index: member.index,
-        path: tree.get_path(member.index.as_usize()),
-        data,
-    }
-}
-
 impl Strategy for Flood {
     fn intercept_receive(
         &mut self,
@@ -129,6 +119,20 @@ impl Strategy for Flood {
         message: &Message,
     ) -> bool {
         !self.answers.answer_request(member, from, message)
+    }
+
+    /// An echo is preceded by a copy with another threshold.
+    fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        if let Message::Fragment(fragment) = &message
+            && fragment.lane != member.index
+        {
+            let mut copy = Arc::clone(fragment);
+            let (lowest, quorum) = (member.network.get_honest_threshold(), member.network.quorum);
+            Arc::make_mut(&mut copy).threshold = member.random.usize(lowest..=quorum) as u16;
+            member.count_action("false-threshold");
+            member.send(to, Message::Fragment(copy));
+        }
+        member.send(to, message);
     }
 
     fn observe_block(&mut self, member: &mut Member, block: &DurableBlock) {

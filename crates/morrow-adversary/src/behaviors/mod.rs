@@ -1,6 +1,7 @@
 //! The named behaviors, and the interface that each one implements.
 
 mod censor;
+mod censor_deadline;
 mod equivocate;
 mod flood;
 mod forge_certificate;
@@ -22,6 +23,7 @@ use morrow_types::{DurableBlock, Message, ValidatorIndex, ValidatorSet};
 use strum::{Display, EnumString, IntoStaticStr, VariantArray, VariantNames};
 
 use self::censor::Censor;
+use self::censor_deadline::CensorDeadline;
 use self::split_vote::SplitVote;
 use self::withhold_batches::WithholdBatches;
 use crate::member::Member;
@@ -70,6 +72,9 @@ pub enum Behavior {
     WithholdPartial,
     WithholdScarce,
     WithholdLarge,
+    WithholdLeader,
+    CensorDeadline,
+    CensorDeadlineStall,
 }
 
 impl Behavior {
@@ -110,6 +115,9 @@ impl Behavior {
             Self::CensorLate => "censor: such blocks, just before the timeout",
             Self::CensorEarly => "censor: such blocks, before the lanes flush",
             Self::CensorStall => "censor: one such block, then silent leaders",
+            Self::CensorDeadline => "f validators finalize stale blocks just before they are late",
+            Self::CensorDeadlineStall => "censor-deadline, and a third leader in a row is silent",
+            Self::WithholdLeader => "withhold-batches: data that only the next leader receives",
             Self::WithholdPartial => "withhold-batches: long chains that a minimal quorum holds",
             Self::WithholdLarge => "withhold-batches: 2 MB that one honest validator holds",
             Self::WithholdScarce => "withhold-batches: long chains that one honest validator holds",
@@ -158,6 +166,12 @@ impl Behavior {
             Self::CensorLate => Box::new(Censor::new(&[censor::Tactic::Late])),
             Self::CensorEarly => Box::new(Censor::new(&[censor::Tactic::Early])),
             Self::CensorStall => Box::new(Censor::new(&[censor::Tactic::Stall])),
+            Self::CensorDeadline => Box::new(CensorDeadline::new(u32::MAX)),
+            Self::CensorDeadlineStall => Box::new(CensorDeadline::new(3)),
+            Self::WithholdLeader => Box::new(WithholdBatches::new(&[
+                withhold_batches::Tactic::LeaderBatch,
+                withhold_batches::Tactic::LeaderShard,
+            ])),
             Self::WithholdPartial => {
                 Box::new(WithholdBatches::new(&[withhold_batches::Tactic::Partial]))
             }

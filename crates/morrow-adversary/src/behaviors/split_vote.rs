@@ -213,10 +213,8 @@ impl Strategy for SplitVote {
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
-        if self.withholding.muted.is_empty() {
-            self.withholding.muted = member.draw_honest(0, 1);
-            self.guard_attack.muted = self.withholding.muted;
-        }
+        self.withholding.mute_one_validator(member);
+        self.guard_attack.muted = self.withholding.muted;
         match message {
             Message::Propose { rank, proposal } => self.send_proposal(member, rank, proposal),
             // A new block in place of the earlier candidate, for which some validator has voted.

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use morrow_core::{Event, encode_fragments};
 use morrow_types::{
-    Batch, BatchId, DurableBlock, MerkleTree, Message, Proposal, ValidatorIndex, ValidatorSet,
-    hash_leaf,
+    Batch, BatchId, DurableBlock, Fragment, MAX_BATCH_BYTES, MerkleTree, Message, Proposal,
+    ValidatorIndex, ValidatorSet, hash_leaf,
 };
 
 use super::Strategy;
 use crate::false_answers::FalseAnswers;
-use crate::lane::{HostileLane, alter_amount};
+use crate::lane::{HostileLane, alter_amount, forge_fragment};
 use crate::member::{Member, subtract_set};
 use crate::withholding::Withholding;
 
@@ -46,6 +46,12 @@ pub(super) enum Tactic {
     Invalid,
     /// The fragments under one root are not the encoding of one batch.
     Fragments,
+    /// The fragments under one root name different thresholds.
+    Thresholds,
+    /// A batch goes to the leader alone, who waits for its reports.
+    LeaderBatch,
+    /// So does a shard of the greatest length, which claims the highest batch index.
+    LeaderShard,
 }
 
 impl Tactic {
@@ -57,6 +63,9 @@ impl Tactic {
         Self::Missing,
         Self::Invalid,
         Self::Fragments,
+        Self::Thresholds,
+        Self::LeaderBatch,
+        Self::LeaderShard,
     ];
 }
 
@@ -164,14 +173,29 @@ fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()>
             .collect(),
     );
     for mut fragment in fragments {
-        let to = fragment.index;
-        (fragment.root, fragment.path) = (tree.get_root(), tree.get_path(to.as_usize()));
-        match to == member.index {
-            true => member.broadcast(Message::Fragment(Arc::new(fragment))),
-            false => member.send_to(to, Message::Fragment(Arc::new(fragment))),
-        }
+        let path = tree.get_path(fragment.index.as_usize());
+        (fragment.root, fragment.path) = (tree.get_root(), path);
+        send_fragment(member, fragment);
     }
     Some(())
+}
+
+/// A minimal quorum is told the true threshold, and the others a higher one.
+fn send_mixed_thresholds(member: &mut Member, batch: &Batch, quorum: ValidatorSet) -> Option<()> {
+    let threshold = member.network.get_honest_threshold();
+    for mut fragment in encode_fragments(&member.network, batch, threshold)? {
+        fragment.threshold += u16::from(!quorum.contains(fragment.index));
+        send_fragment(member, fragment);
+    }
+    Some(())
+}
+
+fn send_fragment(member: &mut Member, fragment: Fragment) {
+    let (to, message) = (fragment.index, Message::Fragment(Arc::new(fragment)));
+    match to == member.index {
+        true => member.broadcast(message),
+        false => member.send_to(to, message),
+    }
 }
 
 impl Strategy for WithholdBatches {
@@ -252,6 +276,24 @@ impl Strategy for WithholdBatches {
                 let batches = [(); 2].map(|()| self.lane.create_batch(member, transfers.clone()));
                 member.count_action("inconsistent-fragments");
                 send_mixed_fragments(member, [&batches[0], &batches[1]]);
+            }
+            Tactic::Thresholds => {
+                let batch = self.lane.create_batch(member, transfers);
+                member.count_action("inconsistent-thresholds");
+                send_mixed_thresholds(member, &batch, quorum);
+            }
+            _ if member.is_colluder(member.leader) => {}
+            Tactic::LeaderBatch => {
+                let transfers = self.lane.draw_transfers(member, LARGE_BATCH_TRANSFERS);
+                let batch = self.lane.create_batch(member, transfers);
+                member.count_action("leader-only-batch");
+                member.send_to(member.leader, Message::Batch(batch));
+            }
+            Tactic::LeaderShard => {
+                let byte_count = MAX_BATCH_BYTES / member.network.quorum;
+                let shard = forge_fragment(member, member.index, member.leader, byte_count);
+                member.count_action("leader-only-shard");
+                member.send_to(member.leader, shard);
             }
             Tactic::Scarce | Tactic::Large | Tactic::Missing => {}
         }
