@@ -140,3 +140,10 @@ fn censored_bank_waits_less_than_two_and_a_half_seconds() {
         .get_percentiles();
     assert!(latency.p99 < 2_500.0, "{latency:?}");
 }
+
+#[test]
+fn blocks_just_inside_every_deadline_turn_on_the_strict_timings() {
+    let summary = sweep_without_violation(8, |seed| generate("censor-deadline", seed, 16, 300));
+    let latency = summary.latency_ms.get_percentiles();
+    assert!(latency.p99 < 2_500.0, "{latency:?}");
+}

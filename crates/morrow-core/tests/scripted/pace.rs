@@ -108,3 +108,20 @@ fn slow_share_jobs_stretch_the_timeout_instead_of_failing_views() {
             .any(|vote| is_nullify(&vote))
     );
 }
+
+#[test]
+fn early_proposal_does_not_postpone_a_flush() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3500);
+    run_to_phase(&mut cluster, 880);
+    let (status, transfer) = (cluster.get_status(0), cluster.create_transfer());
+    let leader = status.leader.as_usize();
+    cluster.submit((leader + 1) % 4, &transfer);
+    for offset in [2, 3] {
+        cluster.inject((leader + offset) % 4, leader, Message::Ready(status.view));
+    }
+    cluster.run_for(60);
+    assert!(cluster.get_status(0).view > status.view);
+    let is_batch = |(_, _, message): &(_, _, Message)| matches!(message, Message::Batch(_));
+    assert!(cluster.sent.iter().any(is_batch));
+}
