@@ -26,12 +26,40 @@ pub(super) struct Arrival {
     pub time: Duration,
 }
 
-/// Returns the first flush time at or after `queued_at`, the time of the oldest queued transfer.
-pub(super) fn get_flush_time(
-    context: &Context,
-    schedule: &Schedule,
+/// Times the flush of the transfers that are queued now.
+#[derive(Default)]
+pub(super) struct FlushTimer {
+    /// When the queue last stopped being empty.
     queued_at: Duration,
-) -> Duration {
+    /// The flush time that aims at a proposal, once there is one.
+    planned_at: Option<Duration>,
+}
+
+impl FlushTimer {
+    pub fn start(queued_at: Duration) -> Self {
+        Self {
+            queued_at,
+            planned_at: None,
+        }
+    }
+
+    /// A proposal that comes before the planned flush makes it due at once. Otherwise each early
+    /// proposal would postpone it again.
+    pub fn is_due(&mut self, context: &mut Context, schedule: &Schedule) -> bool {
+        let flush_at = get_flush_time(context, schedule, self.queued_at);
+        if self
+            .planned_at
+            .is_some_and(|planned_at| planned_at < flush_at)
+        {
+            return true;
+        }
+        self.planned_at = Some(flush_at).filter(|at| Some(*at) <= schedule.proposal_at);
+        context.is_due(flush_at)
+    }
+}
+
+/// Returns the first flush time at or after `queued_at`, the time of the oldest queued transfer.
+fn get_flush_time(context: &Context, schedule: &Schedule, queued_at: Duration) -> Duration {
     let timing = &context.timing;
     let Some(proposal_at) = schedule.proposal_at else {
         return queued_at + context.get_delay(timing.flush_lead);

@@ -8,7 +8,7 @@ use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, HashedBatch, MAX_BATCH_BYTES, Message, Transfer, TransferList};
 
 use super::dispersal::choose_threshold;
-use super::flush::get_flush_time;
+use super::flush::FlushTimer;
 use super::lane::Usage;
 use super::queue::SubmissionQueue;
 use super::{AdmissionOutcome, AdmissionTask, Lanes, encode_fragments};
@@ -67,8 +67,7 @@ pub(super) struct Owner {
     pub tip: BatchId,
 
     queue: SubmissionQueue,
-    /// When the queue last stopped being empty.
-    queued_at: Duration,
+    flush_timer: FlushTimer,
     /// Admission jobs by number, with their size and their result. Batches keep this order.
     jobs: BTreeMap<u64, (usize, Option<AdmissionOutcome>)>,
     next_job_number: u64,
@@ -87,7 +86,7 @@ impl Owner {
             },
 
             queue: SubmissionQueue::default(),
-            queued_at: Duration::ZERO,
+            flush_timer: FlushTimer::default(),
             jobs: BTreeMap::new(),
             next_job_number: 0,
             sent: BTreeMap::new(),
@@ -97,7 +96,7 @@ impl Owner {
 
     fn enqueue(&mut self, now: Duration, ticket: Ticket, transfer: Transfer) {
         if self.queue.is_empty() {
-            self.queued_at = now;
+            self.flush_timer = FlushTimer::start(now);
         }
         self.queue.push(ticket, transfer);
     }
@@ -169,8 +168,9 @@ impl Lanes {
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
         let limit = owner.get_batch_limit(context);
         while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
-            let flush_at = get_flush_time(context, &self.schedule, owner.queued_at);
-            if !context.is_due(flush_at) && owner.queue.get_byte_count() < limit {
+            if !owner.flush_timer.is_due(context, &self.schedule)
+                && owner.queue.get_byte_count() < limit
+            {
                 return;
             }
             let running = Usage {
