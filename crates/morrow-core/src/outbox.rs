@@ -12,8 +12,9 @@ pub(crate) struct Outbox {
     consensus: VecDeque<(u64, Message)>,
     /// Apart from `consensus`, so that consensus never waits for the data log.
     stored: VecDeque<(u64, u64, Vote)>,
-    /// The highest views whose notarization and finalization have left.
+    /// The highest view for which each kind of certificate has left.
     notarized_view: View,
+    nullified_view: View,
     finalized_view: View,
     /// When the routine finalization at the front of `consensus` began to wait.
     held_since: Option<Duration>,
@@ -34,8 +35,9 @@ impl Outbox {
     }
 
     /// Returns since when the only synced message has been a routine finalization: one that follows
-    /// its own notarization and the previous view's finalization. It ends no peer's view and no
-    /// guard, so it can wait for the stored vote, which saves one write per peer and block.
+    /// its own notarization and the previous view's finalization, and no later view's end. It ends
+    /// no peer's view and no guard, so it can wait for the stored vote, which saves one write per
+    /// peer and block.
     pub fn hold_finalization(
         &mut self,
         now: Duration,
@@ -47,7 +49,7 @@ impl Outbox {
             return None;
         };
         let is_routine = matches!(certificate.subject, Subject::Finalize { view, .. }
-            if view == self.notarized_view && view == self.finalized_view.plus(1));
+            if view == self.notarized_view && view > self.nullified_view && view == self.finalized_view.plus(1));
         let is_alone = synced.next().is_none() && !self.has_synced_vote(log_count, data_count);
         (is_routine && is_alone).then(|| *self.held_since.get_or_insert(now))
     }
@@ -75,6 +77,7 @@ impl Outbox {
         };
         match certificate.subject {
             Subject::Notarize { view, .. } => self.notarized_view = self.notarized_view.max(view),
+            Subject::Nullify { view } => self.nullified_view = self.nullified_view.max(view),
             Subject::Finalize { view, .. } => self.finalized_view = self.finalized_view.max(view),
             _ => {}
         }

@@ -346,3 +346,22 @@ fn routine_finalization_waits_for_the_stored_vote_for_at_most_half_a_delay_bound
         assert_eq!(has_stored_vote, expects_stored_vote);
     }
 }
+
+#[test]
+fn finalization_that_ends_a_guard_is_forwarded_at_once() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    cluster.start(0);
+    let (view, proposal) = (View(1), Digest([1; 32]));
+    let subjects = [
+        Subject::Notarize { view, proposal },
+        Subject::Nullify { view: View(2) },
+        Subject::Nullify { view: View(3) },
+        Subject::Finalize { view, proposal },
+    ];
+    for subject in subjects {
+        let message = Message::Certificate(cluster.certify(subject));
+        cluster.inject(1, 0, message.clone());
+        cluster.run_for(10);
+        assert!(cluster.sent.contains(&(0, None, message)), "{subject:?}");
+    }
+}
