@@ -183,6 +183,9 @@ impl Chain {
             && let Some(expansion) = lanes.expand_cut(context, &finality.proposal)
             && let Some(window) = self.window.take()
         {
+            if expansion.is_delayed {
+                consensus.extend_strict_period(context);
+            }
             let task = SequenceTask {
                 previous: self.tip,
                 proposal_digest,

@@ -133,6 +133,11 @@ impl Consensus {
         self.current.is_abandoned = true;
     }
 
+    /// Call when a block orders a batch late, which leaders can cause with blocks that are on time.
+    pub fn extend_strict_period(&mut self, context: &Context) {
+        self.pace.extend_strict_period(context);
+    }
+
     /// Applies a verified consensus certificate that was not held before.
     pub fn apply_certificate(
         &mut self,

@@ -63,6 +63,14 @@ impl Pace {
         context.now < self.strict_until
     }
 
+    pub fn extend_strict_period(&mut self, context: &Context) {
+        if !self.is_strict(context) {
+            self.late_count = 0;
+        }
+        self.strict_until =
+            context.now + context.get_block_interval() * context.timing.strict_interval_count;
+    }
+
     /// Returns the block interval. While blocks keep coming late, a shorter one leaves fewer
     /// transfers waiting when a stall begins. A machine that is short of CPU time keeps the full one.
     pub fn get_interval_ms(&self, context: &Context) -> u64 {
@@ -95,15 +103,10 @@ impl Pace {
         if self.next_at.is_some_and(|next_at| {
             context.now > next_at + context.get_delay(LATE_BLOCK_DELAY) + slack
         }) {
-            let earlier_count = if self.is_strict(context) {
-                self.late_count
-            } else {
-                0
-            };
-            self.late_count = earlier_count.saturating_add(u32::from(self.late_at != self.next_at));
+            self.extend_strict_period(context);
+            self.late_count =
+                (self.late_count).saturating_add(u32::from(self.late_at != self.next_at));
             self.late_at = self.next_at;
-            self.strict_until =
-                context.now + context.get_block_interval() * context.timing.strict_interval_count;
         }
         let Some(timing) = notarized else {
             self.provisional_at = self.provisional_at.filter(|_| self.awaited.is_some());

@@ -10,6 +10,9 @@ use crate::election::shuffle_lanes;
 
 /// The most block intervals over which one block's bytes are averaged.
 const MAX_INTERVAL_COUNT: u64 = 16;
+/// A batch is delayed if it is ordered this much later than one block interval after this
+/// validator's report, in percent of Δ.
+const MAX_ORDERING_DELAY: u32 = 500;
 
 /// The batches of one block.
 pub(crate) struct Expansion {
@@ -19,6 +22,8 @@ pub(crate) struct Expansion {
     pub lane_indexes: Vec<u64>,
     /// The data log count at which all of `batches` are synced.
     pub write_count: u64,
+    /// Whether a batch is delayed.
+    pub is_delayed: bool,
 }
 
 fn find_tip(cut: &[BatchId], lane: ValidatorIndex) -> Option<BatchId> {
@@ -77,7 +82,10 @@ impl Lanes {
         let previous_ms = std::mem::replace(&mut self.expanded_ms, proposal.timestamp_ms);
         let elapsed_ms = proposal.timestamp_ms.saturating_sub(previous_ms);
         let interval_count = (elapsed_ms / interval_ms).clamp(1, MAX_INTERVAL_COUNT) as usize;
-        let (mut batches, mut write_count) = (Vec::new(), 0);
+        let max_age = context.get_block_interval()
+            + context.get_delay(MAX_ORDERING_DELAY)
+            + context.get_overload_slack();
+        let (mut batches, mut write_count, mut is_delayed) = (Vec::new(), 0, false);
         for index in shuffle_lanes(&proposal.seed, self.lanes.len()) {
             let lane = &mut self.lanes[index.as_usize()];
             let tip = find_tip(&proposal.cut, index);
@@ -88,6 +96,9 @@ impl Lanes {
             {
                 byte_count += held.hashed.batch.transfers.as_bytes().len();
                 write_count = held.write_count.max(write_count);
+                is_delayed |= held
+                    .reported_at
+                    .is_some_and(|at| context.now > at + max_age);
                 batches.push(Arc::clone(&held.hashed));
             }
             self.order_lane(
@@ -102,6 +113,7 @@ impl Lanes {
             batches,
             lane_indexes,
             write_count,
+            is_delayed,
         })
     }
 
