@@ -72,12 +72,8 @@ const ACTIONS: &[(&str, &[&str])] = &[
         ],
     ),
     (
-        "censor-deadline-stall",
-        &[
-            "deadline-proposal",
-            "deadline-finalization",
-            "silent-leader",
-        ],
+        "censor-intermittent",
+        &["deadline-proposal", "deadline-certificate", "silent-leader"],
     ),
     ("replay-transfers", &["replayed-batch", "altered-transfer"]),
     (

@@ -22,10 +22,21 @@ use crate::withholding::Withholding;
 const LATE_BLOCK_DELAY: u32 = 300;
 /// What each step leaves for signature checks and jitter, in percent of Δ.
 const STEP_MARGIN: u32 = 8;
+/// How long past the pace time a proposal can leave without any batch counting as delayed.
+const UNNOTICED_DELAY: u32 = 80;
+/// From this many consecutive hostile leaders, a stall is worth a strict period.
+const STALL_LEADER_COUNT: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tactic {
+    /// Every view uses every deadline.
+    Sustained,
+    /// Views stay unnoticed until the election gives several hostile leaders in a row, who stall.
+    Intermittent,
+}
 
 pub(super) struct CensorDeadline {
-    /// From this many consecutive hostile leaders, their views fail although that is noticed.
-    stall_leader_count: u32,
+    tactic: Tactic,
     withholding: Withholding,
     combiner: Combiner,
     timeout: TimeoutObserver,
@@ -45,9 +56,9 @@ pub(super) struct CensorDeadline {
 }
 
 impl CensorDeadline {
-    pub fn new(stall_leader_count: u32) -> Self {
+    pub fn new(tactic: Tactic) -> Self {
         Self {
-            stall_leader_count,
+            tactic,
             withholding: Withholding::default(),
             combiner: Combiner::default(),
             timeout: TimeoutObserver::default(),
@@ -62,11 +73,16 @@ impl CensorDeadline {
         }
     }
 
-    /// Returns when to send a message so that `step_count` message delays end within `limit`.
-    fn get_send_time(&self, member: &Member, limit: u32, step_count: u32) -> Duration {
+    /// Returns how long a message can wait so that `step_count` message delays end within `limit`.
+    fn get_wait(&self, member: &Member, limit: u32, step_count: u32) -> Duration {
         let step = self.delay.get_delay() + member.get_delay(STEP_MARGIN);
-        let wait = member.get_delay(limit).saturating_sub(step * step_count);
-        member.now.monotonic + if self.is_strict { Duration::ZERO } else { wait }
+        member.get_delay(limit).saturating_sub(step * step_count)
+    }
+
+    fn is_stalling(&self, hostile_leader_count: u32) -> bool {
+        self.tactic == Tactic::Intermittent
+            && !self.is_strict
+            && hostile_leader_count >= STALL_LEADER_COUNT
     }
 
     fn send_to_audience(&self, member: &mut Member, time: Duration, message: Message) {
@@ -80,34 +96,46 @@ impl CensorDeadline {
             let recipients = member.draw_minimal_quorum(member.view);
             let recipients = self.withholding.exclude_muted(recipients);
             member.send(recipients, Message::Propose { rank, proposal });
-        } else if self.hostile_leader_count >= self.stall_leader_count && !self.is_strict {
+        } else if self.is_stalling(self.hostile_leader_count) {
             member.count_action("silent-leader");
         } else {
-            let time = self.get_send_time(member, LATE_BLOCK_DELAY, 3);
+            let wait = match self.tactic {
+                _ if self.is_strict => Duration::ZERO,
+                Tactic::Sustained => self.get_wait(member, LATE_BLOCK_DELAY, 3),
+                Tactic::Intermittent => self.get_wait(member, UNNOTICED_DELAY, 1),
+            };
+            let time = member.now.monotonic + wait;
             self.held_proposal = Some((time, Arc::unwrap_or_clone(proposal)));
         }
     }
 
+    /// Returns when to release the notarization, which reveals the next leader to the coordinator.
+    fn plan_release(&mut self, member: &Member, notarization: &Certificate) -> Duration {
+        let (now, count) = (member.now.monotonic, member.network.validator_count);
+        let is_next_hostile = (notarization.signature.seed)
+            .is_some_and(|seed| member.is_colluder(elect_committee(&seed, count, 1)[0]));
+        if is_next_hostile && self.is_stalling(self.hostile_leader_count + 1) {
+            self.finalization_at = None;
+            return now + self.get_wait(member, LATE_BLOCK_DELAY - UNNOTICED_DELAY, 3);
+        }
+        self.finalization_at = Some(match self.tactic {
+            Tactic::Sustained if !self.is_strict => {
+                now + self.get_wait(member, member.timing.finalization_wait, 2)
+            }
+            _ => now,
+        });
+        now
+    }
+
     fn release_certificate(&mut self, member: &mut Member, certificate: Certificate) {
         let time = match certificate.subject {
-            Subject::Notarize { view, .. } if view == self.proposed_view => {
-                let count = member.network.validator_count;
-                let is_stalled = !self.is_strict
-                    && self.hostile_leader_count + 1 >= self.stall_leader_count
-                    && (certificate.signature.seed).is_some_and(|seed| {
-                        member.is_colluder(elect_committee(&seed, count, 1)[0])
-                    });
-                let time = self.get_send_time(member, member.timing.finalization_wait, 2);
-                self.finalization_at = (!is_stalled).then_some(time);
-                Some(member.now.monotonic)
-            }
-            Subject::Finalize { view, .. } if view == self.proposed_view => {
-                member.count_action("deadline-finalization");
-                self.finalization_at
-            }
+            subject if subject.get_view() != Some(self.proposed_view) => None,
+            Subject::Notarize { .. } => Some(self.plan_release(member, &certificate)),
+            Subject::Finalize { .. } => self.finalization_at,
             _ => None,
         };
         if let Some(time) = time {
+            member.count_action("deadline-certificate");
             self.send_to_audience(member, time, Message::Certificate(Arc::new(certificate)));
         }
     }

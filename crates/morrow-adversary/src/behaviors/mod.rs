@@ -74,7 +74,7 @@ pub enum Behavior {
     WithholdLarge,
     WithholdLeader,
     CensorDeadline,
-    CensorDeadlineStall,
+    CensorIntermittent,
 }
 
 impl Behavior {
@@ -116,7 +116,9 @@ impl Behavior {
             Self::CensorEarly => "censor: such blocks, before the lanes flush",
             Self::CensorStall => "censor: one such block, then silent leaders",
             Self::CensorDeadline => "f validators finalize stale blocks just before they are late",
-            Self::CensorDeadlineStall => "censor-deadline, and a third leader in a row is silent",
+            Self::CensorIntermittent => {
+                "censor-deadline: unnoticed, until three leaders in a row stall"
+            }
             Self::WithholdLeader => "withhold-batches: data that only the next leader receives",
             Self::WithholdPartial => "withhold-batches: long chains that a minimal quorum holds",
             Self::WithholdLarge => "withhold-batches: 2 MB that one honest validator holds",
@@ -166,8 +168,12 @@ impl Behavior {
             Self::CensorLate => Box::new(Censor::new(&[censor::Tactic::Late])),
             Self::CensorEarly => Box::new(Censor::new(&[censor::Tactic::Early])),
             Self::CensorStall => Box::new(Censor::new(&[censor::Tactic::Stall])),
-            Self::CensorDeadline => Box::new(CensorDeadline::new(u32::MAX)),
-            Self::CensorDeadlineStall => Box::new(CensorDeadline::new(3)),
+            Self::CensorDeadline => {
+                Box::new(CensorDeadline::new(censor_deadline::Tactic::Sustained))
+            }
+            Self::CensorIntermittent => {
+                Box::new(CensorDeadline::new(censor_deadline::Tactic::Intermittent))
+            }
             Self::WithholdLeader => Box::new(WithholdBatches::new(&[
                 withhold_batches::Tactic::LeaderBatch,
                 withhold_batches::Tactic::LeaderShard,
