@@ -46,9 +46,23 @@ the largest single item. With `MIMALLOC_ALLOW_THP=0`, p99 at 100,000/s was 1,326
 
 ## The block stream
 
-Verification was never the limit: 0.77 s for 2 million transfers. `follow --json` took 2.4 to 3.5 s, because it
+At first verification was not the limit: 0.77 s for 2 million transfers. `follow --json` took 2.4 to 3.5 s, because it
 built each block's line through serde with an allocation for every hexadecimal field. Formatting directly into
 64 KiB writes takes 1.1 s. With 4 KiB memos, 20,000 transfers went from 0.67 to 0.91 s down to 0.23 to 0.40 s.
+
+That figure was for `/dev/null`. Through a pipe, as a ledger reads, it was 2.4 s: four times the live rate. The profile showed
+one thread that hashed (36%), formatted with `write!` and wrote. Seconds for 2 million transfers, three runs each, on a shared machine:
+
+| Version | To `/dev/null` | Through a pipe |
+|---|---|---|
+| One thread | 1.28 to 1.42 | 2.41 to 2.67 |
+| Verification in a spawned task, bytes appended without `write!`, a 1 MiB pipe, 128 KiB frames | 0.97 to 1.11 | 1.10 to 1.22 |
+| Verification on the main thread and printing on its own, with the machine less loaded | 1.00 to 1.08 | 0.98 to 1.13 |
+| Subtrees of 1,024 leaves hashed in parallel | 0.65 to 0.76 | 0.69 to 0.82 |
+
+The second row's four changes were not timed apart. The third came from a guess that the task shared a worker with its
+connection, and gained little: hashing was by then the limit. Printing no transfers at all takes as long as the last row, so
+what remains is probably the validator's stream. On an idle machine, alternating, the whole went from 2.42 to 2.48 s down to 0.81 to 0.92.
 
 A timeout for each block would let a hostile validator deliver every block just inside it and fall behind
 without limit. The follower adds up its waiting time and subtracts the advance of the block timestamps, half
