@@ -5,7 +5,7 @@
 Every validator verifies every transfer. At 200,000 per second, each microsecond per signature is a fifth of a core. The
 binary must also run on CPUs without AVX-512, and all validators must reach the same verdict.
 
-## Options
+## First choice: two libraries
 
 | Library | Vectorized with a default build | Limits |
 |---|---|---|
@@ -19,7 +19,7 @@ with its length, so every Morrow message qualifies, and signatures stay plain Ed
 Other messages, and all signing, go to `ed25519-zebra`. The choice depends only on the message bytes, so a disagreement
 between the two libraries could not split validators.
 
-## Measured
+### Measured
 
 µs per signature over 170-byte messages with distinct keys, fastest of 20 runs, on a heavily loaded AMD EPYC:
 
@@ -33,3 +33,38 @@ checks, so batches start at five; the first threshold, four, was a guess.
 
 Small-order keys are refused by comparing the y coordinate with its seven possible encodings, which needs no decompression.
 The tests pass under `qemu-x86_64 -cpu Nehalem`, which has no AVX and no ADX.
+
+## Second choice: our own batch on IFMA
+
+At 20,000 transfers/s, `perf` put 58% of a validator's CPU time in the thread that checks signatures. The planned remedies
+were already in the library: it merges equal keys and hashes eight messages at once. Its profile showed only about 40% in
+additions and square roots. The rest was moving points between layouts, summing buckets, and scalar arithmetic.
+
+The replacement, `ed25519/ifma/`, differs in four ways:
+
+- **A lane is a window**, not a point. All lanes add the same point, so it needs no gather, no two lanes share a bucket, and
+  the buckets of eight windows are summed together.
+- **Two square roots are interleaved**, since one chain of squarings is bound by latency.
+- **Products of weights and scalars are summed as integers**, and reduced once per key.
+- **Windows have 4 or 8 bits.** By operation count 6 bits never win by more than 1%, and these two divide a word.
+
+The four were not timed apart. The estimate was 1.65 µs per signature. Measured on a loaded Zen 5 core, fastest of 9 or 15:
+
+| Batch size, distinct senders | 1 | 8 | 32 | 101 | 512 | 1,500 | 1,500, Zipf senders |
+|---|---|---|---|---|---|---|---|
+| `commonware-cryptography-curve25519` | 18 | 15 | 6.3 | 5.6 | 4.3 | 3.5 | 3.1 |
+| Morrow | 41 | 13 | 6.1 | 2.6 | 2.2 | 2.0 | 1.5 |
+
+The price is 600 lines of unaudited arithmetic that decide which transfers are valid, in the place of an alpha library.
+Single checks went to `ed25519-zebra`, so that the framing workaround and the library could go. They take twice as long,
+which adds about 2 ms to a round in which an invalid identity signature forces 101 of them.
+
+A cache of decompressed keys would save an estimated 0.06 µs per signature beyond the merging, and was not built. SHA-256
+was 4% of the validator's time, so 16-lane hashing, which needs runs of equal lengths, was not tried.
+
+## Without IFMA
+
+The vectorized library falls back to scalar code, which was assumed to be no worse than `ed25519-zebra`. With its detection
+patched out it took 23 to 30 µs per signature in large batches, against 18 to 21 for `ed25519-zebra` on AVX2 in the same run.
+On an idle Zen 3 machine, 16 validators at 20,000/s went from 585, 682 and 670 ms of CPU per second to 458, 464 and 456,
+together with the changes in `share-verification.md`. An AVX2 version of our batch might reach 6 µs, and was not built.

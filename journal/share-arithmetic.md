@@ -69,8 +69,26 @@ keeps new arithmetic away from the one check that a forged certificate would hav
   takes back part of the gain.
 - **Merging the check of the result into the batch** would save a pairing per round, but interpolates unverified shares.
 
-## Result
+## First result
 
 A whole view went from about 21.5 ms (summed from its steps) with the first IFMA version to 18.4 to 18.8 ms measured, on a
 lightly loaded machine. **The 15 ms goal is missed.** Late votes take about 5 ms of it, and signing 1.4 ms. Without IFMA
 the honest round is 1.4 to 1.6 times as fast as Commonware's, which misses the factor of 2.
+
+## Non-adjacent form
+
+Fixed 4-bit windows cost 71 additions per interpolated share. A 5-bit non-adjacent form needs 43, and 8 for its table, if
+the addends of each bit are gathered into full vectors. The table also holds each multiple's image under the endomorphism,
+so that both halves of a scalar fill the same vectors. The portable back end halves the addends of all bits together, in
+affine coordinates, with one inversion per level.
+
+| µs for 101 inputs | IFMA before | IFMA | Portable before | Portable |
+|---|---|---|---|---|
+| G1 sum, 255-bit scalars | 645 | 554 | 1,939 | 1,624 |
+| G1 sum of weights: 128 bits before, 80 after | 369 | 237 | 1,009 | 665 |
+| G2 sum of weights, still with fixed windows | 573 | 360 | 1,474 | 914 |
+
+The gain on the second row is almost all from the shorter weights. The estimate for the portable interpolation was
+920 µs; it assumed 0.16 µs per addition, and the measured figure is about 0.3. The portable sums no longer use `blst`'s
+bucket method, whose behavior on small-order points was undocumented. Batch-affine additions on IFMA would now save an
+estimated tenth, and were not built.

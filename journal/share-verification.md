@@ -52,7 +52,7 @@ acquit a validator that the verifier rightly blamed. A failed batch never blames
 
 ## Identity signatures
 
-A vote with valid shares and an invalid identity signature could have counted. Then a validator could equivocate with no
+The first rule, which [the last section](#halving-the-honest-view) relaxes: a vote with valid shares and an invalid identity signature could have counted. Then a validator could equivocate with no
 evidence against it, so the signatures are checked first, at 5.5 µs each in a batch: 2.5 ms per view.
 
 ## Suspects
@@ -90,3 +90,47 @@ Six targets ran for seven minutes each with AddressSanitizer and debug assertion
 runs, `certificate` 456,000, `signature` 194,000, `share` 141,000, `vote` 25,000, `arithmetic` 7,500. Random bytes almost
 never decode as a signed vote, so the targets read their input as edits to a valid encoding. `blst`'s assembly is not
 instrumented. The last two counts are low; they show that the targets work more than that the code is right.
+
+## Halving the honest view
+
+With 150 processes on one Zen 5 machine a view cost 50 ms per validator, and `perf` put 52% of it in share jobs: 36% at the
+quorum and 15% for late votes. Identity signatures were about a tenth of the whole process, twice the estimate, because the
+library's batches are slow below a few hundred signatures. On Zen 3, which has no IFMA, share jobs were 77% of 103 ms.
+
+The gain of each change is computed from the step timings with IFMA; only the totals were timed as whole views.
+
+| Change | ms per view | Cost elsewhere |
+|---|---|---|
+| A passing batch skips identity signatures, except in one job of 16 | 2.6 | Valid shares under an invalid signature count until an audit |
+| The result joins the batch equation, which saves a pairing per round | 1.3 | A failed batch wastes an interpolation: 1.1 ms, or 3.2 without IFMA |
+| 80-bit weights instead of 128-bit | 1.6 | 2^-78 per batch instead of 2^-126 |
+| Non-adjacent form (`share-arithmetic.md`) | 0.5 | None |
+
+| `view_ms`, alternating, three runs | Before | After |
+|---|---|---|
+| Zen 5, loaded | 27.2, 23.4, 25.6 | 13.7, 15.0, 14.1 |
+| Zen 3, idle | 54.9, 56.7, 56.7 | 29.0, 28.1, 29.0 |
+
+On the idle Zen 3 machine the whole validator went from 100.2, 102.8 and 103.5 ms per view to 62.9, 62.1 and 62.1, beside
+Commonware's 95.2, 89.9 and 92.5. A round with one invalid share became dearer there, from 39 to 45 ms at the quorum.
+
+The old order had a second line of defence: with leaked entropy a sender could fool the batch, but not the check of the
+result. One equation loses that, so the weights now hash the shares as well, for 10 µs. Leaked entropy no longer fools
+even the batch.
+
+Skipping identity signatures loses little evidence. A vote is blamed only after its signature is checked, as before. An
+equivocator that signs nothing escapes provable blame, but it always could, by showing each validator only one vote.
+
+Options that were costed and not built:
+
+| Option | Estimated ms per view | Why not |
+|---|---|---|
+| Interpolate, check only the result, and check all of a view's shares later | 2.8 | Unverified shares would enter certificates |
+| Check every identity signature, pooled over eight views | Costs 1.0 more than the audit | A second queue of votes, for a fault that harms nobody |
+| One job for the late votes of a view's three rounds | 0.65 | Their signer sets differ, so only the final exponentiation and one Miller loop are shared |
+| Check late votes in a sample of rounds | Up to 2.7 | A single invalid share would go unnamed |
+| Check late shares against the polynomial through the quorum's, with no pairing | None | It is a second interpolation |
+| Keep one set of secret weights, and so each `r_i K_i` | 1.6 | The sums are variable-time, so long-lived weights would leak |
+| Sign with one constant-time multiplication per IFMA lane | 0.85 | Secrets would leave `blst` |
+
+The batch threshold fell from 40 votes to 20, since the proof path alone still pays for identity signatures.

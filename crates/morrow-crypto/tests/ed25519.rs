@@ -7,7 +7,7 @@ use morrow_crypto::*;
 use proptest::prelude::*;
 use sha2::{Digest as _, Sha512};
 
-const MESSAGES: [&[u8]; 4] = [b"\x08transfer body", b"", b"\x09short", b"\xffnot framed"];
+const MESSAGES: [&[u8]; 4] = [b"\x08transfer body", b"", b"\x09short", b"\xffno domain"];
 
 fn ask_oracle(item: &SignedMessage) -> bool {
     ed25519_consensus::VerificationKey::try_from(item.key.0)
