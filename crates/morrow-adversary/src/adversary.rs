@@ -27,9 +27,11 @@ pub struct MemberSetup {
 
 /// Returns a hostile validator that resumes from `restored`.
 pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
-    // Its proposal then marks the pace time.
+    // Its proposal then marks the honest pace time. The attack disturbs its own count of late
+    // blocks, so it follows a shorter interval only through the honest validators' `Ready`.
     let timing = Timing {
         batch_wait: 0,
+        strict_interval: 0,
         ..setup.timing
     };
     let validator =
