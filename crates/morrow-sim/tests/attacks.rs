@@ -138,8 +138,10 @@ fn censored_bank_waits_less_than_two_and_a_half_seconds() {
 }
 
 #[test]
-fn blocks_just_inside_every_deadline_turn_on_the_strict_timings() {
-    let summary = sweep_without_violation(8, |seed| generate("censor-deadline", seed, 16, 300));
-    let latency = summary.latency_ms.get_percentiles();
-    assert!(latency.p99 < 2_500.0, "{latency:?}");
+fn attacks_that_evade_the_strict_timings_stay_below_two_and_a_half_seconds() {
+    for behavior in ["censor-deadline", "censor-intermittent"] {
+        let summary = sweep_without_violation(4, |seed| generate(behavior, seed, 13, 1_500));
+        let latency = summary.latency_ms.get_percentiles();
+        assert!(latency.p99 < 2_500.0, "{behavior}: {latency:?}");
+    }
 }

@@ -15,6 +15,10 @@ const LATE_BLOCK_DELAY: u32 = 300;
 /// From this many late blocks without a break in the strict timings, the interval is shortened.
 const SUSTAINED_LATE_COUNT: u32 = 3;
 
+/// A strict period lasts this many times as long if the previous one ended within that time. Hostile
+/// leaders who stall whenever one has ended then delay under 1% of the transfers.
+const REPEATED_STRICT_FACTOR: u32 = 4;
+
 /// What a proposal means for the pace, judged when it arrived.
 #[derive(Clone, Copy)]
 pub(super) struct BlockTiming {
@@ -52,6 +56,8 @@ pub(super) struct Pace {
     /// The pace time that the latest proposal would set, while it can still be finalized in time.
     provisional_at: Option<Duration>,
     strict_until: Duration,
+    /// How long the strict timings outlast each cause in the current strict period.
+    strict_duration: Duration,
     /// The pace time of the latest late block.
     late_at: Option<Duration>,
     /// The late blocks since the strict timings began.
@@ -65,10 +71,14 @@ impl Pace {
 
     pub fn extend_strict_period(&mut self, context: &Context) {
         if !self.is_strict(context) {
+            let duration = context.get_block_interval() * context.timing.strict_interval_count;
+            let long_duration = duration * REPEATED_STRICT_FACTOR;
+            let is_repeated =
+                !self.strict_until.is_zero() && context.now < self.strict_until + long_duration;
+            self.strict_duration = if is_repeated { long_duration } else { duration };
             self.late_count = 0;
         }
-        self.strict_until =
-            context.now + context.get_block_interval() * context.timing.strict_interval_count;
+        self.strict_until = context.now + self.strict_duration;
     }
 
     /// Returns the block interval. While blocks keep coming late, a shorter one leaves fewer
