@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use morrow_types::{Message, ValidatorIndex, ValidatorSet};
+use morrow_types::{Message, Offense, ValidatorIndex, ValidatorSet};
 
 use crate::context::Context;
 
@@ -28,8 +28,13 @@ pub(crate) fn choose_peers(
         .iter_validators()
         .filter(|peer| *peer != context.index && holders.is_none_or(|set| set.contains(*peer)))
         .collect();
-    if candidates.iter().any(|peer| !context.is_inactive(*peer)) {
-        candidates.retain(|peer| !context.is_inactive(*peer));
+    // A false answer can be the quickest, so the response time does not keep its sender out.
+    let is_preferred = |peer: &ValidatorIndex| {
+        !context.is_inactive(*peer)
+            && !(context.peers).is_penalized(*peer, Offense::InvalidBlock, context.now)
+    };
+    if candidates.iter().any(is_preferred) {
+        candidates.retain(is_preferred);
     }
     let mut chosen = Vec::new();
     while chosen.len() < count && !candidates.is_empty() {

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::fetch::choose_peers;
 use crate::job::Task;
 
-/// The wait for one chunk, in percent of Δ. It grows with each failed attempt.
+/// The wait for one chunk, in percent of Δ. It grows with each timeout.
 const CHUNK_TIMEOUT: u32 = 1000;
 
 enum Phase {
@@ -32,6 +32,7 @@ struct Download {
     requested_at: Duration,
     deadline: Duration,
     attempt_count: u32,
+    timeout_count: u32,
     /// The first chunk, which supplies the header and the lane indexes.
     first: Option<Arc<BlockChunk>>,
     is_header_verified: bool,
@@ -54,7 +55,7 @@ impl Download {
         self.phase = Phase::Requested;
         self.requested_at = context.now;
         self.deadline =
-            context.now + context.get_delay(CHUNK_TIMEOUT) * (1 + self.attempt_count.min(15));
+            context.now + context.get_delay(CHUNK_TIMEOUT) * (1 + self.timeout_count.min(15));
         context.is_due(self.deadline);
     }
 
@@ -155,6 +156,7 @@ impl Downloads {
                 requested_at: context.now,
                 deadline: context.now,
                 attempt_count: 0,
+                timeout_count: 0,
                 first: None,
                 is_header_verified: false,
                 chunks: Vec::new(),
@@ -162,6 +164,7 @@ impl Downloads {
         }
         for (&height, download) in &mut self.downloads {
             if matches!(download.phase, Phase::Requested) && context.is_due(download.deadline) {
+                download.timeout_count = download.timeout_count.saturating_add(1);
                 download.fail(context);
             }
             if matches!(download.phase, Phase::Idle)
