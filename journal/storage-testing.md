@@ -60,3 +60,21 @@ of 128 MB per allocation, found nothing:
 
 `data_directory` skips manifests that claim more than 100 segments or heights. When the highest blocks
 are unreadable, a start walks down to the first intact one, which takes as long as the claim is large.
+
+## Decoders that had no target
+
+The gRPC messages, the peer framing, and genesis and receipt files got targets, and so did a whole validator
+that is fed edits of a recorded run. `vote` had reached 25,000 runs in seven minutes, because each ran a round
+of share checks. Split in two, `vote` made 8.1 million runs in ten minutes and `collector` 77,000.
+
+No target failed, but reading the schema for one found a fault that inputs of 4 KiB cannot show. An empty
+`TaggedResult` is 2 bytes on the wire and 296 in memory, so a response of 2 MiB made a client allocate 296 MiB
+before it counted the entries. Boxing the fields would only have made the costly entry a few bytes longer. The
+codec now first decodes an outline whose entries have no size, and the target repeats short inputs to 1 MiB.
+
+## The largest block
+
+The first test blocked every vote log's sync so that lanes would fill while no block was made. It timed out:
+a validator refuses transfers after two intervals and 60Δ without a block. The second used an interval of 60 s
+and passed in 16 s, by luck, since leaders propose at multiples of the interval. The test now waits for one to
+begin.

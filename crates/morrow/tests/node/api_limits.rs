@@ -83,6 +83,17 @@ async fn read_code(response: ResponseFuture) -> Code {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn length_prefix_of_4_gib_is_refused_before_its_message() {
+    let network = TestNetwork::start(&[]);
+    let calls = connect(&network, 1 << 16).await;
+    let (response, mut stream) = open_call(&calls, METHODS[0]).await;
+    send_bytes(&mut stream, Bytes::from_static(b"\0\xff\xff\xff\xff")).await;
+    let response = tokio::time::timeout(TIMEOUT, response).await.unwrap();
+    let status = tonic::Status::from_header_map(response.unwrap().headers());
+    assert_eq!(status.unwrap().code(), Code::OutOfRange);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unfinished_calls_stay_within_the_default_memory_limit() {
     let network = TestNetwork::start(&[]);
     let baseline_bytes = network.get_metric(0, RESIDENT_BYTES);
