@@ -18,8 +18,6 @@ about 75 minutes to fill at that rate.
 A lookup from any of 1,000,000 blocks took 38 to 49 µs with 32 files, and takes 43 to 47 µs with 8. The cost
 of the clearing alone was not measured.
 
-@SOAK
-
 ## What still moves
 
 Resident memory rose from about 65 to 71 MiB between minutes 5 and 25, and then stayed there. I suspected a

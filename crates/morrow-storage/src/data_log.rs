@@ -14,7 +14,7 @@ use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
 use crate::manifest::{FirstFiles, Manifest, get_segment_name};
 use crate::recovery::Replay;
-use crate::retention::{delete_pruned_files, find_first_retained};
+use crate::retention::{delete_pruned_files, find_first_retained, has_prunable_gap};
 use crate::store::Store;
 
 /// Leaves room for a block of 3 GiB within 32-bit offsets.
@@ -169,6 +169,7 @@ impl Writer {
         if let Some(file) = &mut self.evidence {
             file.sync()?;
         }
+        let has_new_block = !self.unsynced_blocks.is_empty();
         for (height, entry) in self.unsynced_blocks.drain(..) {
             self.store.get_catalog_mut().insert_block(height, entry);
             self.unindexed_blocks.insert(height, entry);
@@ -176,6 +177,7 @@ impl Writer {
         let options = &self.store.options;
         if self.bytes_since_manifest >= options.manifest_interval_bytes
             || self.unindexed_blocks.len() >= options.manifest_interval_blocks
+            || (has_new_block && has_prunable_gap(&self.store)?)
         {
             self.write_manifest()?;
         }

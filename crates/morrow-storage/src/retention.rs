@@ -32,6 +32,19 @@ pub(crate) fn find_first_retained(store: &Store) -> Result<Option<u64>> {
     store.find_block_before(cutoff_ms, read_timestamp)
 }
 
+/// Returns whether retention would prune a missing block. The validator stops fetching such blocks,
+/// so until they are pruned, lookups in their range could only say that they are incomplete.
+pub(crate) fn has_prunable_gap(store: &Store) -> Result<bool> {
+    let catalog = store.get_catalog();
+    let retained = catalog.first_height..=u64::MAX;
+    let first_gap = catalog.held.gaps(&retained).next();
+    let Some(gap) = first_gap.filter(|gap| *gap.end() < catalog.height) else {
+        return Ok(false);
+    };
+    drop(catalog);
+    Ok(find_first_retained(store)? > Some(*gap.end()))
+}
+
 /// Deletes unneeded files. The first retained height must be in a durable manifest.
 pub(crate) fn delete_pruned_files(
     store: &Store,

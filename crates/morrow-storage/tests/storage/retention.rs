@@ -1,6 +1,6 @@
 //! Pruning and free space.
 
-use morrow_storage::{Disk, DiskSpace, Options, Resolution, SpaceLevel, StorageError};
+use morrow_storage::{Disk, DiskSpace, Lookup, Options, Resolution, SpaceLevel, StorageError};
 use morrow_types::{DataRecord, Height};
 
 use crate::chain::*;
@@ -148,4 +148,25 @@ fn explicit_thresholds_replace_the_defaults() {
         SpaceLevel::Exhausted,
     ];
     assert_eq!(levels, expected);
+}
+
+#[test]
+fn blocks_that_a_wiped_validator_will_never_fetch_are_pruned_at_once() {
+    let options = Options {
+        retention_ms: Some(0),
+        ..Options::default()
+    };
+    let mut opened = open_disk(&create_disk(), options).unwrap();
+    let mut chain = Chain::new(create_network());
+    chain.add_blocks(20, 2, 10_000);
+    let transfer = chain.get_block(2).body.get(0).unwrap();
+    // The duplicate window of 50 s starts at block 15, so block 14 is the first retained one.
+    for height in (14..=20).rev() {
+        let lookup = find_transfer(&opened.reader, transfer).unwrap();
+        assert_ne!(lookup, Lookup::Pruned, "before height {height}");
+        write_records(&mut opened, &[chain.fetch_block(height)]);
+    }
+    let lookup = find_transfer(&opened.reader, transfer).unwrap();
+    assert_eq!(lookup, Lookup::Pruned);
+    assert_eq!(opened.reader.get_missing(), []);
 }

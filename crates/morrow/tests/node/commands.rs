@@ -51,8 +51,11 @@ async fn devnet_survives_a_killed_child_and_leaves_no_process() {
     let height = get_max_height(&network.submit_transfers(10, 0).await);
     let blocks = network.read_blocks(0, height);
     drop(devnet);
+    // A validator closes its listeners before it releases its data directory.
+    let is_unlocked =
+        |index| morrow_storage::FileDisk::open(network.get_path(index, "data")).is_ok();
     wait_until("SIGKILL has stopped every child", || {
-        (0..VALIDATOR_COUNT).all(is_stopped)
+        (0..VALIDATOR_COUNT).all(|index| is_stopped(index) && is_unlocked(index))
     });
 
     let mut other_size = network.create_network_command("devnet");
