@@ -5,7 +5,7 @@ import logging
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean, median
 from threading import Event
@@ -16,7 +16,7 @@ from .measure import MAX_MEMORY_GROWTH, MIB
 from .monitor import monitor_network
 from .network import Network
 from .processes import Processes, create_network
-from .records import Report, Sample
+from .records import Header, Report, Sample, read_json_lines
 from .run import collect_logs
 
 logger = logging.getLogger(__name__)
@@ -32,6 +32,11 @@ SATURATED_FRACTION = 0.7
 MIN_PACE_FRACTION = 0.8
 # Of a validator's median memory in the first third of the steady state.
 MAX_MEMORY_PEAK = 1.5
+# Memory follows the size of a block, which follows the CPU time that other processes leave.
+BLOCK_COPY_COUNT = 4
+TRANSFER_BYTES = 157
+# Short, so that the duplicate window is full by the end of the warm-up.
+TRANSFER_LIFETIME_MS = 30_000
 SAMPLE_INTERVAL_SECONDS = 0.5
 
 
@@ -59,8 +64,9 @@ def run_overload(records: Path, options: OverloadOptions) -> Report:
     """Fills `records` for the other checks, and returns the violations of the overload rules."""
     (records / "faults.jsonl").touch()
     prefix, stop = ["taskset", "--cpu-list", options.validator_cores], Event()
+    init_flags = ("--transfer-lifetime-ms", str(TRANSFER_LIFETIME_MS))
     with (
-        create_network(options.binary, records, options.validator_count) as network,
+        create_network(options.binary, records, options.validator_count, *init_flags) as network,
         Processes(network, records, prefix) as processes,
         ThreadPoolExecutor(1) as pool,
     ):
@@ -79,8 +85,13 @@ def run_overload(records: Path, options: OverloadOptions) -> Report:
         monitor.result()
         collect_logs(network, records, frozenset())
         processes.check_running()
-    report = Report()
-    check_overload(read_samples(records, frozenset()), steps, flood, report)
+    report, samples = Report(), read_samples(records, frozenset())
+    check_rates(samples, steps, flood, report)
+    headers = list(read_json_lines(records / "headers.jsonl"))
+    block_growth_bytes = measure_block_growth(headers, flood) * (
+        TRANSFER_BYTES + options.memo_bytes
+    )
+    check_memory(samples, flood, BLOCK_COPY_COUNT * block_growth_bytes / MIB, report)
     return report
 
 
@@ -125,7 +136,7 @@ def measure_pace(timeline: list[Sample], flood: Flood) -> dict[str, float]:
     return {name: round(count / (flood.end - flood.start), 2) for name, count in counts.items()}
 
 
-def check_overload(
+def check_rates(
     samples: dict[int, list[Sample]], steps: list[Flood], flood: Flood, report: Report
 ) -> None:
     sustainable_rate = max(step.acknowledged_rate for step in steps)
@@ -142,29 +153,39 @@ def check_overload(
         report.add_violation("overload-pace", f"{pace} per second, and {light_pace} at light load")
     report.figures["overload"] = {
         "sustainable_rate": round(sustainable_rate),
-        **{name: round(value) for name, value in asdict(flood).items()},
+        "offered_rate": round(flood.offered_rate),
+        "acknowledged_rate": round(flood.acknowledged_rate),
         "light_pace": light_pace,
         "pace": pace,
-        "resident_mib": check_memory(samples, flood, report),
     }
 
 
-def check_memory(samples: dict[int, list[Sample]], flood: Flood, report: Report) -> dict[str, int]:
-    """Block sizes move one validator's memory by over 10%, so that limit applies to the mean."""
+def measure_block_growth(headers: list[Header], flood: Flood) -> float:
+    """Returns by how many transfers the mean block grew from the first third to the last."""
+    times = (1000 * flood.start, 1000 * flood.end)
+    counts = [h["transfer_count"] for h in headers if times[0] <= h["timestamp_ms"] <= times[1]]
+    third = len(counts) // 3
+    return max(0, mean(counts[-third:]) - mean(counts[:third])) if third else 0
+
+
+def check_memory(
+    samples: dict[int, list[Sample]], flood: Flood, allowance_mib: float, report: Report
+) -> None:
+    """Checks the growth of the validators' mean memory, and the peak of each."""
     firsts, lasts, peaks = [], [], []
     for index, series in samples.items():
         values = [sample["resident_bytes"] / MIB for sample in select_samples(series, flood)]
         third = len(values) // 3
         if third == 0:
             report.add_violation("incomplete-record", f"validator {index} has no steady state")
-            return {}
+            return
         firsts.append(median(values[:third]))
         lasts.append(median(values[-third:]))
         peaks.append(max(values))
-        if peaks[-1] > MAX_MEMORY_PEAK * firsts[-1]:
+        if peaks[-1] > MAX_MEMORY_PEAK * firsts[-1] + allowance_mib:
             detail = f"validator {index}: from {firsts[-1]:.0f} to {peaks[-1]:.0f} MiB"
             report.add_violation("memory-peak", detail)
     figures = {"first": round(mean(firsts)), "last": round(mean(lasts)), "peak": round(max(peaks))}
-    if mean(lasts) > MAX_MEMORY_GROWTH * mean(firsts):
+    if mean(lasts) > MAX_MEMORY_GROWTH * mean(firsts) + allowance_mib:
         report.add_violation("memory-growth", f"{figures} MiB")
-    return figures
+    report.figures["resident_mib"] = {**figures, "allowance": round(allowance_mib)}

@@ -1,0 +1,43 @@
+"""The overload checks catch planted growth, peaks, slow views and a weak generator."""
+
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from fault_harness.measure import MIB
+from fault_harness.overload import Flood, check_memory, check_rates
+from fault_harness.records import Report
+
+STEP = Flood(offered_rate=100, acknowledged_rate=100, busy_rate=0, start=3, end=9)
+FLOOD = Flood(offered_rate=2000, acknowledged_rate=80, busy_rate=1920, start=30, end=90)
+
+
+def list_violations(
+    flood: Flood = FLOOD,
+    get_mib: Callable[[int], int] = lambda _: 100,
+    get_view: Callable[[int], int] = lambda second: second,
+) -> list[str]:
+    series: list[Any] = [
+        {"time": t, "view": get_view(t), "durable_height": t, "resident_bytes": get_mib(t) * MIB}
+        for t in range(100)
+    ]
+    report = Report()
+    check_rates({0: series}, [STEP], flood, report)
+    check_memory({0: series}, flood, 0, report)
+    return list(report.violations)
+
+
+class OverloadTest(unittest.TestCase):
+    def test_steady_run_passes(self) -> None:
+        self.assertEqual(list_violations(), [])
+
+    def test_each_planted_fault_is_reported(self) -> None:
+        cases = {
+            "underload": list_violations(replace(FLOOD, offered_rate=1999)),
+            "overload-answers": list_violations(replace(FLOOD, acknowledged_rate=0)),
+            "overload-pace": list_violations(get_view=lambda t: min(t, 15 + t // 2)),
+            "memory-growth": list_violations(get_mib=lambda t: 100 + t // 2),
+            "memory-peak": list_violations(get_mib=lambda t: 160 if t == 60 else 100),
+        }
+        self.assertEqual(cases, {rule: [rule] for rule in cases})
