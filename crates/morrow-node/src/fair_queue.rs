@@ -1,8 +1,9 @@
 //! A blocking queue that serves its producers in round-robin order.
 
 use std::collections::VecDeque;
+use std::sync::Condvar;
 
-use parking_lot::{Condvar, Mutex};
+use crate::lock::{Mutex, POISONED};
 
 pub struct FairQueue<T> {
     state: Mutex<State<T>>,
@@ -38,6 +39,7 @@ impl<T> FairQueue<T> {
             _ => {}
         }
         state.queues[producer].push_back(item);
+        drop(state);
         self.has_item.notify_one();
         true
     }
@@ -54,7 +56,7 @@ impl<T> FairQueue<T> {
                 }
                 return (producer, item);
             }
-            self.has_item.wait(&mut state);
+            state = self.has_item.wait(state).expect(POISONED);
         }
     }
 }

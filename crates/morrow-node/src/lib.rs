@@ -19,6 +19,7 @@ mod http;
 mod keys;
 mod layout;
 mod listener;
+mod lock;
 mod metrics;
 mod node;
 mod observer;

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use morrow_core::{PeerStatus, Status, VotingState};
 use morrow_types::Parameters;
-use parking_lot::Mutex;
+
+use crate::lock::Mutex;
 
 /// The consensus thread publishes several times a second, so an older snapshot means that it hangs.
 const MAX_HEALTHY_AGE: Duration = Duration::from_secs(10);

@@ -1,16 +1,16 @@
 //! One thread pool per job priority, so that no job waits for a running job of a lower priority.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Condvar};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use morrow_core::{Input, Job, Priority};
 use morrow_crypto::Verifier;
-use parking_lot::{Condvar, Mutex};
 use prometheus::Histogram;
 
 use crate::driver::InputSender;
+use crate::lock::{Mutex, POISONED};
 use crate::metrics::Metrics;
 use crate::threads::{Supervisor, ThreadClass};
 
@@ -108,7 +108,7 @@ impl Pool {
                 self.wait_seconds.observe(queued_at.elapsed().as_secs_f64());
                 return job;
             }
-            self.has_job.wait(&mut state);
+            state = self.has_job.wait(state).expect(POISONED);
         }
     }
 

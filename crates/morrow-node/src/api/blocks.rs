@@ -10,13 +10,13 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use morrow_api::proto;
 use morrow_types::{BlockChunk, Height};
-use parking_lot::Mutex;
 use prometheus::IntCounter;
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::client::Client;
+use crate::lock::Mutex;
 use crate::rate::RateLimiter;
 use crate::storage::Reader;
 use crate::{Limits, MIB};

@@ -9,13 +9,13 @@ use axum::http::{Request, Response};
 use hyper::body::Incoming;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
 use tonic::Status;
 
 use super::client::{Client, Permit};
 use super::memory::Reservation;
 use super::request_body::limit_request;
 use super::response_body::{limit_response, read_ahead};
+use crate::lock::Mutex;
 
 /// The initial decode and encode buffers of 8 KiB each, the tasks, and the HTTP/2 stream.
 const CALL_BYTES: usize = 24 * 1024;

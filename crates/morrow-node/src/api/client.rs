@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use prometheus::IntGauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
 use super::blocks::MAX_CONCURRENT_READS;
 use super::memory::MemoryAccount;
+use crate::lock::Mutex;
 use crate::metrics::{GaugeGuard, Metrics};
 use crate::rate::RateLimiter;
 use crate::{Limits, MIB};

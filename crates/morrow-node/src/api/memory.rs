@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::Mutex;
 use prometheus::IntGauge;
 use tonic::Status;
 
+use crate::lock::Mutex;
 use crate::{Limits, MIB};
 
 /// A reservation was refused.

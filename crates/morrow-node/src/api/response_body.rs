@@ -10,7 +10,6 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,6 +18,7 @@ use tonic::Status;
 use super::call::Call;
 use super::memory::attach_guard;
 use crate::MIB;
+use crate::lock::Mutex;
 
 /// The bookkeeping of one frame in a queue.
 const FRAME_OVERHEAD_BYTES: usize = 256;

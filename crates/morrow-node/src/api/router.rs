@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use morrow_api::Answer;
 use morrow_core::{Refusal, Ticket};
 use morrow_types::DurableBlock;
-use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::lock::Mutex;
 
 /// A ticket is a session id followed by the index of a slot in that session.
 const SLOT_BITS: u32 = 19;

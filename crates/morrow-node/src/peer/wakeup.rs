@@ -1,10 +1,11 @@
 //! Wakes the thread of a mesh when another thread has queued work for it.
 
 use std::io;
+use std::sync::Condvar;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
+use crate::lock::{Mutex, POISONED};
 
 pub struct Wakeup {
     waker: mio::Waker,
@@ -42,8 +43,10 @@ impl Wakeup {
 
     /// Sleeps until `deadline` or an urgent notification.
     pub(super) fn pause_until(&self, deadline: Instant) {
-        let mut is_urgent = self.is_urgent.lock();
-        (self.urgent_condition).wait_while_until(&mut is_urgent, |value| !*value, deadline);
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let is_urgent = self.is_urgent.lock();
+        let result = (self.urgent_condition).wait_timeout_while(is_urgent, timeout, |it| !*it);
+        drop(result.expect(POISONED));
     }
 
     /// Called after a poll and before the thread reads its queues.
