@@ -118,6 +118,8 @@ async fn flood_network(arguments: &Arguments, records: mpsc::Sender<Record>) -> 
             signer: signer.clone(),
             verifier: ReceiptVerifier::new(network, verifier.clone()),
             records: records.clone(),
+            max_age: Duration::from_millis(network.parameters.transfer_lifetime_ms / 3),
+            min_offset_us: 0,
             signed_count: 0,
             unanswered: HashMap::new(),
             refused: BinaryHeap::new(),
@@ -156,10 +158,13 @@ struct Flooder {
     signer: Arc<Signer>,
     verifier: ReceiptVerifier,
     records: mpsc::Sender<Record>,
+    max_age: Duration,
+    /// Refused transfers that were signed before this time are older than `max_age`.
+    min_offset_us: u64,
     signed_count: u64,
     /// Transfers that await a result or are in `refused`.
     unanswered: HashMap<u64, (Payment, Transfer)>,
-    /// The newest goes first, so that the surplus of a burst stays unused and cannot expire in use.
+    /// The newest goes first, so that the surplus of a burst stays unused.
     refused: BinaryHeap<u64>,
     report: Report,
 }
@@ -181,7 +186,9 @@ impl Flooder {
                     self.handle_response(message?.context("the validator ended the stream")?)?;
                 }
                 _ = ticks.tick() => {
-                    let due_count = self.rate * self.start.elapsed().as_secs_f64();
+                    let elapsed = self.start.elapsed();
+                    self.min_offset_us = elapsed.saturating_sub(self.max_age).as_micros() as u64;
+                    let due_count = self.rate * elapsed.as_secs_f64();
                     sent_count = sent_count.max(due_count - self.rate * MAX_BACKLOG_SECONDS);
                     while due_count >= sent_count + 1.0 && let Ok(permit) = requests.try_reserve() {
                         let count = ((due_count - sent_count) as usize).min(max_count);
@@ -197,9 +204,20 @@ impl Flooder {
     }
 
     fn take_submission(&mut self) -> proto::Submission {
-        let tag = (self.refused.pop()).unwrap_or_else(|| self.sign_transfer());
+        let tag = self.take_refused().unwrap_or_else(|| self.sign_transfer());
         let transfer = self.unanswered[&tag].1.to_bytes();
         proto::Submission { tag, transfer }
+    }
+
+    /// Abandons transfers that could expire before they are ordered.
+    fn take_refused(&mut self) -> Option<u64> {
+        loop {
+            let tag = self.refused.pop()?;
+            if self.unanswered.get(&tag)?.0.offset_us >= self.min_offset_us {
+                return Some(tag);
+            }
+            self.record_outcome(tag, &Outcome::Unknown(UnknownCause::NoAnswer));
+        }
     }
 
     fn sign_transfer(&mut self) -> u64 {
