@@ -4,6 +4,7 @@
 //! and becomes durable with the next, so it never overstates. An invalid frame below it is damage,
 //! and one at or above it is a torn tail.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -152,8 +153,8 @@ impl LogFile {
 
     fn write_watermark(&mut self) -> Result<()> {
         self.synced_end = self.end;
-        let watermark = add_checksum(WATERMARK_OFFSET, self.end.to_le_bytes().to_vec());
-        self.file.write_at(WATERMARK_OFFSET, &watermark)
+        self.file
+            .write_at(WATERMARK_OFFSET, &encode_watermark(self.end))
     }
 }
 
@@ -217,14 +218,47 @@ pub(crate) fn read_values<T: BorshDeserialize>(
         return Ok(None);
     };
     let (mut values, mut has_invalid_value) = (Vec::new(), false);
-    let visit = |kind, _, payload: &[u8]| match T::try_from_slice(payload) {
-        Ok(value) if kind == expected_kind => values.push(value),
-        _ => has_invalid_value = true,
+    let mut frame_ends = vec![FIRST_FRAME_OFFSET];
+    let visit = |kind, location: Location, payload: &[u8]| {
+        frame_ends.push(location.get_end() as u32);
+        match T::try_from_slice(payload) {
+            Ok(value) if kind == expected_kind => values.push(value),
+            _ => has_invalid_value = true,
+        }
     };
     let synced = FIRST_FRAME_OFFSET..FIRST_FRAME_OFFSET;
     let mut scan = scan_frames(directory, &file, 0, synced, visit)?;
-    scan.is_damaged |= has_invalid_value;
+    scan.is_damaged |= has_invalid_value
+        || (has_tail(&file, scan.end)? && !is_watermark_explained(&file, &frame_ends)?);
     Ok(Some((values, scan)))
+}
+
+fn encode_watermark(offset: u32) -> Vec<u8> {
+    add_checksum(WATERMARK_OFFSET, offset.to_le_bytes().to_vec())
+}
+
+/// Returns whether the bytes at `end` begin a frame that is torn or damaged.
+fn has_tail(file: &File, end: u32) -> Result<bool> {
+    let mut bytes = [0; FRAME_HEADER_BYTES];
+    let is_read = ignore_damage(file.read_at(end.into(), &mut bytes))?.is_some();
+    Ok(is_read && bytes != [0; FRAME_HEADER_BYTES])
+}
+
+/// Returns whether each byte of the watermark comes from one of two of `frame_ends`. A power cut can
+/// tear the watermark, but its old and its new value both end valid frames. Any other watermark may
+/// have covered the tail, which is then damage.
+fn is_watermark_explained(file: &File, frame_ends: &[u32]) -> Result<bool> {
+    let mut bytes = [0; WATERMARK_BYTES];
+    ignore_damage(file.read_at(WATERMARK_OFFSET, &mut bytes))?;
+    let get_match_mask = |end: &u32| {
+        let pairs = encode_watermark(*end).into_iter().zip(bytes);
+        pairs.fold(0u8, |mask, (left, right)| {
+            mask << 1 | u8::from(left == right)
+        })
+    };
+    let masks: BTreeSet<u8> = frame_ends.iter().map(get_match_mask).collect();
+    let is_completed = |mask: &u8| masks.iter().any(|other| mask | other == u8::MAX);
+    Ok(masks.iter().any(is_completed))
 }
 
 fn read_watermark(file: &File) -> Result<Option<u32>> {

@@ -103,6 +103,21 @@ fn every_flipped_bit_is_lost_state_even_in_the_last_record() {
 }
 
 #[test]
+fn torn_watermark_hides_no_damage_and_turns_no_torn_tail_into_damage() {
+    let (disk, records, before, after) = write_log();
+    for split in WATERMARK.start + 1..WATERMARK.end {
+        let mut torn = [&after[..split], &before[split..WATERMARK.end]].concat();
+        torn.extend(&after[WATERMARK.end..]);
+        torn.extend([0xff; 64]);
+        write_file(&disk, NAME, &torn);
+        assert_eq!(restore_log(&disk), records, "split {split}");
+        torn[before.len() - 1] ^= 1;
+        write_file(&disk, NAME, &torn);
+        assert!(!has_vote_floor(&restore_log(&disk)), "split {split}");
+    }
+}
+
+#[test]
 fn lost_state_survives_a_power_cut_at_every_step_of_the_next_start() {
     let (damaged, _, before, _) = write_log();
     damaged.flip_bit(NAME, before.len() as u64 * 8 - 1);
