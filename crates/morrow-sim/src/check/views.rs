@@ -265,6 +265,11 @@ impl<'a> ViewChecker<'a> {
         }
     }
 
+    /// Returns whether [`Self::finish`] would judge no view whose finalization can be in flight.
+    pub fn can_finish(&self) -> bool {
+        self.highest_view <= self.highest_finalized_view.plus(2)
+    }
+
     /// Retires every view whose outcome is settled, at the end of a run.
     pub fn finish(&mut self, violations: &mut Violations) {
         // The finalization of the previous view may still be in flight.

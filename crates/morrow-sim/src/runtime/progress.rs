@@ -97,7 +97,7 @@ impl World<'_, '_> {
         let lagging = honest
             .into_iter()
             .find(|&process| !self.get_status(process).as_ref().is_some_and(is_current));
-        if lagging.is_some() && !is_overdue {
+        if (lagging.is_some() || !self.checkers.views.can_finish()) && !is_overdue {
             return;
         }
         self.phase = Phase::Finished;
