@@ -55,7 +55,10 @@ The four were not timed apart. The estimate was 1.65 µs per signature. Measured
 | `commonware-cryptography-curve25519` | 18 | 15 | 6.3 | 5.6 | 4.3 | 3.5 | 3.1 |
 | Morrow | 41 | 13 | 6.1 | 2.6 | 2.2 | 2.0 | 1.5 |
 
-The price is 600 lines of unaudited arithmetic that decide which transfers are valid, in the place of an alpha library.
+With 8 validators at 20,000/s, alternating on the same loaded machine, CPU time per validator went from 197, 203 and 211 ms
+per second to 150, 157 and 153. The later binary also had unrelated changes to the API and the decoder.
+
+The price is about 700 lines of unaudited arithmetic that decide which transfers are valid, in the place of an alpha library.
 Single checks went to `ed25519-zebra`, so that the framing workaround and the library could go. They take twice as long,
 which adds about 2 ms to a round in which an invalid identity signature forces 101 of them.
 

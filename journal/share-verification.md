@@ -114,6 +114,9 @@ The gain of each change is computed from the step timings with IFMA; only the to
 On the idle Zen 3 machine the whole validator went from 100.2, 102.8 and 103.5 ms per view to 62.9, 62.1 and 62.1, beside
 Commonware's 95.2, 89.9 and 92.5. A round with one invalid share became dearer there, from 39 to 45 ms at the quorum.
 
+On the loaded Zen 5 machine, with the transport's later changes too, three alternating runs gave 36.0, 38.0 and 54.8 ms
+against Commonware's 77.7, 63.1 and 75.7. **The goal of half is met in one of those six pairs.**
+
 The old order had a second line of defence: with leaked entropy a sender could fool the batch, but not the check of the
 result. One equation loses that, so the weights now hash the shares as well, for 10 µs. Leaked entropy no longer fools
 even the batch.
@@ -134,3 +137,7 @@ Options that were costed and not built:
 | Sign with one constant-time multiplication per IFMA lane | 0.85 | Secrets would leave `blst` |
 
 The batch threshold fell from 40 votes to 20, since the proof path alone still pays for identity signatures.
+
+With 49 of the 150 processes running `offset-shares` on Zen 3, on a busy host, a view went from 393, 287 and 179 ms per
+validator to 140, 136 and 138. That is still twice the honest figure. The likely cause is the suspects' proofs, which are
+checked as soon as they could complete a quorum. A short wait for honest votes would avoid most of them, and was not tried.
