@@ -27,10 +27,21 @@ pub(crate) struct LogCounts {
     pub synced: u64,
 }
 
+/// How the recently ordered bytes per second compare with `Timing::heavy_load_bytes_per_second`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Load {
+    /// Under half of it. Bandwidth is spent to save latency.
+    Light,
+    Medium,
+    /// Latency is spent to save CPU time and bandwidth.
+    Heavy,
+}
+
 pub(crate) struct Context {
     pub network: Network,
     pub index: ValidatorIndex,
     pub timing: Timing,
+    pub load: Load,
     pub now: Duration,
     pub unix_ms: u64,
     pub peers: Peers,
@@ -54,6 +65,7 @@ impl Context {
             network: config.network,
             index: config.index,
             timing: Timing::default(),
+            load: Load::Light,
             now: now.monotonic,
             unix_ms: now.unix_ms,
             peers: Peers::new(config.network.validator_count, now.monotonic),

@@ -40,11 +40,13 @@ impl Context {
     }
 
     /// A false echo only makes this validator send its sender data that it could have requested.
-    pub fn receive_echo(&mut self, from: ValidatorIndex, sent_at_micros: u64) {
+    /// Returns whether a quorum has now echoed the probe.
+    pub fn receive_echo(&mut self, from: ValidatorIndex, sent_at_micros: u64) -> bool {
         let link = &mut self.probes.0[from.as_usize()];
         let sent_at = Duration::from_micros(sent_at_micros.saturating_add(1)).min(self.now);
         link.echoed = link.echoed.max(Some(sent_at));
         link.awaited.take_if(|awaited| *awaited <= sent_at);
+        self.is_drained(sent_at)
     }
 
     /// Returns whether a quorum has received or lost all that was sent before a probe at `time`.

@@ -73,10 +73,10 @@ impl Default for Timing {
         Self {
             view_timeout: 300,
             ready_delay: 200,
-            flush_lead: 70,
-            early_flush_lead: 130,
+            flush_lead: 90,
+            early_flush_lead: 110,
             batch_wait: 100,
-            heavy_load_bytes_per_second: 8 << 20,
+            heavy_load_bytes_per_second: 16 << 20,
             verification_deferral: 300,
             spare_echo_delay: 600,
             report_delay: 400,

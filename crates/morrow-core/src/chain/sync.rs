@@ -25,7 +25,7 @@ const MAX_LIVE_LAG_MS: u64 = 2000;
 const DOWNLOAD_BYTES: u64 = 192 << 20;
 const DOWNLOAD_COUNT: RangeInclusive<u64> = 2..=16;
 /// History is fetched more gently, because its writes share the disk with live batches.
-const MAX_BACKFILL_COUNT: usize = 6;
+const MAX_BACKFILL_COUNT: usize = 12;
 /// After this many failed downloads of the next block, its batches are fetched too.
 const REFUSED_ATTEMPT_COUNT: u32 = 4;
 /// After this many refusals of the next block, peers are taken to have pruned it.

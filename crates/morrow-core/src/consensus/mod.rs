@@ -32,7 +32,7 @@ use self::ready::Readiness;
 use self::store::ViewStore;
 pub(crate) use self::voter::Voter;
 use crate::Event;
-use crate::context::Context;
+use crate::context::{Context, Load};
 use crate::election::elect_committee;
 use crate::fetch::Fetcher;
 use crate::lanes::{Lanes, Schedule};
@@ -110,11 +110,15 @@ impl Consensus {
 
     /// Returns what the lanes need in order to time their batches and reports.
     pub fn get_schedule(&self, context: &Context) -> Schedule {
+        // More batches would add to the load that is making blocks late.
+        let period_count = if context.load == Load::Heavy { 3 } else { 1 };
         Schedule {
             proposal_at: self.pace.get_expected_time(context.now),
             leader: self.get_leader(),
-            flush_period: Some(context.get_delay(context.timing.strict_flush_period))
-                .filter(|period| self.pace.is_strict(context) && !period.is_zero()),
+            flush_period: Some(
+                context.get_delay(context.timing.strict_flush_period) * period_count,
+            )
+            .filter(|period| self.pace.is_strict(context) && !period.is_zero()),
             is_urgent: self.is_guarded() || self.readiness.has_sent(self.current.view),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use morrow_types::{Proposal, View};
 
-use crate::context::Context;
+use crate::context::{Context, Load};
 
 /// A block this long after the pace time, in percent of Δ, turns on the strict timings.
 const LATE_BLOCK_DELAY: u32 = 300;
@@ -82,7 +82,7 @@ impl Pace {
     }
 
     /// Returns the block interval. While blocks keep coming late, a shorter one leaves fewer
-    /// transfers waiting when a stall begins. A machine that is short of CPU time keeps the full one.
+    /// transfers waiting when a stall begins. A busy machine keeps the full one.
     pub fn get_interval_ms(&self, context: &Context) -> u64 {
         let interval_ms = context.network.parameters.block_interval_ms;
         let short_ms = context
@@ -90,6 +90,7 @@ impl Pace {
             .as_millis() as u64;
         let is_shortened = self.is_strict(context)
             && self.late_count >= SUSTAINED_LATE_COUNT
+            && context.load != Load::Heavy
             && context.get_overload_slack().is_zero();
         match interval_ms.checked_div(short_ms) {
             Some(divisor) if is_shortened => interval_ms / divisor.max(1),
@@ -129,7 +130,12 @@ impl Pace {
             _ => strict_wait,
         };
         let limit = timing.map_or(Duration::MAX, |timing| timing.next_at.unwrap_or_default());
-        self.awaited = Some((view, limit.min(context.now + wait + slack)));
+        let until = context.now + wait + slack;
+        // With a short interval, the wait covers it anyway, and the finalization often comes later.
+        if limit <= until && limit > context.now {
+            self.next_at = self.next_at.max(Some(limit));
+        }
+        self.awaited = Some((view, limit.min(until)));
     }
 
     /// Applies the highest finalized block, whose `timing` is known once its proposal is held.

@@ -81,7 +81,7 @@ impl Lanes {
         let interval_ms = context.network.parameters.block_interval_ms;
         let previous_ms = std::mem::replace(&mut self.expanded_ms, proposal.timestamp_ms);
         let elapsed_ms = proposal.timestamp_ms.saturating_sub(previous_ms);
-        let interval_count = (elapsed_ms / interval_ms).clamp(1, MAX_INTERVAL_COUNT) as usize;
+        let elapsed_ms = elapsed_ms.clamp(interval_ms / 2, interval_ms * MAX_INTERVAL_COUNT);
         let max_age = context.get_block_interval()
             + context.get_delay(MAX_ORDERING_DELAY)
             + context.get_overload_slack();
@@ -105,9 +105,10 @@ impl Lanes {
                 context,
                 index,
                 tip.map_or(0, |tip| tip.index),
-                byte_count / interval_count,
+                (byte_count as u64 * interval_ms / elapsed_ms) as usize,
             );
         }
+        self.update_load(context);
         let lane_indexes = self.lanes.iter().map(|lane| lane.ordered_index).collect();
         Some(Expansion {
             batches,

@@ -18,7 +18,7 @@ use super::division::is_spare_echo;
 use super::erasure::decode_shards;
 use super::lane::Usage;
 use crate::Work;
-use crate::context::Context;
+use crate::context::{Context, Load};
 use crate::job::Task;
 
 /// Room for a batch's fields beside its transfers.
@@ -64,8 +64,9 @@ fn get_max_shard_length(network: &Network) -> usize {
 
 /// Returns how many shards should restore `batch`. A quorum costs the fewest bytes, but includes
 /// distant validators. Under light load a smaller batch needs only the nearest ones.
-pub(super) fn choose_threshold(network: &Network, batch: &Batch, is_heavy_load: bool) -> usize {
-    if is_heavy_load {
+pub(super) fn choose_threshold(context: &Context, batch: &Batch) -> usize {
+    let network = &context.network;
+    if context.load != Load::Light {
         return network.quorum;
     }
     let byte_count = batch.transfers.as_bytes().len() + BATCH_HEADER_BYTES;

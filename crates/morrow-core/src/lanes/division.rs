@@ -5,15 +5,19 @@
 
 use morrow_types::{BatchId, Fragment};
 
-use crate::context::Context;
+use crate::context::{Context, Load};
 
 /// How many consecutive batches of a lane have the same verifiers. A report needs the parent's, so
 /// every change of verifiers costs one exchange of reports.
 const VERIFIER_RUN_LENGTH: u64 = 16;
 
-pub(super) fn is_heavy_load(context: &Context, block_bytes: usize) -> bool {
-    let interval_ms = context.network.parameters.block_interval_ms;
-    block_bytes as u64 * 1000 / interval_ms >= u64::from(context.timing.heavy_load_bytes_per_second)
+pub(super) fn classify_load(context: &Context, block_bytes: usize) -> Load {
+    let rate = block_bytes as u64 * 1000 / context.network.parameters.block_interval_ms;
+    match u64::from(context.timing.heavy_load_bytes_per_second) {
+        heavy if rate >= heavy => Load::Heavy,
+        heavy if rate >= heavy / 2 => Load::Medium,
+        _ => Load::Light,
+    }
 }
 
 /// Returns how many validators beyond the quorum are active, less a margin for slow ones.

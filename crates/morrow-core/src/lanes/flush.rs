@@ -101,11 +101,14 @@ impl Lanes {
         byte_count: usize,
     ) {
         let arrival = &mut self.arrivals[lane.as_usize()];
-        let is_before_pace_time = (self.schedule.proposal_at).is_some_and(|at| context.now <= at);
+        // Past the pace time, the leader adds only the lanes whose last flush it has yet to see.
+        let is_closed = self.schedule.leader == context.index
+            && self.schedule.proposal_at.is_some_and(|at| {
+                context.now > at
+                    && arrival.time + context.get_delay(context.timing.flush_lead) >= at
+            });
         // A decoded batch was already noted with its shard.
-        if is_before_pace_time
-            && (index > arrival.index || arrival.time < get_oldest_awaited(context))
-        {
+        if !is_closed && (index > arrival.index || arrival.time < get_oldest_awaited(context)) {
             *arrival = Arrival {
                 index,
                 byte_count,

@@ -17,9 +17,11 @@ mod intake;
 mod lane;
 mod owner;
 mod queue;
+mod rate;
 mod reporter;
 mod resend;
 mod retrieval;
+mod throttle;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,7 +43,7 @@ use self::lane::Lane;
 use self::owner::Owner;
 use self::reporter::Reporter;
 use self::resend::Resender;
-use crate::context::Context;
+use crate::context::{Context, Load};
 use crate::fetch::Fetcher;
 
 /// Above this total of held batches, a lane gets no more than an equal share of it.
@@ -71,7 +73,6 @@ pub(crate) struct Lanes {
     expanded_ms: u64,
     /// The transfer bytes that a recent block interval ordered.
     block_bytes: usize,
-    is_heavy_load: bool,
     /// How many validators the division of work can do without. 0 unless the load is heavy.
     spare_count: usize,
     fetcher: Fetcher<BatchId>,
@@ -105,7 +106,6 @@ impl Lanes {
             resender: Resender::default(),
             expanded_ms: 0,
             block_bytes: 0,
-            is_heavy_load: false,
             spare_count: 0,
             fetcher: Fetcher::new(),
             answers: vec![None; count],
@@ -184,10 +184,10 @@ impl Lanes {
         }
     }
 
-    fn update_load(&mut self, context: &Context) {
+    fn update_load(&mut self, context: &mut Context) {
         self.block_bytes = self.lanes.iter().map(|lane| lane.recent_bytes).sum();
-        self.is_heavy_load = division::is_heavy_load(context, self.block_bytes);
-        self.spare_count = if self.is_heavy_load {
+        context.load = division::classify_load(context, self.block_bytes);
+        self.spare_count = if context.load == Load::Heavy {
             division::count_spare_validators(context)
         } else {
             0
@@ -283,7 +283,7 @@ impl Lanes {
         self.advance_owner(context);
         self.intake.release_deferred(context, &self.lanes);
         self.intake.start_jobs(context, &self.lanes, &schedule);
-        self.reporter.poll(context, &schedule, self.is_heavy_load);
+        self.reporter.poll(context, &schedule);
         self.send_overdue_echoes(context);
     }
 

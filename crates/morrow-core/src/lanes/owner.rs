@@ -11,9 +11,11 @@ use super::dispersal::choose_threshold;
 use super::flush::FlushTimer;
 use super::lane::Usage;
 use super::queue::SubmissionQueue;
+use super::rate::ByteRate;
+use super::throttle::Throttle;
 use super::{AdmissionOutcome, AdmissionTask, Lanes, encode_fragments};
 use crate::chain::Placement;
-use crate::context::Context;
+use crate::context::{Context, Load};
 use crate::job::Task;
 use crate::{Output, Refusal, Ticket};
 
@@ -36,36 +38,8 @@ pub(crate) struct Settlement {
     pub lookups: Vec<(Ticket, Transfer)>,
 }
 
-/// Submitted bytes in the current and the previous second.
-#[derive(Default)]
-struct SubmissionRate {
-    second: u64,
-    current_bytes: usize,
-    previous_bytes: usize,
-}
-
-impl SubmissionRate {
-    fn count_bytes(&mut self, now: Duration, byte_count: usize) {
-        if now.as_secs() != self.second {
-            let is_next_second = now.as_secs() == self.second + 1;
-            self.previous_bytes = if is_next_second {
-                self.current_bytes
-            } else {
-                0
-            };
-            (self.second, self.current_bytes) = (now.as_secs(), 0);
-        }
-        self.current_bytes += byte_count;
-    }
-
-    fn get_bytes_per_second(&self) -> usize {
-        self.current_bytes.max(self.previous_bytes)
-    }
-}
-
 pub(super) struct Owner {
     pub tip: BatchId,
-
     queue: SubmissionQueue,
     flush_timer: FlushTimer,
     /// Admission jobs by number, with their size and their result. Batches keep this order.
@@ -73,7 +47,8 @@ pub(super) struct Owner {
     next_job_number: u64,
     /// Batches that are not yet durable, by index, with the ticket of each transfer.
     sent: BTreeMap<u64, (Arc<Batch>, Vec<Ticket>)>,
-    rate: SubmissionRate,
+    rate: ByteRate,
+    pub throttle: Throttle,
 }
 
 impl Owner {
@@ -84,13 +59,13 @@ impl Owner {
                 index: 0,
                 digest: Digest::ZERO,
             },
-
             queue: SubmissionQueue::default(),
             flush_timer: FlushTimer::default(),
             jobs: BTreeMap::new(),
             next_job_number: 0,
             sent: BTreeMap::new(),
-            rate: SubmissionRate::default(),
+            rate: ByteRate::default(),
+            throttle: Throttle::new(context),
         }
     }
 
@@ -106,7 +81,7 @@ impl Owner {
         let count = context.network.validator_count;
         let upload_rate = self
             .rate
-            .get_bytes_per_second()
+            .get_bytes_per_second(context.now)
             .max(self.queue.get_byte_count())
             * (count - 1);
         count >= MIN_DISPERSAL_VALIDATORS && upload_rate > DIRECT_BYTES_PER_SECOND
@@ -117,7 +92,8 @@ impl Owner {
         if self.is_busy(context) {
             return MAX_BATCH_BYTES;
         }
-        (DIRECT_BURST_BYTES / (context.network.validator_count - 1)).min(MAX_BATCH_BYTES)
+        (get_direct_burst_bytes(context) / (context.network.validator_count - 1))
+            .min(MAX_BATCH_BYTES)
     }
 
     fn start_job(&mut self, context: &mut Context, limit: usize) {
@@ -126,6 +102,7 @@ impl Owner {
             byte_count += submission.1.to_ref().as_bytes().len();
             submissions.push(submission);
         }
+        self.throttle.record_batch(context.now, byte_count);
         let (number, entropy) = (self.next_job_number, context.draw_bytes());
         self.next_job_number += 1;
         self.jobs.insert(number, (byte_count, None));
@@ -166,7 +143,10 @@ impl Lanes {
     /// Starts the admission of every batch that is full or due and that fits the window.
     pub(super) fn advance_owner(&mut self, context: &mut Context) {
         let (owner, lane) = (&mut self.owner, &self.lanes[context.index.as_usize()]);
-        let limit = owner.get_batch_limit(context);
+        owner.throttle.advance(context);
+        let limit = owner
+            .get_batch_limit(context)
+            .min(owner.throttle.get_batch_limit());
         while !owner.queue.is_empty() && owner.jobs.len() < MAX_JOB_COUNT {
             if !owner.flush_timer.is_due(context, &self.schedule)
                 && owner.queue.get_byte_count() < limit
@@ -178,7 +158,10 @@ impl Lanes {
                 bytes: owner.jobs.values().map(|job| job.0).sum(),
             };
             let index = owner.tip.index.max(lane.ordered_index) + running.count as u64 + 1;
-            if lane.held_bytes >= MAX_OWN_HELD_BYTES || !lane.is_within_window(index, running, 1) {
+            if lane.held_bytes >= MAX_OWN_HELD_BYTES
+                || !lane.is_within_window(index, running, 1)
+                || !owner.throttle.may_send(context)
+            {
                 return;
             }
             owner.start_job(context, limit);
@@ -229,7 +212,7 @@ impl Lanes {
         self.owner
             .sent
             .insert(index, (Arc::clone(&hashed.batch), tickets));
-        transmit_batch(context, &hashed.batch, self.is_heavy_load);
+        transmit_batch(context, &hashed.batch);
         self.record_arrival(
             context,
             context.index,
@@ -278,16 +261,21 @@ impl Lanes {
     }
 }
 
-pub(super) fn transmit_batch(context: &mut Context, batch: &Arc<Batch>, is_heavy_load: bool) {
+/// Under heavy load, fewer and larger batches save messages and reports.
+fn get_direct_burst_bytes(context: &Context) -> usize {
+    match context.load {
+        // A busy lane's batches must stay above the limit, so that they are erasure-coded.
+        Load::Heavy => (MAX_BATCH_BYTES / 4 * (context.network.validator_count - 1))
+            .clamp(DIRECT_BURST_BYTES, 3 * DIRECT_BURST_BYTES),
+        _ => DIRECT_BURST_BYTES,
+    }
+}
+
+pub(super) fn transmit_batch(context: &mut Context, batch: &Arc<Batch>) {
     let count = context.network.validator_count;
-    let is_large = batch.transfers.as_bytes().len() * (count - 1) > DIRECT_BURST_BYTES;
-    let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS).then(|| {
-        encode_fragments(
-            &context.network,
-            batch,
-            choose_threshold(&context.network, batch, is_heavy_load),
-        )
-    });
+    let is_large = batch.transfers.as_bytes().len() * (count - 1) > get_direct_burst_bytes(context);
+    let fragments = (is_large && count >= MIN_DISPERSAL_VALIDATORS)
+        .then(|| encode_fragments(&context.network, batch, choose_threshold(context, batch)));
     let Some(fragments) = fragments.flatten() else {
         return context.broadcast(Message::Batch(Arc::clone(batch)));
     };

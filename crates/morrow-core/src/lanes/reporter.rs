@@ -6,7 +6,7 @@ use std::time::Duration;
 use morrow_types::{BatchId, Message, ValidatorIndex};
 
 use super::Schedule;
-use crate::context::Context;
+use crate::context::{Context, Load};
 
 /// The most entries in one report, which keeps it below the control channel's message limit.
 const MAX_REPORT_ENTRIES: usize = 1024;
@@ -35,7 +35,7 @@ impl Reporter {
         self.pending_bytes += byte_count;
     }
 
-    pub fn poll(&mut self, context: &mut Context, schedule: &Schedule, is_heavy_load: bool) {
+    pub fn poll(&mut self, context: &mut Context, schedule: &Schedule) {
         if self.pending.is_empty() {
             return;
         }
@@ -47,7 +47,7 @@ impl Reporter {
             context.now
         } else if schedule.is_urgent {
             self.broadcast_at + context.get_delay(20)
-        } else if is_heavy_load || self.pending_bytes >= LARGE_BACKLOG_BYTES {
+        } else if context.load == Load::Heavy || self.pending_bytes >= LARGE_BACKLOG_BYTES {
             self.broadcast_at + context.get_delay(50)
         } else {
             self.pending_since

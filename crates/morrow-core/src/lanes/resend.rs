@@ -52,7 +52,7 @@ impl Lanes {
             let index = lane.ordered_index + 1;
             let filler =
                 HashedBatch::new(context.index, index, Digest::ZERO, TransferList::default());
-            transmit_batch(context, &filler.batch, self.is_heavy_load);
+            transmit_batch(context, &filler.batch);
             self.store_batch(context, filler);
         }
     }
@@ -81,7 +81,7 @@ impl Lanes {
         {
             let mut byte_count = 0;
             for batch in scarce.iter().filter(|batch| batch.id.index <= probe.index) {
-                transmit_batch(context, batch, self.is_heavy_load);
+                transmit_batch(context, batch);
                 byte_count += batch.transfers.as_bytes().len();
                 if byte_count > lane.get_window().bytes / 2 {
                     break;

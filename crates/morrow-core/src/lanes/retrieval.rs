@@ -15,6 +15,8 @@ use crate::context::Context;
 
 /// The limit on outstanding batch requests that no finalized block needs.
 const MAX_FETCH_COUNT: usize = 1024;
+/// How long a batch may be queued behind earlier ones from its owner, in percent of Δ.
+const OWNER_QUEUE_DELAY: u32 = 500;
 /// An answer takes no further ancestor once it has this many bytes.
 const ANSWER_BYTES: usize = 1 << 20;
 /// What each batch counts toward that beside its transfers, so that empty ones are limited too.
@@ -99,9 +101,18 @@ impl Lanes {
         };
         let has_room = holders.len() >= context.network.quorum || lane.has_room_for_vouched();
         if has_room && !self.is_full() && self.fetcher.iter_keys().len() < MAX_FETCH_COUNT {
-            // The owner's copy is usually on its way or being verified.
-            self.fetcher
-                .request(context, missing, Some(holders), context.get_delay(50));
+            // The owner's copy is usually on its way, and can take long if earlier ones still arrive.
+            let arrival = self.arrivals[tip.lane.as_usize()];
+            let queue_delay = context.get_delay(OWNER_QUEUE_DELAY);
+            let is_queued = arrival.index < missing.index
+                && arrival.index > 0
+                && context.now < arrival.time + queue_delay;
+            let delay = match self.owner.throttle.is_congested(context) {
+                true => queue_delay * 3,
+                false if is_queued => queue_delay,
+                false => context.get_delay(50),
+            };
+            self.fetcher.request(context, missing, Some(holders), delay);
         }
     }
 

@@ -60,7 +60,7 @@ impl Validator {
                 }
                 return is_current;
             }
-            Message::ProbeEcho(sent_at) => context.receive_echo(from, sent_at),
+            Message::ProbeEcho(sent_at) => return context.receive_echo(from, sent_at),
             request => self.answer_request(from, request),
         }
         false

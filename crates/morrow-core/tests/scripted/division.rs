@@ -8,22 +8,29 @@ use crate::cluster::{Cluster, to_index};
 
 const VALIDATOR_COUNT: usize = 13;
 
-/// Submits `count` transfers with the largest memo to validator 0, and waits for the last receipt.
-fn order_large_transfers(cluster: &mut Cluster, first_ticket: u64, count: u64) {
+/// Submits `count` transfers with the largest memo to validator 0, and returns the last ticket.
+fn submit_large_transfers(cluster: &mut Cluster, first_ticket: u64, count: u64) -> Ticket {
     let tickets = (first_ticket..first_ticket + count).map(Ticket);
     let submissions = tickets.map(|ticket| (ticket, cluster.create_large_transfer()));
     let input = Input::Submit(submissions.collect());
     cluster.handle(0, input);
-    cluster.wait_for_receipt(Ticket(first_ticket + count - 1));
+    Ticket(first_ticket + count - 1)
 }
 
-/// Returns a cluster that has just ordered 12 MB in one block.
+fn order_large_transfers(cluster: &mut Cluster, first_ticket: u64, count: u64) {
+    let ticket = submit_large_transfers(cluster, first_ticket, count);
+    cluster.wait_for_receipt(ticket);
+}
+
+/// Returns a cluster that has just ordered 25 MB in one block.
 fn start_under_heavy_load() -> Cluster {
     let mut cluster = Cluster::start_all(VALIDATOR_COUNT);
     cluster.run_for(2050);
-    order_large_transfers(&mut cluster, 0, 3000);
+    order_large_transfers(&mut cluster, 10_000, 3000);
+    submit_large_transfers(&mut cluster, 0, 3000);
+    cluster.run_for(300);
     order_large_transfers(&mut cluster, 3000, 3000);
-    cluster.run_for(500);
+    cluster.run_for(300);
     cluster.sent.clear();
     cluster
 }
@@ -59,11 +66,14 @@ fn spare_validators_take_over_from_those_that_withhold() {
     let started_ms = cluster.get_now().unix_ms;
     order_large_transfers(&mut cluster, 6000, 2000);
     assert!(cluster.get_now().unix_ms - started_ms < 3000);
+    let to_index_sent = |(from, to, message): &(usize, Option<usize>, Message)| match message {
+        Message::Fragment(fragment) if (*from, *to) == (0, Some(1)) => Some(fragment.batch_index),
+        _ => None,
+    };
+    let indexes: Vec<u64> = cluster.sent.iter().filter_map(to_index_sent).collect();
     assert!(
-        !cluster
-            .sent
-            .iter()
-            .any(|(_, _, message)| matches!(message, Message::Probe(_)))
+        indexes.len() > 15 && indexes.is_sorted_by(|left, right| left < right),
+        "a batch was resent: {indexes:?}"
     );
 }
 

@@ -125,3 +125,30 @@ fn early_proposal_does_not_postpone_a_flush() {
     let is_batch = |(_, _, message): &(_, _, Message)| matches!(message, Message::Batch(_));
     assert!(cluster.sent.iter().any(is_batch));
 }
+
+#[test]
+fn leader_waits_for_reports_although_the_last_finalization_is_outstanding() {
+    // A view takes three message delays of 10 ms, and one block can wait up to 20 ms before them.
+    let parameters = Parameters {
+        delay_bound_ms: 20,
+        block_interval_ms: 30,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(3000);
+    let mut submissions = Vec::new();
+    for lane in (0..4).cycle().take(40) {
+        cluster.run_until(|cluster| cluster.get_now().unix_ms % 30 == 10);
+        let transfer = cluster.create_transfer();
+        submissions.push((cluster.submit(lane, &transfer), cluster.get_now().unix_ms));
+        cluster.run_for(1);
+    }
+    for (ticket, submitted_ms) in submissions {
+        let header = cluster.wait_for_receipt(ticket).certified.header;
+        assert!(
+            header.timestamp_ms - submitted_ms < 50,
+            "{ticket:?} missed its block"
+        );
+    }
+}
