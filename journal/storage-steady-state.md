@@ -20,14 +20,28 @@ of the clearing alone was not measured.
 
 ## What still moves
 
-Resident memory rose from about 65 to 71 MiB between minutes 5 and 25, and then stayed there. I suspected a
+Over the next one-hour run, descriptors stayed at 33 or 34. Resident memory did not stay flat: 67.3 to 74.1,
+66.7 to 70.3, 66.1 to 71.6 and 70.7 to 73.3 MiB from the first third to the last, and the first fails the limit of
+10%. After 55 minutes I had taken it for a plateau, wrongly. I suspected a
 leak of 2 KB per block. A temporary counting allocator, at 25 blocks and 15,000 transfers a second, showed none:
 over 7,000 blocks and 4.2 million transfers, the lowest live heap of each 20 s went from 5.1 to 5.3 MiB up to
 5.3 to 5.6 MiB, while resident memory went from about 51 to 60 MiB.
 
-The difference is freed pages that mimalloc keeps. In one network, two validators with `MIMALLOC_PURGE_DELAY=0`
-stayed at 46 MiB, and two with a delay of 1 s reached 58 and 63 MiB. I left the default: purging at once is a
-system call and page faults for each freed batch, to save 15 MiB. That cost was not measured.
+The difference depends on how long mimalloc keeps freed pages. Each column is one validator of one network, with
+`MIMALLOC_PURGE_DELAY` set, for 120 s on a loaded machine. The last also served the busiest bank.
+
+| Purge delay | 0 ms | 10 ms | 100 ms | 1 s (default) |
+|---|---|---|---|---|
+| 25 blocks and 15,000 transfers a second: MiB after 30 s and 110 s | 47, 46 | 49, 51 | 49, 52 | 57, 66 |
+| CPU seconds | 49.2 | 49.4 | 48.1 | 49.7 |
+| 1 block and 20,000 transfers a second: MiB after 50 s and 110 s | 110, 116 | 84, 90 | 101, 109 | 113, 119 |
+| CPU seconds | 19.3 | 19.2 | 19.8 | 20.0 |
+
+A short delay flattens the first workload and not the second, so the cause of the hourly drift is likely and not
+proven. At 100,000 transfers/s, 10 ms against 1 s gave 2.3 times the page faults and 8.6 against 7.2, then 12.7
+against 10.1 CPU seconds per validator, with 50 to 70 MiB less memory. Those two pairs ran at a load average near 200,
+and the load generator did not finish in the first. I left the default, because a fifth of the CPU at a high rate is
+a high price for a drift of 7 MiB. Not tried: a delay that follows the load, and fewer threads that allocate.
 
 ## Where the scrub starts
 

@@ -72,6 +72,13 @@ No target failed, but reading the schema for one found a fault that inputs of 4 
 before it counted the entries. Boxing the fields would only have made the costly entry a few bytes longer. The
 codec now first decodes an outline whose entries have no size, and the target repeats short inputs to 1 MiB.
 
+## A wiped validator with retention
+
+The fault harness found that a wiped validator answered `busy` for a pruned transfer. Catch-up stops at the
+retention period at once, but storage moved its first height only with a manifest, up to 256 blocks later.
+A sync now writes a manifest as soon as retention would
+prune a gap.
+
 ## The largest block
 
 The first test blocked every vote log's sync so that lanes would fill while no block was made. It timed out:
