@@ -86,7 +86,7 @@ A guarded view with an honest member always finalized, so the measured maximum i
 - A supplier that answers the first request for a chain and then one batch at a time.
 - Reports sent to voters and not to the leader, to make honest blocks look incomplete and so raise
   the block rate.
-- One strike per 30 intervals, which stays outside the strict timings.
+- Making the load heavy with replayed transfers. A scenario file can only lower the threshold.
 
 ## About the long runs
 

@@ -83,6 +83,24 @@ certificate far ahead, and switched from batches to whole blocks. But no honest 
 durable, and the only missing stored vote was its own. Views kept finalizing, and no receipt was ever
 issued again. A validator now also fetches batches once four downloads of its next block have failed.
 
+## A torn watermark hid damage to the vote log
+
+`conflicting-votes`, one in 20,000 `chaos` runs, at n = 12.
+
+The watermark is always unsynced, so a power cut can tear it, and an invalid one counted as zero. A flipped bit in
+any synced frame then read as a torn tail. The validator lost several synced groups, no answer revealed it, and it
+voted for a second block. Calling every invalid frame behind an invalid watermark damage would turn some ordinary
+power cuts into lost state. But a torn watermark is a bytewise mix of two values that both end valid frames, and
+that can be checked: any other watermark in front of an invalid frame now means damage. The format is unchanged.
+
+## False blocks slowed catch-up below the live rate
+
+`not-caught-up`, `chaos` at n = 7 with two `flood` validators and 200 ms blocks; `false-blocks-slow-catch-up.toml`.
+
+False answers leave at once, so their senders had the best response times and got most requests. An answer for another
+height is ignored and costs a timeout, and every refusal lengthened that timeout. Downloads now avoid a peer that has
+sent a false block, and only timeouts lengthen the timeout. The two were not measured apart.
+
 ## Gaps in the simulator itself
 
 | Symptom | Cause | Fix |
@@ -92,3 +110,4 @@ issued again. A validator now also fetches batches once four downloads of its ne
 | `conflicting-votes` at `chaos` seeds 18630 and 40806 | A validator noticed an undeclared rollback, and was stopped before its slow disk had synced that. All peers then lost power and forgot its votes. The next run was an undetected rollback, which counts toward f, and no implementation can tell. | A rollback counts as detected once a vote floor is synced. |
 | `view_ms` had a p99 of 10.8 s in a mixed sweep | A view's time ran from any proposal that named it, also one that a hostile validator sent many views early. | Only the leader's or an honest validator's proposal counts. |
 | `chaos` spent its time on page faults and copies | One seed in eight used 4 KB memos, and their 80 KB bursts were still too small for erasure coding. | One seed in 100 has bursts above the owner's threshold for it. |
+| `honest-leader-failed` in three of 20,000 `chaos` runs | The run ended two views after an honest one, whose finalize votes were still in flight. | A run continues until its highest view is within two of a finalized one. No view is excused. |

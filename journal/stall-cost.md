@@ -59,9 +59,38 @@ one arrived, and caused a new request for all the rest. The uplink is still a fl
 Having the holder push the chain was rejected on paper. It cannot tell 49 false reports from 49 true
 ones, so either nobody pushes or 52 holders all do.
 
+## Attacks that evade the strict timings
+
+The strict timings and the halved interval both start from a late block, so I looked for attacks that
+cause none, or few. All figures are the p99 in ms at n = 31, with `--rate 3`, over 2,400 to 9,600 views.
+
+| Change, each on top of the previous | `censor-late` | `censor-deadline` | `censor-intermittent` | `censor-stall` |
+|---|---|---|---|---|
+| None | 2,752 | 2,861 | | 2,277 |
+| A proposal that precedes a planned flush makes it due, and a batch ordered one interval plus 5Δ after its report turns on the strict timings | 1,505 | 2,254 | 2,894 | 2,190 |
+| A strict period that follows another within 120 intervals lasts 120 | | 1,762 | 2,283 | 2,008 |
+
+The first two changes were measured together. The trace of `censor-late` attributes its gain to the first:
+validators disagreed on the halved interval, so at one that had not halved it every proposal arrived before
+the planned flush and moved it to the next interval. One transfer stayed queued for 4.9 s.
+
+`censor-deadline` proposes a stale cut at 2.7Δ, with a timestamp that moves the next pace time by as much, and
+releases the finalization just inside the 4Δ wait. No view is late, yet two such leaders in a row hold a transfer
+for 3 s. Judging the age of the ordered batches covers every way to combine such delays. The threshold is 5Δ
+because, by calculation, a batch that just misses an honest leader's cut is already 3Δ over the interval. The age does
+not count toward halving, since an overloaded network has old batches too.
+
+`censor-intermittent` stays under that threshold until the election gives three hostile leaders in a row, stalls,
+and waits for the strict period to end. With 30 intervals that is one stall in about 57 blocks, more than the 1% that
+a p99 ignores. A fixed period of 120 intervals gave 2,277, but would charge a healthy network two minutes for
+every late block. Lengthening only a repeated period gives the same figure.
+
+My first version of that attack measured 2,355, and I nearly reported it. The validator inside each hostile
+member had halved its own interval, so half of the hostile proposals were early.
+
 ## What remains
 
-Silent leaders are the worst attack. Each costs about 340 ms in an ordinary view. A hostile rank of a
+Silent leaders cost as much as `censor-intermittent`, with a heavier tail. Each costs about 340 ms in an ordinary view. A hostile rank of a
 guarded view costs 540 ms, because it gets 52 validators to endorse and wait 5Δ, and that doubles at
 ranks 3 and 6. Runs of four or more hostile leaders decide the p99, so it converges slowly: one gap
 of 8.6 s moved the p99 of 1,800 views at n = 150 to 3,107.

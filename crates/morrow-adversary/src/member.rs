@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use morrow_core::{Input, Now, Output, Timing};
+use morrow_core::{Input, Now, Output, Timing, elect_committee};
 use morrow_crypto::{Digest, Forger, Verifier, hash_parts};
-use morrow_types::{Message, Network, Subject, ValidatorIndex, ValidatorSet, View, Vote};
+use morrow_types::{
+    Certificate, Message, Network, Subject, ValidatorIndex, ValidatorSet, View, Vote,
+};
 
 use crate::{Coalition, MemberSetup};
 
@@ -62,13 +64,19 @@ impl Member {
         self.coalition.members.contains(validator)
     }
 
+    /// Returns whether a colluder leads the view that `certificate` opens, if it opens one.
+    pub fn is_colluder_elected(&self, certificate: &Certificate) -> Option<bool> {
+        let seed = certificate.signature.seed?;
+        Some(self.is_colluder(elect_committee(&seed, self.network.validator_count, 1)[0]))
+    }
+
     pub fn count_action(&self, action: &'static str) {
         self.coalition.count_action(action);
     }
 
     /// Returns `percent` of Δ.
     pub fn get_delay(&self, percent: u32) -> Duration {
-        Duration::from_micros(self.network.parameters.delay_bound_ms * 10 * u64::from(percent))
+        self.network.get_delay(percent)
     }
 
     /// Returns a generator that yields the same values at every member.

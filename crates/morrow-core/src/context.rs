@@ -84,7 +84,7 @@ impl Context {
 
     /// Returns `percent` of Δ.
     pub fn get_delay(&self, percent: u32) -> Duration {
-        Duration::from_micros(self.network.parameters.delay_bound_ms * 10 * u64::from(percent))
+        self.network.get_delay(percent)
     }
 
     pub fn record_share_job(&mut self, started_at: Duration) {

@@ -33,5 +33,5 @@ pub use job::{Job, JobOutput, Priority, Work};
 pub use lanes::encode_fragments;
 pub use machine::{Event, Input, Machine, Now, Output, Refusal, Ticket};
 pub use status::{PeerStatus, Status, VotingState};
-pub use timing::{GUARD_AGE, Timing, scale_timeout};
+pub use timing::{GUARD_AGE, LATE_BLOCK_DELAY, Timing, scale_timeout};
 pub use validator::{Config, Validator};

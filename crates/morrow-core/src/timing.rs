@@ -3,6 +3,9 @@
 /// A view is guarded from this age, which is its distance to the highest finalized view.
 pub const GUARD_AGE: u64 = 4;
 
+/// A block this long after the pace time, in percent of Δ, turns on the strict timings.
+pub const LATE_BLOCK_DELAY: u32 = 300;
+
 /// Doubles `timeout` for each view of `age` above 5 and for every third rank, so that blocks still
 /// finalize when real delays exceed Δ. Ages 4 and 5 agree, because a late finalization can move a
 /// validator between them.

@@ -144,7 +144,7 @@ impl<'a> Trace<'a> {
 }
 
 /// Every name by which a link fault can select messages.
-pub(crate) const MESSAGE_LABELS: [&str; 29] = [
+pub(crate) const MESSAGE_LABELS: [&str; 31] = [
     "notarize",
     "nullify",
     "finalize",
@@ -174,6 +174,8 @@ pub(crate) const MESSAGE_LABELS: [&str; 29] = [
     "block-unavailable",
     "restart-query",
     "restart-answer",
+    "probe",
+    "probe-echo",
 ];
 
 /// Returns the name of the certificate for `subject`.

@@ -1,6 +1,7 @@
 //! Values derived from genesis: thresholds, signing domains and the time range of an id.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 
@@ -49,6 +50,11 @@ pub struct Network {
 }
 
 impl Network {
+    /// Returns `percent` of Δ, the delay bound.
+    pub fn get_delay(&self, percent: u32) -> Duration {
+        Duration::from_micros(self.parameters.delay_bound_ms * 10 * u64::from(percent))
+    }
+
     /// Returns f + 1, the size of the smallest set that must contain an honest validator.
     pub fn get_honest_threshold(&self) -> usize {
         get_fault_count(self.validator_count) + 1

@@ -1,5 +1,5 @@
 //! `censor-deadline`: hostile leaders finalize stale blocks, and send the proposal, the notarization
-//! and the finalization each at the last moment that does not turn on the strict timings.
+//! and the finalization each at the last moment at which the block is not late.
 //!
 //! One honest validator never hears from the coalition. It votes nullify as soon as a member leads,
 //! so only the coalition can form that view's certificates.
@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Event, elect_committee};
+use morrow_core::{Event, LATE_BLOCK_DELAY};
 use morrow_types::{
     Certificate, DurableBlock, Message, Proposal, Subject, ValidatorIndex, ValidatorSet, View,
 };
@@ -18,8 +18,6 @@ use crate::member::Member;
 use crate::observers::{DelayObserver, TimeoutObserver, TipObserver};
 use crate::withholding::Withholding;
 
-/// A view that ends this long after the pace time, in percent of Δ, is late.
-const LATE_BLOCK_DELAY: u32 = 300;
 /// What each step leaves for signature checks and jitter, in percent of Δ.
 const STEP_MARGIN: u32 = 8;
 /// How long past the pace time a proposal can leave without any batch counting as delayed.
@@ -111,9 +109,8 @@ impl CensorDeadline {
 
     /// Returns when to release the notarization, which reveals the next leader to the coordinator.
     fn plan_release(&mut self, member: &Member, notarization: &Certificate) -> Duration {
-        let (now, count) = (member.now.monotonic, member.network.validator_count);
-        let is_next_hostile = (notarization.signature.seed)
-            .is_some_and(|seed| member.is_colluder(elect_committee(&seed, count, 1)[0]));
+        let now = member.now.monotonic;
+        let is_next_hostile = member.is_colluder_elected(notarization) == Some(true);
         if is_next_hostile && self.is_stalling(self.hostile_leader_count + 1) {
             self.finalization_at = None;
             return now + self.get_wait(member, LATE_BLOCK_DELAY - UNNOTICED_DELAY, 3);

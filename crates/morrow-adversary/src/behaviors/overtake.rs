@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use morrow_core::{Event, elect_committee};
+use morrow_core::Event;
 use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet, get_fault_count};
 
 use super::Strategy;
@@ -50,12 +50,7 @@ impl Strategy for Overtake {
         if let Message::Vote(vote) = message
             && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
         {
-            let count = member.network.validator_count;
-            let next_leader = certificate
-                .signature
-                .seed
-                .map(|seed| elect_committee(&seed, count, 1)[0]);
-            let recipients = if next_leader.is_some_and(|leader| !member.is_colluder(leader)) {
+            let recipients = if member.is_colluder_elected(&certificate) == Some(false) {
                 member.coalition.everyone
             } else if matches!(certificate.subject, Subject::Finalize { .. }) {
                 ValidatorSet::default()

@@ -8,9 +8,7 @@ use std::time::Duration;
 use morrow_types::{Proposal, View};
 
 use crate::context::{Context, Load};
-
-/// A block this long after the pace time, in percent of Δ, turns on the strict timings.
-const LATE_BLOCK_DELAY: u32 = 300;
+use crate::timing::LATE_BLOCK_DELAY;
 
 /// From this many late blocks without a break in the strict timings, the interval is shortened.
 const SUSTAINED_LATE_COUNT: u32 = 3;
