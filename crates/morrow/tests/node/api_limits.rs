@@ -1,7 +1,7 @@
 //! What a client can make a validator hold, and for how long.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -25,6 +25,9 @@ const MIB: f64 = (1 << 20) as f64;
 const RESIDENT_BYTES: &str = "process_resident_memory_bytes";
 const RESERVED_BYTES: &str = "morrow_client_memory_bytes";
 const SUBMIT_STREAM: &str = "/morrow.v1.Validator/SubmitStream";
+/// With an empty SETTINGS frame.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0opaque!!";
 const METHODS: [&str; 5] = [
     "/morrow.v1.Validator/Submit",
     SUBMIT_STREAM,
@@ -213,31 +216,53 @@ async fn readers_that_stall_on_small_blocks_do_not_stop_another() {
     }
 }
 
-#[test]
-fn unfinished_preface_is_closed_and_cancelled_calls_are_not() {
-    const SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
-    const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0opaque!!";
-    let network = TestNetwork::start(&[]);
-    let send = |bytes: &[u8]| {
-        let mut socket = TcpStream::connect(network.get_address(0, 1)).unwrap();
-        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-        socket.write_all(bytes).unwrap();
-        socket
-    };
-    send(b"PRI").read_to_end(&mut Vec::new()).unwrap();
+/// Connects to validator 0 and sends `bytes`.
+fn open_socket(network: &TestNetwork, bytes: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(network.get_address(0, 1)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.write_all(bytes).unwrap();
+    socket
+}
 
-    let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &SETTINGS[..]].concat();
+#[test]
+fn unfinished_preface_is_closed() {
+    let network = TestNetwork::start(&[]);
+    let mut socket = open_socket(&network, &PREFACE[..3]);
+    socket.read_to_end(&mut Vec::new()).unwrap();
+}
+
+#[test]
+fn burst_of_cancelled_calls_leaves_the_connection_open() {
+    let network = TestNetwork::start(&[]);
+    let mut bytes = PREFACE.to_vec();
     for stream_id in (1..200).step_by(2) {
         // HEADERS for `POST http:/` from the static table, then RST_STREAM with CANCEL.
         bytes.extend([0, 0, 3, 1, 4, 0, 0, 0, stream_id, 0x83, 0x86, 0x84]);
         bytes.extend([0, 0, 4, 3, 0, 0, 0, 0, stream_id, 0, 0, 0, 8]);
     }
-    let (mut socket, mut received) = (send(&[&bytes, PING].concat()), Vec::new());
+    bytes.extend(PING);
+    let (mut socket, mut received) = (open_socket(&network, &bytes), Vec::new());
     while !received.ends_with(b"opaque!!") {
         let mut byte = [0];
         socket.read_exact(&mut byte).unwrap();
         received.extend(byte);
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn connection_that_is_never_read_is_closed() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.edit_config(0, |config| {
+        config.limits.client_timeout_seconds = create_limit(5)
+    });
+    network.start_validators(0..VALIDATOR_COUNT);
+    let mut socket = open_socket(&network, PREFACE);
+    socket.set_write_timeout(Some(TIMEOUT)).unwrap();
+    // The answers fill both socket buffers, and then the validator cannot write GOAWAY.
+    let pings = PING.repeat(10_000);
+    let error = std::iter::repeat_with(|| socket.write_all(&pings)).find_map(Result::err);
+    assert_ne!(error.unwrap().kind(), ErrorKind::WouldBlock);
 }
 
 /// Lists a new self-signed client at validator 0, valid until the start of `end_year`.
