@@ -241,7 +241,7 @@ impl Request {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::Arc;
 
     use morrow_crypto::{KeyError, Model, ShareSigner};
@@ -250,7 +250,7 @@ mod tests {
     use super::*;
     use crate::{Config, Now, Output};
 
-    fn create_context() -> Result<Context, KeyError> {
+    pub fn create_context() -> Result<Context, KeyError> {
         let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [0; 32]);
         let signer =
             ShareSigner::<Model>::new(&genesis.threshold, 0, &keys.shares[0], &keys.identities[0])?;

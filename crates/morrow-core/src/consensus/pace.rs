@@ -130,7 +130,10 @@ impl Pace {
         let limit = timing.map_or(Duration::MAX, |timing| timing.next_at.unwrap_or_default());
         let until = context.now + wait + slack;
         // With a short interval, the wait covers it anyway, and the finalization often comes later.
-        if limit <= until && limit > context.now {
+        // With a long one, leaders could chain unfinalized blocks of which none counts as late.
+        let is_short =
+            context.get_block_interval() <= context.get_delay(context.timing.finalization_wait);
+        if is_short && limit <= until && limit > context.now {
             self.next_at = self.next_at.max(Some(limit));
         }
         self.awaited = Some((view, limit.min(until)));
@@ -191,5 +194,30 @@ impl Pace {
         self.provisional_at
             .filter(|time| *time > now)
             .max(self.next_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::KeyError;
+
+    use super::*;
+    use crate::fetch::tests::create_context;
+
+    #[test]
+    fn unfinalized_block_does_not_move_the_pace_time_of_a_long_interval() -> Result<(), KeyError> {
+        let mut context = create_context()?;
+        let create_timing = |ms| BlockTiming {
+            next_at: Some(Duration::from_millis(ms)),
+        };
+        let mut pace = Pace::default();
+        pace.update(&mut context, View(1), Some(create_timing(1000)));
+        // The leader's timestamp puts the next pace time just inside the wait for a finalization.
+        context.now = Duration::from_millis(1290);
+        pace.end_view(&context, View(2), Some(Some(create_timing(1680))), None);
+        context.now = Duration::from_millis(1970);
+        pace.end_view(&context, View(3), None, None);
+        assert!(pace.is_strict(&context));
+        Ok(())
     }
 }
