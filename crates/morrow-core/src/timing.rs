@@ -76,8 +76,8 @@ impl Default for Timing {
         Self {
             view_timeout: 300,
             ready_delay: 200,
-            flush_lead: 90,
-            early_flush_lead: 110,
+            flush_lead: 70,
+            early_flush_lead: 130,
             batch_wait: 100,
             heavy_load_bytes_per_second: 16 << 20,
             verification_deferral: 300,

@@ -25,6 +25,10 @@ const RECEIPT_SPREAD: u32 = 3;
 /// that was sent this many Δ later. Honest lanes close for a block within 2Δ of each other.
 const OMISSION_MARGIN: u32 = 4;
 
+/// A validator that still delivers is overtaken only by transfers that were sent this many Δ later.
+/// Under heavy load, a busy lane closes for a block that much earlier than a quiet one.
+const BACKLOG_MARGIN: u32 = 6;
+
 /// What to do with the attempts at one validator.
 enum RetryAction {
     Wait,
@@ -231,7 +235,8 @@ impl<C> Submitter<C> {
         if (now < sent_at + timeout && !is_omitted) || (is_backlog && now < self.overloaded_until) {
             return RetryAction::Wait;
         }
-        if self.frontier.settled_sent_at > sent_at + self.get_delay_bound() {
+        let margin = if is_backlog { BACKLOG_MARGIN } else { 1 };
+        if self.frontier.settled_sent_at > sent_at + margin * self.get_delay_bound() {
             self.suspend(now, validator, sent_at, false);
             let is_faster =
                 |link: &Link| link.on_time_sent_at > sent_at && self.is_healthy(now, link);

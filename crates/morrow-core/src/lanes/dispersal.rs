@@ -299,6 +299,7 @@ impl Lanes {
         let lane = fragment.lane;
         let assembly = self.dispersal.assemblies.get(&AssemblyKey::new(fragment));
         if lane == context.index
+            || (fragment.index != context.index && self.is_shedding())
             || assembly.is_some_and(|assembly| assembly.indexes.contains(fragment.index))
             || context
                 .peers

@@ -258,9 +258,15 @@ impl Lane {
             })
     }
 
-    /// The owner's window. It grows with ordered traffic, so junk alone never gets more than 1 MiB.
+    /// The owner's window. It grows with traffic that is ordered or about to be, so junk alone never
+    /// gets more than 1 MiB.
     pub fn get_window(&self) -> Usage {
-        let bytes = (MIN_UNAVAILABLE_BYTES + self.recent_bytes).min(MAX_UNAVAILABLE_BYTES);
+        let available = self.available.keys().filter_map(|key| self.held.get(key));
+        let available_bytes: usize = available
+            .map(|held| held.hashed.batch.transfers.as_bytes().len())
+            .sum();
+        let bytes = (MIN_UNAVAILABLE_BYTES + self.recent_bytes.max(available_bytes))
+            .min(MAX_UNAVAILABLE_BYTES);
         Usage {
             count: MAX_UNAVAILABLE_BATCHES,
             bytes,

@@ -49,6 +49,9 @@ use crate::fetch::Fetcher;
 /// Above this total of held batches, a lane gets no more than an equal share of it.
 const MAX_HELD_BYTES: usize = 256 << 20;
 
+/// While whole blocks are being fetched, live batches are dropped above this total.
+const MAX_HELD_BYTES_WHILE_BEHIND: usize = 32 << 20;
+
 /// What consensus expects next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Schedule {
@@ -153,6 +156,7 @@ impl Lanes {
         let lane = &self.lanes[owner.as_usize()];
         // A batch that is refused here is fetched if f + 1 others report it.
         if !is_over_share
+            && !self.is_shedding()
             && lane.needs(&batch.id)
             && lane.has_room_for(&batch, self.intake.get_usage(owner))
             && !context
@@ -194,8 +198,17 @@ impl Lanes {
         };
     }
 
+    fn count_held_bytes(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.held_bytes).sum()
+    }
+
     fn is_full(&self) -> bool {
-        self.lanes.iter().map(|lane| lane.held_bytes).sum::<usize>() > MAX_HELD_BYTES
+        self.count_held_bytes() > MAX_HELD_BYTES
+    }
+
+    /// Live data would take the time that a slow validator needs for catching up.
+    fn is_shedding(&self) -> bool {
+        self.is_behind && self.count_held_bytes() > MAX_HELD_BYTES_WHILE_BEHIND
     }
 
     pub fn complete_batches(&mut self, context: &mut Context, outcomes: Vec<BatchOutcome>) {
