@@ -3,6 +3,7 @@
 //! Standard output holds results, and only JSON with `--json`. Logs and progress go to standard
 //! error. Exit codes: 0 success, 1 the work or a check failed, 2 bad usage.
 
+mod allocator;
 mod client;
 mod commands;
 mod logging;
@@ -12,9 +13,6 @@ mod output;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Declares each subcommand. `commands/NAME.rs` provides `Arguments`, whose doc comment is the help
 /// text, and `fn run(Arguments) -> anyhow::Result<()>`.

@@ -35,6 +35,7 @@ impl NodeArguments {
         setup: &Setup,
         create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     ) -> Result<()> {
+        crate::allocator::shorten_purge_delay();
         run_on_main_thread(async {
             let signal = listen_for_stop_signal()?;
             let stop = async {
