@@ -41,7 +41,31 @@ Simulated, 4 validators, 20 Mbit/s, 4 KiB memos, 40 views, with the busiest bank
 | 6,000 | 7,245 in 108 s | 47,608 in 109 s |
 
 The scarce-data attack, which depends on repeated answers, did not get worse: p99 1,939 ms before and 1,877 after
-(`withhold-large`, 31 validators). `docs/testing.md` has the run on real machines.
+(`withhold-large`, 31 validators).
 
-The same record showed a validator that reported itself ready 31 durable blocks behind its peers. Readiness compared
+## Probes were not enough
+
+On real machines the collapse was gone, but the check still failed. The simulator lets votes pass bulk data, and a real
+link does not: the lane windows alone kept about three seconds of data in the network's buffers. Votes waited behind it,
+control connections reached their 3 s timeout, and the slowest validator fetched what was already queued for it.
+
+So a busy lane now limits its own rate by the probe's round trip, as delay-based TCP variants do. A smaller fixed window
+was rejected because 200,000/s needs 12 MiB, and a fixed socket buffer for the same reason.
+
+Four machines at 20 Mbit/s, one run each, with the flood of 10,000/s lasting 240, 100 and 50 s:
+
+| Version | Longest gap between blocks | Fetched bytes per batch byte | Control disconnects per validator | Memory |
+|---|---|---|---|---|
+| Probes | 29 s | 0.28 | 18 to 29 | +10 to 57% |
+| Plus the rate limit, and no early fetch from an owner that is still delivering | 5.9 s | 0.26 | 2 to 6 | Flat |
+| Plus a pause while a probe is overdue, a cut scaled by the round trip, and later fetches while congested | 1.6 s | 0.08 | 0 to 1 | Flat |
+
+The second row's gap came at the start of the flood: the lane's rate in its first second is the window's, not the link's,
+and cutting it by a quarter per round trip took several round trips of over two seconds each.
+
+The limit has a cost on fast links. When 150 machines run out of CPU time, probes are late too, and some lanes throttle.
+
+## Readiness
+
+The first record also showed a validator that reported itself ready 31 durable blocks behind its peers. Readiness compared
 the network's height with the *sequenced* height, which can be 32 ahead of the durable one. It now checks both.

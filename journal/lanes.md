@@ -33,7 +33,7 @@ A fixed 50 ms period for batches and reports would mean about 12,000 messages a 
 calculation. Instead a lane flushes just before the proposal, reports go promptly to the leader alone, and everyone
 else gets them every 2Δ and with the notarize vote. Measured at 150 validators: 340 batches and 750 reports received a second.
 
-The lead time is learned from whether the last batch made the cut. Measuring the time to a quorum of reports was
+The lead time was at first learned (`flush-timing.md` has what replaced it) from whether the last batch made the cut. Measuring the time to a quorum of reports was
 rejected, because the lazy broadcast is part of that time.
 
 | Rule | Busiest lane at 20,000/s |
@@ -55,8 +55,18 @@ messages per batch. Measured on one core for a 510 KB batch at n = 150: 0.9 ms t
 A lane is erasure-coded once direct broadcast would take a quarter of a 1 Gbit/s link, which is about 1,200
 transfers/s at n = 150, and a single batch once its copies would occupy the link for 16 ms. At the base load that
 put 57% of the bytes on the coded path. In the same run, lanes on the direct path had a mean lead of 124 ms and the
-coded lane 164 ms. Those 40 ms are the price, and the reason small lanes stay direct. The threshold itself comes from
-the link budget and was not swept.
+coded lane 164 ms. Those 40 ms are the price, and the reason small lanes stay direct. 
+
+The threshold was swept later, on 150 machines at 20,000/s, with one run of 9 s each and different seeds:
+
+| Both limits | p50 | p99 | Cores per validator | Messages received per second | Coded MB/s received |
+|---|---|---|---|---|---|
+| A quarter: 512 KiB a batch, 7.5 MiB/s | 837 | 1,324 | 0.31 | 4,327 | 5.8 |
+| **2 MiB, 30 MiB/s** | 827 | 1,346 | 0.27 | 2,564 | 4.1 |
+| Four times: 8 MiB, 120 MiB/s | 824 | 1,373 | 0.23 | 2,159 | 2.4 |
+
+Coding costs CPU time and large direct bursts cost tail latency. The middle is the only row that meets both targets with
+room, and the last would let one lane fill its link. Under heavy load CPU time matters more, so the batch limit triples.
 
 ## Limits that do not punish honest lanes
 

@@ -88,6 +88,27 @@ every late block. Lengthening only a repeated period gives the same figure.
 My first version of that attack measured 2,355, and I nearly reported it. The validator inside each hostile
 member had halved its own interval, so half of the hostile proposals were early.
 
+## A shorter interval under attack
+
+On 150 machines, three runs of 55 s under `censor-stall` gave p99 3,533, 3,076 and 1,755. Part of that was the flush lead
+(`flush-timing.md`), and part the length of the runs: 1% of 55 s is half a second, so p99 was the longest stall.
+
+A stall delays the transfers that were already waiting. With a shorter interval fewer are, but hostile leaders get
+more turns. By calculation the net gain is about 220 ms. Simulated at 31 validators, 8,400 views per cell, p99:
+
+| Interval from the third late block | `censor-stall` | `split-vote-silent` |
+|---|---|---|
+| 1,000 ms | 2,154 | 2,174 |
+| **500 ms** | 1,933 | 2,011 |
+| 333 ms | 1,813 | 1,902 |
+| 250 ms | 1,894 | 1,947 |
+
+333 ms would gain another 110 ms for three times the consensus work, on a network that may be late because it is short of
+CPU time. `attackers.md` has the attacks that adapted to this rule, and the further rules that they led to.
+
+Rejected on paper: nullifying at 2Δ when no proposal has come, because a leader that shows its block to 52 validators
+still costs 3Δ; and suspending leaders that failed, because a partition before stabilization would get honest ones skipped after it.
+
 ## What remains
 
 Silent leaders cost as much as `censor-intermittent`, with a heavier tail. Each costs about 340 ms in an ordinary view. A hostile rank of a

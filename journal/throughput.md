@@ -44,15 +44,47 @@ At 140,000/s and above the machines have no idle time. `top` on one of them, in 
 So the validator gets about 1.9 of the four cores, and needs about 1.0 per 100,000 transfers/s until it saturates. On
 hardware where the network costs no user-space CPU, 200,000/s should fit. That was not measured at this size.
 
-Not tried: smaller reports; choosing the erasure rate by the number of live validators, which would cut the 1.5 toward 1.1;
-and moving fragment checks off the state machine's thread.
+## Dividing the work
+
+Subset verification had failed for a reason that I missed at the time, and that I found by reading and did not measure:
+a validator reports a batch only after its parent. With a random subset per batch, most first verifiers were still
+waiting for the parent's reports, the waits added up along the lane, and everyone timed out and verified. Now one half
+of the validators takes 16 consecutive batches of a lane.
+
+The network cost more than the signatures, so the echoes are divided too. An owner could instead choose a threshold
+above the quorum, but withheld echoes would then need a new encoding and a back-off. Spare validators that hold back
+their echo need neither.
+
+160,000/s, single runs of 11 s with different seeds, medians over validators:
+
+| Divided | Cores | Idle, of 4 cores | Fragments, MB/s | Messages/s | p50 | p99 |
+|---|---|---|---|---|---|---|
+| Nothing | 1.51 | 0.47 | 42.6 | 29,024 | 1,684 | 2,666 |
+| Signatures | 1.18 | 0.87 | 35.3 | 32,748 | 1,585 | 2,619 |
+| Echoes | 1.09 | 1.30 | 21.9 | 11,083 | 1,174 | 2,236 |
+| Both | 0.92 | 1.43 | 14.0 | 9,572 | 1,185 | 2,200 |
+
+The rows are not clean. In the first two, late blocks turned on the strict flush and multiplied the batches. In all, clients
+moved load from coded lanes to direct ones. Heavy load now triples the strict flush period and keeps the full interval.
+
+## The clients became the limit
+
+With a core idle and batches available in 350 ms, p99 at 160,000/s was still 3.3 s. A busy lane closes for a block about
+300 ms before a quiet one, and its oldest transfers reach the client's 1.8 s timeout. The client took that for
+censorship and suspended the validator: 730 suspensions in 18 s. The load then landed on lanes whose window was 1 MiB,
+where it queued, and they were suspended in turn. Two changes, measured together, brought p99 to 1.8 s with 59 suspensions in 30 s:
+
+- A validator that delivers in every block counts as overtaken only by 6Δ, not Δ.
+- A lane's window grows as soon as its batches are available, not a block later.
+
+Not tried: smaller reports, sequencing before the finalization arrives, and moving fragment checks off the state machine's thread.
 
 ## 200 ms blocks
 
 p99 was 770 ms against a target of 600, and 748 ms after the changes above and in `lanes.md`. The six delays and three share
 checks take about 320 ms here, and a transfer waits up to 200 ms for its batch, so the floor is near 520 ms for a direct lane
 and 560 ms for a coded one. The rest is misses: a batch that misses its cut waits another 200 ms, and at five blocks a second a
-miss rate of one in 40 is enough to reach p99. A longer lead trades that tail for the median.
+miss rate of one in 40 is enough to reach p99. A longer lead trades that tail for the median. `flush-timing.md` removes the misses.
 
 ## 150 processes on one machine
 
@@ -67,9 +99,3 @@ it. The same network then made one block per second with no failed view, also wi
 shares: 31 blocks in 30.9 s at 2,000 transfers/s, p99 1,509 ms, and all 101 honest validators listed exactly the 49
 (`morrow devnet --validators 150 --byzantine 49 --behavior offset-shares`, data on tmpfs). Guarded views keep their
 fixed timings, on which validators must agree.
-
-## Open: censors lengthen the flush lead
-
-Under `censor-stall` every lane's lead rose to its limit of 4Δ, because a censored batch counts as a miss. That adds
-about 270 ms to every transfer while the attack lasts. Ignoring misses after a late block would remove it, but an
-overloaded network also has late blocks and does need the longer lead. No rule for telling them apart has been tried.
