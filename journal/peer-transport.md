@@ -88,7 +88,8 @@ durability was 164 to 244 ms before and 203 to 222 ms after.
 
 - **The held finalization** saves 2.2 ms. The earlier attempt held certificates for 6 ms and concluded that they already
   shared a write. That was wrong for the finalization: the stored vote follows it by a sequencing job, which takes over
-  10 ms. It is in the core's outbox, so the simulator runs it.
+  10 ms. It is in the core's outbox, so the simulator runs it. My first rule also held a finalization after later
+  views were nullified. That one can end a peer's guard, so it now leaves at once.
 - **The longer pause** saves about 1.5 ms and 57 switches. Once a share job runs, the round's late votes can wait for it.
   The pause grows with the job's age, up to four times, so a machine whose jobs take 5 ms hardly uses it.
 - **No yield before sleeping** accounts for the other 35 switches; its time is below the noise. A crossbeam receiver
