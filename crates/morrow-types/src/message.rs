@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The version of the peer protocol.
-pub const WIRE_FORMAT_VERSION: u32 = 1;
+pub const WIRE_FORMAT_VERSION: u32 = 2;
 
 /// The two connections between a pair of validators, so that votes never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

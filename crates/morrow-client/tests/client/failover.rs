@@ -39,6 +39,14 @@ fn honest_network_needs_no_resend() {
 }
 
 #[test]
+fn busy_validator_with_a_slow_lane_keeps_its_traffic() {
+    let mut model = Model::new(150);
+    model.behaviors[0] = Behavior::SlowLane;
+    model.run_load(30, 2000, choose_unevenly(150));
+    assert_eq!(model.finish().suspension_count, 0);
+}
+
+#[test]
 fn closed_connections_fail_over_within_the_same_block() {
     let mut model = run_with_49(Behavior::Crashed);
     assert!(model.finish().resend_count <= 2000);

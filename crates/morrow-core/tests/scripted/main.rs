@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod cluster;
+mod congestion;
 mod consensus;
 mod division;
 mod hostile_peers;

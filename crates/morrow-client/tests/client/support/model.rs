@@ -17,6 +17,7 @@ const ROUND_TRIP_MS: u64 = 40;
 /// From a block's cut to its receipts.
 const COMMIT_MS: u64 = 240;
 const DELAY_MS: u64 = 4000;
+const SLOW_LANE_MS: u64 = 600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -29,6 +30,8 @@ pub enum Behavior {
     Censor,
     /// It holds each submission for 4 s, then treats it as an honest validator does.
     Delaying,
+    /// It is honest, and its lane closes for a block 600 ms before the others.
+    SlowLane,
     /// It says `busy` to each submission after 1.5 s.
     LateBusy,
     /// It drops every submission, and closes and reopens its stream every 1.5 s.
@@ -210,6 +213,9 @@ impl Model {
             }
             Behavior::FalseExpired => Answer::Expired,
             Behavior::FalseInvalid => Answer::Invalid("bad signature".to_owned()),
+            Behavior::SlowLane => {
+                return lane.push_back((self.now_ms + SLOW_LANE_MS, tag, transfer));
+            }
             Behavior::Delaying => return lane.push_back((self.now_ms + DELAY_MS, tag, transfer)),
             Behavior::Honest if lane.len() < self.lane_capacity => {
                 return lane.push_back((self.now_ms, tag, transfer));
