@@ -71,8 +71,9 @@ Dropping by age from the head was rejected: it enqueues every offered transfer o
 
 A counting allocator showed a flat 50 to 65 MiB of live heap under a flood of 4 KiB memos, while resident memory moved
 between 107 and 144 MiB. It follows the block size, about fourfold, because mimalloc keeps freed pages for 1 s.
-`MIMALLOC_PURGE_DELAY=0` gave about 95 MiB against 140, but ordered about half as much on another core, so it was rejected. The harness
-allows for larger blocks instead, and `storage-steady-state.md` settles on 100 ms.
+`MIMALLOC_PURGE_DELAY=0` gave about 95 MiB against 140, but ordered about half as much on another core, so it was rejected. For a while the
+harness allowed for larger blocks instead. A second reader found that a leak could hide behind that allowance, and it was removed
+once `storage-steady-state.md` had settled on 100 ms.
 
 ## The API's processor time
 

@@ -16,7 +16,7 @@ from .measure import MAX_MEMORY_GROWTH, MIB
 from .monitor import monitor_network
 from .network import Network
 from .processes import Processes, create_network
-from .records import Header, Report, Sample, read_json_lines
+from .records import Report, Sample
 from .run import collect_logs
 
 logger = logging.getLogger(__name__)
@@ -32,9 +32,6 @@ SATURATED_FRACTION = 0.7
 MIN_PACE_FRACTION = 0.8
 # Of a validator's median memory in the first third of the steady state.
 MAX_MEMORY_PEAK = 1.5
-# Memory follows the size of a block, which follows the CPU time that other processes leave.
-BLOCK_COPY_COUNT = 4
-TRANSFER_BYTES = 157
 # Short, so that the duplicate window is full by the end of the warm-up.
 TRANSFER_LIFETIME_MS = 30_000
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -87,11 +84,7 @@ def run_overload(records: Path, options: OverloadOptions) -> Report:
         processes.check_running()
     report, samples = Report(), read_samples(records, frozenset())
     check_rates(samples, steps, flood, report)
-    headers = list(read_json_lines(records / "headers.jsonl"))
-    block_growth_bytes = measure_block_growth(headers, flood) * (
-        TRANSFER_BYTES + options.memo_bytes
-    )
-    check_memory(samples, flood, BLOCK_COPY_COUNT * block_growth_bytes / MIB, report)
+    check_memory(samples, flood, report)
     return report
 
 
@@ -160,17 +153,7 @@ def check_rates(
     }
 
 
-def measure_block_growth(headers: list[Header], flood: Flood) -> float:
-    """Returns by how many transfers the mean block grew from the first third to the last."""
-    times = (1000 * flood.start, 1000 * flood.end)
-    counts = [h["transfer_count"] for h in headers if times[0] <= h["timestamp_ms"] <= times[1]]
-    third = len(counts) // 3
-    return max(0, mean(counts[-third:]) - mean(counts[:third])) if third else 0
-
-
-def check_memory(
-    samples: dict[int, list[Sample]], flood: Flood, allowance_mib: float, report: Report
-) -> None:
+def check_memory(samples: dict[int, list[Sample]], flood: Flood, report: Report) -> None:
     """Checks the growth of the validators' mean memory, and the peak of each."""
     firsts, lasts, peaks = [], [], []
     for index, series in samples.items():
@@ -182,10 +165,10 @@ def check_memory(
         firsts.append(median(values[:third]))
         lasts.append(median(values[-third:]))
         peaks.append(max(values))
-        if peaks[-1] > MAX_MEMORY_PEAK * firsts[-1] + allowance_mib:
+        if peaks[-1] > MAX_MEMORY_PEAK * firsts[-1]:
             detail = f"validator {index}: from {firsts[-1]:.0f} to {peaks[-1]:.0f} MiB"
             report.add_violation("memory-peak", detail)
     figures = {"first": round(mean(firsts)), "last": round(mean(lasts)), "peak": round(max(peaks))}
-    if mean(lasts) > MAX_MEMORY_GROWTH * mean(firsts) + allowance_mib:
+    if mean(lasts) > MAX_MEMORY_GROWTH * mean(firsts):
         report.add_violation("memory-growth", f"{figures} MiB")
-    report.figures["resident_mib"] = {**figures, "allowance": round(allowance_mib)}
+    report.figures["resident_mib"] = figures

@@ -24,7 +24,7 @@ def list_violations(
     ]
     report = Report()
     check_rates({0: series}, [STEP], flood, report)
-    check_memory({0: series}, flood, 0, report)
+    check_memory({0: series}, flood, report)
     return list(report.violations)
 
 
