@@ -9,10 +9,12 @@ use std::time::Duration;
 use morrow_types::ValidatorIndex;
 
 use super::{Lanes, Schedule};
-use crate::context::Context;
+use crate::context::{Context, Load};
 
 /// The longest time between flushes while a proposal is overdue, in percent of Δ.
 const OVERDUE_FLUSH_PERIOD: u32 = 300;
+/// Under heavy load a batch can take this many times as long to become available.
+const HEAVY_LOAD_LEAD_FACTOR: u32 = 3;
 /// A batch that is not available this long after its arrival, in percent of Δ, is not awaited.
 const MAX_AWAITED_AGE: u32 = 300;
 /// The leader does not wait for stragglers that hold less than this fraction of a block's bytes.
@@ -75,11 +77,17 @@ fn get_flush_time(context: &Context, schedule: &Schedule, queued_at: Duration) -
         let period_count = (queued_at - last).as_nanos().div_ceil(period.as_nanos());
         return last + period * period_count as u32;
     }
-    if schedule.flush_period.is_some() {
+    let early_lead = context.get_delay(timing.early_flush_lead);
+    // A quiet lane whose earliest flush misses the proposal delays a whole interval's transfers.
+    if context.load == Load::Heavy {
+        let earliest = last.saturating_sub(early_lead * HEAVY_LOAD_LEAD_FACTOR);
+        if earliest >= queued_at {
+            return earliest;
+        }
+    } else if schedule.flush_period.is_some() {
         return last - period * ((last - queued_at).as_nanos() / period.as_nanos()) as u32;
     }
     // Most of an interval's transfers go earlier, so that the last batches are quick to verify.
-    let early_lead = context.get_delay(timing.early_flush_lead);
     Some(last.saturating_sub(early_lead))
         .filter(|early| *early >= queued_at && early_lead * 2 < context.get_block_interval())
         .unwrap_or(last)

@@ -56,6 +56,21 @@ fn heavy_load_saves_echoes_and_signature_checks() {
 }
 
 #[test]
+fn quiet_lane_flushes_earlier_under_heavy_load() {
+    let mut cluster = start_under_heavy_load();
+    cluster.run_until(|cluster| cluster.get_now().unix_ms % 1000 == 500);
+    let transfer = cluster.create_transfer();
+    cluster.submit(5, &transfer);
+    cluster.run_until(|cluster| {
+        cluster
+            .sent
+            .iter()
+            .any(|(from, _, message)| *from == 5 && matches!(message, Message::Batch(_)))
+    });
+    assert_eq!(cluster.get_now().unix_ms % 1000, 540);
+}
+
+#[test]
 fn spare_validators_take_over_from_those_that_withhold() {
     let mut cluster = start_under_heavy_load();
     // All four are in the same half of the verifiers.
