@@ -114,7 +114,8 @@ still costs 3Δ; and suspending leaders that failed, because a partition before 
 Silent leaders cost as much as `censor-intermittent`, with a heavier tail. Each costs about 340 ms in an ordinary view. A hostile rank of a
 guarded view costs 540 ms, because it gets 52 validators to endorse and wait 5Δ, and that doubles at
 ranks 3 and 6. Runs of four or more hostile leaders decide the p99, so it converges slowly: one gap
-of 8.6 s moved the p99 of 1,800 views at n = 150 to 3,107.
+of 8.6 s moved the p99 of 1,800 views at n = 150 to 3,107. With the halved interval, the same
+seeds (0 to 5) had a gap of 8.1 s and a p99 of 3,642, while 12,000 views of other seeds give 2,200.
 
 Two candidates were not built. Dropping the doubling by rank would cut that gap to about 5 s, and slow
 the recovery when real delays exceed Δ. Skipping leaders that failed before gives nothing against
