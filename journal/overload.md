@@ -75,6 +75,10 @@ between 107 and 144 MiB. It follows the block size, about fourfold, because mima
 harness allowed for larger blocks instead. A second reader found that a leak could hide behind that allowance, and it was removed
 once `storage-steady-state.md` had settled on 100 ms.
 
+Without the allowance, one run in four failed, and a purge delay of 10 ms did not help. I took it for a slow warm-up, and was
+about to lengthen the test. Runs of 300 s showed no ramp but one step of about 20 MiB, at a random time and on every validator
+at once. It came with the first erasure-coded batch: the codec builds its tables on first use. They are now built at start-up.
+
 ## The API's processor time
 
 At 65,000 submissions/s on one validator of 4 cores, the API threads take 1.7 to 2.1 µs per transfer with its receipt,
@@ -82,9 +86,10 @@ and took 1.8 to 1.9 before: about an eighth of a core. A third of the profile is
 request, and 8% is building receipts. One allocation per request in place of one per transfer made no measurable
 difference there. A refusal under a flood fell from 1.6 to 1.3 µs. One API thread in place of two gained nothing.
 
-## Unsolved: a validator that falls behind during a flood
+## A validator that falls behind during a flood
 
 With 16 validators on a contended core, one that falls behind stays behind until the flood ends. In a reproduction it got
 15 chunks for 112 requests in 25 s, while it read 140 MB of live batches and fragments. The chunks probably wait behind live
 data in its peers' queues until the request has timed out. It holds the live batches meanwhile, up to the lanes' limit.
-Dropping live data while behind is the next thing to try.
+It now drops live data beyond 32 MiB while it is behind, which bounds that memory. The stall did not recur in the runs since,
+but they were on a less loaded machine, so it is not shown to be cured.

@@ -41,6 +41,12 @@ impl Engine for SmallCodeEngine {
     }
 }
 
+/// Builds the library's 8 MiB of tables, which the first erasure-coded batch would otherwise wait for.
+pub(super) fn build_tables() {
+    DefaultEngine::new();
+    tables::get_log_walsh();
+}
+
 /// Returns the `threshold` original shards, concatenated. `None` unless `shards` holds that many
 /// distinct indexes below `shard_count`, all with one even, nonzero length.
 pub(super) fn decode_shards(

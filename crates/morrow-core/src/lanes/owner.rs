@@ -8,6 +8,7 @@ use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, HashedBatch, MAX_BATCH_BYTES, Message, Transfer, TransferList};
 
 use super::dispersal::choose_threshold;
+use super::erasure::build_tables;
 use super::flush::FlushTimer;
 use super::lane::Usage;
 use super::queue::SubmissionQueue;
@@ -53,6 +54,9 @@ pub(super) struct Owner {
 
 impl Owner {
     pub fn new(context: &Context) -> Self {
+        if context.network.validator_count >= MIN_DISPERSAL_VALIDATORS {
+            build_tables();
+        }
         Self {
             tip: BatchId {
                 lane: context.index,
