@@ -8,7 +8,7 @@ use morrow_crypto::{
     PublicKey, Signature, SignedMessage, SigningKey, hash_parts, verify_signature,
     verify_signature_batch,
 };
-use morrow_fuzz::apply_edits;
+use morrow_fuzz::{apply_edits, verify_with_oracle};
 
 const MESSAGE: &[u8] = b"\x08transfer body";
 
@@ -31,21 +31,13 @@ fn parse_item(bytes: &[u8]) -> Option<SignedMessage<'_>> {
     })
 }
 
-fn ask_oracle(key: [u8; 32], signature: [u8; 64], message: &[u8]) -> bool {
-    ed25519_consensus::VerificationKey::try_from(key)
-        .and_then(|key| key.verify(&signature.into(), message))
-        .is_ok()
-}
-
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let edited = apply_edits(
         &[&VALID.key.0[..], &VALID.signature.0, MESSAGE].concat(),
         input,
     );
     for item in [input, &edited].into_iter().filter_map(parse_item) {
-        // The all-zero signature verifies under exactly the small-order keys.
-        let has_small_order = ask_oracle(item.key.0, [0; 64], b"");
-        let expected = !has_small_order && ask_oracle(item.key.0, item.signature.0, item.message);
+        let expected = verify_with_oracle(&item);
         let mut batch = [*VALID; 9];
         batch[input.len() % 9] = item;
         assert_eq!(verify_signature(&item), expected);

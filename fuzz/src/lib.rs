@@ -92,3 +92,14 @@ pub fn create_chain() -> (chain::Chain, Vec<morrow_types::DataRecord>) {
     records.extend(chain.add_blocks(1, 19, 400_000));
     (chain, records)
 }
+
+/// Returns the ZIP-215 verdict of `ed25519-consensus`, with small-order keys refused.
+pub fn verify_with_oracle(item: &morrow_crypto::SignedMessage) -> bool {
+    let verify = |signature: [u8; 64], message: &[u8]| {
+        ed25519_consensus::VerificationKey::try_from(item.key.0)
+            .and_then(|key| key.verify(&signature.into(), message))
+            .is_ok()
+    };
+    // The all-zero signature verifies under exactly the small-order keys.
+    !verify([0; 64], b"") && verify(item.signature.0, item.message)
+}
