@@ -44,6 +44,14 @@ timestamp could then hide every late block, so it applies only to intervals of u
 The same review found that each early proposal postponed a lane's flush again, for 4.9 s in one run. A lane now flushes at
 once when a proposal precedes its planned flush.
 
+## Open: 200 ms blocks under the strict timings
+
+Two later sets of three runs gave 655, 535 and 520, and then 713, 745 and 750. In the middle run of each, a validator
+received 42 and 3,308 `Ready` messages, so the second network was under the strict timings. There `Ready` goes out at the pace
+time and the leader cannot wait, and a lead of 1.3Δ is about the median time to availability. What made its blocks late is not
+known. Two remedies are untried: a longer strict lead for short intervals, and holding `Ready` back by the leader's wait,
+which would give each stall another Δ.
+
 ## Fewer shards for small batches
 
 With three sites of 50, a quorum of 101 shards always includes the farthest site, so the coded path took three worst-case

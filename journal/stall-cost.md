@@ -120,3 +120,15 @@ seeds (0 to 5) had a gap of 8.1 s and a p99 of 3,642, while 12,000 views of othe
 Two candidates were not built. Dropping the doubling by rank would cut that gap to about 5 s, and slow
 the recovery when real delays exceed Δ. Skipping leaders that failed before gives nothing against
 members that behave until they strike.
+
+## On 150 machines again
+
+At 20,000/s, three runs of 300 s under `censor-intermittent` gave p99 1,510, 1,320 and 1,688, far below the simulator's 2,299.
+I did not trust that as the worst case, since simulated attackers have no network delay, and ran `censor-stall` too. Three
+runs of 120 s gave 6,599, 3,203 and 2,103, against 2,253 simulated.
+
+The first run had one gap of 6.0 s over four views, and six closed ranks in all. Three hostile leaders and six hostile members in a
+row would take 5.8 s, about half of it in the doubled timeouts from rank 3. That has a chance of about 1% in such a run; the
+leaders were not recorded, so it is an inference. Without the doubling it would have been about 4.3 s. The second run had no
+closed rank and no gap over 1.7 s between block timestamps, and five notarized views without a finalization certificate at the
+validator that was read. Its tail is unexplained. The shorter interval has therefore not been shown to help on real machines.

@@ -40,8 +40,8 @@ The difference depends on how long mimalloc keeps freed pages. Each column is on
 A short delay flattens the first workload and not the second, so the cause of the hourly drift is likely and not
 proven. At 100,000 transfers/s, 10 ms against 1 s gave 2.3 times the page faults and 8.5 against 7.2, then 12.7
 against 10.1 CPU seconds per validator, with 50 to 70 MiB less memory. Those two pairs ran at a load average near 200,
-and the load generator did not finish in the first. I left the default, because a fifth of the CPU at a high rate is
-a high price for a drift of 7 MiB. Not tried: a delay that follows the load, and fewer threads that allocate.
+and the load generator did not finish in the first. A fifth of the CPU at a high rate is
+a high price for a drift of 7 MiB, so the validator uses 100 ms, which flattened the first workload as well as 10 did. Its CPU cost at a high rate was not measured by itself. Not tried: a delay that follows the load, and fewer threads that allocate.
 
 ## Where the scrub starts
 

@@ -77,7 +77,13 @@ where it queued, and they were suspended in turn. Two changes, measured together
 - A validator that delivers in every block counts as overtaken only by 6Δ, not Δ.
 - A lane's window grows as soon as its batches are available, not a block later.
 
-Not tried: smaller reports, sequencing before the finalization arrives, and moving fragment checks off the state machine's thread.
+p99 still crossed 2 s in one run of three, at 160,000/s (1,790, 2,171, 1,837) and no less at 150,000/s (1,742, 1,869, 2,105).
+So it was not capacity. The worst banks were quiet ones, at 2.4 s. A quiet lane flushed only at 2Δ and 0.7Δ before the proposal,
+and under heavy load both could miss it, which delayed its whole interval. With one more flush at 4.6Δ, 160,000/s gave 1,866,
+1,810 and 1,921, and 180,000/s gave 1,964 in one run. 200,000/s gave 4,293 before and 5,390 after: the machines have about
+0.6 core idle on average, and the clients' resends take over.
+
+Not tried: running the tunnel on cores of its own, smaller reports, sequencing before the finalization arrives, and moving fragment checks off the state machine's thread.
 
 ## 200 ms blocks
 
