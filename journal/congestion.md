@@ -69,3 +69,9 @@ The limit has a cost on fast links. When 150 machines run out of CPU time, probe
 
 The first record also showed a validator that reported itself ready 31 durable blocks behind its peers. Readiness compared
 the network's height with the *sequenced* height, which can be 32 ahead of the durable one. It now checks both.
+
+## Open
+
+In the full check, with a flood of 240 s, the longest gap was 1.5 s and memory was flat, but only about 240 transfers a second
+were ordered, half of what the links carry, and 3,627 got a receipt within the client's 10 s. The client sends its oldest
+transfer first, which is the one closest to its timeout. Newest first under overload has not been tried.

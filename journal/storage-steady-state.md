@@ -49,3 +49,8 @@ The scrub began at the highest block at every start. At 8 MiB/s, a validator tha
 anything below its newest 675 GiB. Storing the cursor needs a new file or manifest field, and a write for a job
 that otherwise only reads. A random first height needs no state. Its price is that covering a history of k
 restart periods takes about k ln k of them instead of k.
+
+## The hour again
+
+With a purge delay of 100 ms, the four validators' resident memory changed by -2.8, +2.0, +0.9 and +1.1% over the hour. With 10 ms,
+on slightly older code, it changed by +4.0, +0.2, +0.3 and +4.7%. So 100 ms is short enough.
