@@ -109,3 +109,11 @@ expected the same behavior as under a CPU limit. Every earlier overload had run 
   release its port, so one validator never started. Collection waited for it, and the copy of the samples failed
   afterwards. Only validator logs survived. Check that every validator is up before the load starts, and that a
   copy succeeded before releasing the machines.
+
+## The repeated check
+
+On the final code every phase passed: 13 validators with attackers and faults, the wiped validator, both overloads, the
+one-machine cases and 150 validators. One figure got worse. Nine of 150 validators, wiped at once on 2 cores among 40 attackers,
+fetched 53,000 to 67,000 transfers a second, about 3 times the load, where the first check had 4 to 6 times. Their catch-up now ran
+into the partition that followed, so the two figures are not comparable, but neither is near 10. The cause was not isolated. Between
+the runs, parallel history downloads went from 6 to 12, and answers became subject to probes (`congestion.md`).
