@@ -3,7 +3,9 @@
 mod api;
 mod api_limits;
 mod bad_input;
+mod client_connections;
 mod client_support;
+mod clocks;
 mod commands;
 #[cfg(target_os = "linux")]
 mod disk_shim;
@@ -12,6 +14,10 @@ mod durability;
 mod faults;
 mod largest_block;
 mod load;
+mod payments;
+mod peer_connections;
+mod privacy;
+mod signals;
 mod signatures;
 mod submit;
 mod support;

@@ -1,0 +1,1 @@
+//! Clients replace dead connections.

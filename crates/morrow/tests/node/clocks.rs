@@ -1,0 +1,1 @@
+//! Validators whose wall clocks are wrong.

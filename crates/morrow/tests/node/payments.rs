@@ -1,0 +1,1 @@
+//! A reference is paid once.

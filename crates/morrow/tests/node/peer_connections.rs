@@ -1,0 +1,1 @@
+//! Validators replace dead peer connections.

@@ -1,0 +1,1 @@
+//! What other local users and expired certificates can reach.

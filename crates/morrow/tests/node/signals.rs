@@ -1,0 +1,1 @@
+//! Health signals are true only while the validator does its job.
