@@ -9,6 +9,8 @@ mod commands;
 mod logging;
 mod network;
 mod output;
+#[allow(dead_code)]
+mod output_file;
 
 use std::process::ExitCode;
 

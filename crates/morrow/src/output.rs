@@ -1,5 +1,6 @@
 //! Results on standard output, errors on standard error, and exit codes.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -26,9 +27,30 @@ impl fmt::Display for OutputClosed {
     }
 }
 
-/// Prints one line. Unlike `println!`, it does not panic on a closed pipe.
+/// Replaces each character that a terminal would interpret, unless it is in `allowed`, with its
+/// `\uXXXX` escape. That is also the character's escape in a JSON string, so JSON keeps its value.
+pub fn escape_controls<'a>(text: &'a str, allowed: &[char]) -> Cow<'a, str> {
+    let needs_escape = |character: char| {
+        // The ranges hold the line and paragraph separators and the bidirectional overrides.
+        (character.is_control()
+            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'))
+            && !allowed.contains(&character)
+    };
+    if !text.contains(needs_escape) {
+        return text.into();
+    }
+    let escape = |character: char| match needs_escape(character) {
+        true => format!("\\u{:04x}", u32::from(character)),
+        false => character.to_string(),
+    };
+    text.chars().map(escape).collect()
+}
+
+/// Prints text and a line end, with control characters escaped. Unlike `println!`, it does not
+/// panic on a closed pipe.
 pub fn print_line(line: impl fmt::Display) -> anyhow::Result<()> {
-    writeln!(io::stdout().lock(), "{line}").map_err(convert_write_error)
+    // One write, so that a reader that exits after the first line cannot fail the later ones.
+    write_output(escape_controls(&format!("{line}\n"), &['\n', '\t']).as_bytes())
 }
 
 /// Writes `bytes` to standard output as they are.
@@ -51,8 +73,10 @@ pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {
 /// Prints `error` with its causes and returns the exit code.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if !error.is::<OutputClosed>() {
+        // A message can quote its input, so no line of it may pass for a line of a result.
+        let message = escape_controls(&format!("{error:#}"), &['\n']).replace('\n', "\nerror: ");
         // No other channel remains if standard error is closed too.
-        let _ = writeln!(io::stderr(), "error: {error:#}");
+        let _ = writeln!(io::stderr(), "error: {message}");
     }
     ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
 }
