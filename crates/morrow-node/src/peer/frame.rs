@@ -1,10 +1,11 @@
-//! Frames: a little-endian `u32` length, then one Borsh message.
+//! Frames: a little-endian `u32` length, then one Borsh message. An empty frame is a heartbeat.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use morrow_types::Message;
 
 pub const HEADER_BYTES: usize = 4;
+pub static HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
 
 /// A length prefix above the channel's limit. The rest of the stream cannot be framed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

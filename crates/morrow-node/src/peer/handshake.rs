@@ -59,18 +59,28 @@ impl Handshaker {
         })
     }
 
-    /// Completes the dialer's side. Fails unless the other end is validator `peer`.
-    pub async fn connect(
+    /// Completes the dialer's side of TLS. Fails unless the other end is validator `peer`, which
+    /// does not use the stream before [`Self::open_channel`].
+    pub async fn authenticate_peer(
         &self,
         socket: TcpStream,
         peer: ValidatorIndex,
-        channel: Channel,
-    ) -> Result<Connection> {
+    ) -> Result<TlsStream<TcpStream>> {
         let name = socket.peer_addr()?.ip().into();
         let result = self.connector.connect(name, socket).await;
-        let mut stream = result.map_err(describe_tls_error)?.into();
+        let stream = result.map_err(describe_tls_error)?.into();
         let actual = self.identify_peer(&stream)?;
         ensure!(actual == peer, "the address belongs to validator {actual}");
+        Ok(stream)
+    }
+
+    /// Completes the dialer's side, on a stream from [`Self::authenticate_peer`].
+    pub async fn open_channel(
+        &self,
+        mut stream: TlsStream<TcpStream>,
+        peer: ValidatorIndex,
+        channel: Channel,
+    ) -> Result<Connection> {
         self.write_hello(&mut stream, channel).await?;
         let hello = read_hello(&mut stream).await?;
         self.check_hello(&hello)?;

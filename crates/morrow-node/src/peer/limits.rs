@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use morrow_types::{Channel, Network};
 
+use super::liveness::LivenessLimits;
 use crate::MIB;
 
 /// A turn stops reading once it has read this much from all peers.
@@ -28,6 +29,7 @@ pub struct MeshLimits {
     pub cost_per_second: usize,
     /// The time between polls while messages arrive, so that one wake-up handles several.
     pub pause: Option<Duration>,
+    pub liveness: LivenessLimits,
 }
 
 impl MeshLimits {
@@ -36,18 +38,21 @@ impl MeshLimits {
         let delay_bound = Duration::from_millis(network.parameters.delay_bound_ms);
         let pause = (PAUSE_PER_VALIDATOR * count as u32).min(delay_bound / PAUSES_PER_DELAY_BOUND);
         let pause = (pause >= MIN_PAUSE).then_some(pause);
+        let liveness = LivenessLimits::new(channel, delay_bound);
         match channel {
             Channel::Control => Self {
                 read_bytes: 8 * 1024,
                 queue_bytes: MIB,
                 cost_per_second: (128 * MIB / count).min(8 * MIB),
                 pause,
+                liveness,
             },
             Channel::Bulk => Self {
                 read_bytes: 128 * 1024,
                 queue_bytes: (256 * MIB / count).clamp(4 * MIB, 32 * MIB),
                 cost_per_second: (4096 * MIB / count).max(128 * MIB),
                 pause,
+                liveness,
             },
         }
     }

@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 use morrow_types::Channel;
 use socket2::SockRef;
 use tokio_rustls::TlsStream;
 
-use super::frame::{FrameDecoder, FrameTooLong};
+use super::frame::{FrameDecoder, FrameTooLong, HEARTBEAT_FRAME};
+use super::liveness::{LinkState, Liveness, LivenessLimits};
 use super::registry::Registration;
 
 /// The limit on ciphertext that awaits the socket, and therefore on one write.
@@ -27,6 +29,8 @@ pub enum LinkError {
     Frame(#[from] FrameTooLong),
     #[error("the peer closed the connection")]
     Closed,
+    #[error("the peer sent nothing within the timeout")]
+    TimedOut,
 }
 
 pub struct Link {
@@ -39,6 +43,7 @@ pub struct Link {
     decoder: FrameDecoder,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
+    liveness: Liveness,
     _registration: Registration,
 }
 
@@ -67,23 +72,75 @@ impl Link {
             decoder: FrameDecoder::new(channel.get_max_message_bytes()),
             queue: VecDeque::new(),
             queued_bytes: 0,
+            liveness: Liveness::new(Instant::now()),
             _registration: registration,
         })
     }
 
     /// Queues `frame` unless the queue would exceed `limit` bytes.
-    pub fn try_enqueue(&mut self, frame: &Bytes, limit: usize) -> bool {
+    pub fn try_enqueue(&mut self, now: Instant, frame: &Bytes, limit: usize) -> bool {
         let has_space = self.queued_bytes + frame.len() <= limit;
         if has_space {
-            self.queued_bytes += frame.len();
-            self.queue.push_back(frame.clone());
+            self.enqueue_frame(frame);
+            self.liveness.record_send(now, true);
         }
         has_space
     }
 
-    /// Reads the socket once into `buffer` and delivers each complete frame. Returns the number
+    /// Queues a heartbeat if one is due, and returns whether it did. Fails if the link is dead.
+    /// `has_unread_input` keeps this end's own delay in reading from counting against the peer.
+    pub fn check_liveness(
+        &mut self,
+        now: Instant,
+        limits: LivenessLimits,
+        has_unread_input: bool,
+    ) -> Result<bool, LinkError> {
+        // Frames that are still queued will reach a live peer, and so act as the heartbeat.
+        if !self.queue.is_empty() || self.is_write_blocked {
+            self.liveness.record_send(now, true);
+        }
+        match self.liveness.get_state(now, limits) {
+            LinkState::Dead if !has_unread_input => Err(LinkError::TimedOut),
+            LinkState::Alive | LinkState::Dead => Ok(false),
+            LinkState::HeartbeatDue => {
+                self.enqueue_frame(&HEARTBEAT_FRAME);
+                self.liveness.record_send(now, false);
+                Ok(true)
+            }
+        }
+    }
+
+    /// Reads the socket once into `buffer` and delivers each complete message. Returns the number
     /// of bytes read. Fewer than `buffer.len()` means that the socket is drained (epoll(7)).
-    pub fn read_frames(
+    pub fn read_messages(
+        &mut self,
+        now: Instant,
+        buffer: &mut [u8],
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> Result<usize, LinkError> {
+        let (mut has_heartbeat, mut has_message) = (false, false);
+        let byte_count = self.read_frames(buffer, &mut |payload| {
+            if payload.is_empty() {
+                has_heartbeat = true;
+            } else {
+                has_message = true;
+                deliver(payload);
+            }
+        })?;
+        if byte_count > 0 || has_message {
+            // Bytes that complete no frame are part of a message on a slow link.
+            self.liveness
+                .record_read(now, has_message || !has_heartbeat);
+        }
+        Ok(byte_count)
+    }
+
+    fn enqueue_frame(&mut self, frame: &Bytes) {
+        self.queued_bytes += frame.len();
+        self.queue.push_back(frame.clone());
+    }
+
+    fn read_frames(
         &mut self,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(&[u8]),

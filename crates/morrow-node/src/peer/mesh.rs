@@ -17,6 +17,7 @@ use super::frame::{HEADER_BYTES, encode_frame};
 use super::handle::{Destination, MeshHandle};
 use super::limits::{MAX_PAUSE_FACTOR, MAX_TURN_BYTES, MESSAGE_COST, MeshLimits};
 use super::link::{Link, LinkError};
+use super::liveness::CHECK_INTERVAL;
 use super::wakeup::Wakeup;
 use crate::metrics::TrafficMetrics;
 use crate::rate::RateLimiter;
@@ -71,6 +72,7 @@ pub struct Mesh {
     read_buffer: Vec<u8>,
     /// When this turn read from a peer, which starts the pause.
     read_at: Option<Instant>,
+    next_liveness_check_at: Instant,
     metrics: TrafficMetrics,
 }
 
@@ -106,6 +108,7 @@ impl Mesh {
             logged_peers: ValidatorSet::default(),
             read_buffer: vec![0; limits.read_bytes],
             read_at: None,
+            next_liveness_check_at: Instant::now(),
             limits,
             metrics,
         };
@@ -116,7 +119,8 @@ impl Mesh {
         self.wakeup.clone()
     }
 
-    /// Blocks until a peer is ready, the [`Wakeup`] is notified or `timeout` has passed.
+    /// Blocks until a peer is ready, the [`Wakeup`] is notified or `timeout` has passed. It returns
+    /// earlier to check the links, and [`Self::flush`] must follow to send their heartbeats.
     ///
     /// After a turn that read, it first pauses. `busy_time` is for how long the caller has waited
     /// for an urgent notification. Input is of little use before that, so the pause grows with it.
@@ -130,12 +134,16 @@ impl Mesh {
             }
         }
         let timeout = deadline.saturating_duration_since(Instant::now());
-        match self.poll.poll(&mut self.events, Some(timeout)) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            result => result?,
-        }
+        let is_polled = match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => false,
+            result => result.map(|()| true)?,
+        };
         self.wakeup.reset();
         self.record_events();
+        // The poll has reported all input up to `now`, even if this process was paused since.
+        if is_polled && now >= self.next_liveness_check_at {
+            self.check_liveness(now);
+        }
         while let Ok((peer, link)) = self.new_links.try_recv() {
             self.attach(peer.as_usize(), link);
         }
@@ -166,7 +174,7 @@ impl Mesh {
 
     /// Encodes `message` once and queues it. A peer that is disconnected or slow misses it.
     pub fn send(&mut self, destination: Destination, message: &Message) {
-        let frame = encode_frame(message);
+        let (frame, now) = (encode_frame(message), Instant::now());
         let (peers, destination_count) = match destination {
             Destination::Peer(peer) => (peer.as_usize()..peer.as_usize() + 1, 1),
             Destination::All => (0..self.links.len(), self.links.len() - 1),
@@ -174,7 +182,7 @@ impl Mesh {
         let mut queued_count = 0;
         for peer in peers {
             if let Some(Some(link)) = self.links.get_mut(peer)
-                && link.try_enqueue(&frame, self.limits.queue_bytes)
+                && link.try_enqueue(now, &frame, self.limits.queue_bytes)
             {
                 self.writable.push(peer);
                 queued_count += 1;
@@ -208,14 +216,33 @@ impl Mesh {
         }
     }
 
-    /// Shortens `timeout` to the time at which unfinished reads and writes can continue.
+    /// Shortens `timeout` to the time at which unfinished reads and writes can continue, or
+    /// the links must be checked.
     fn limit_timeout(&self, now: Instant, timeout: Duration) -> Duration {
         if !self.writable.order.is_empty() {
             return Duration::ZERO;
         }
         let peers = self.readable.order.iter();
         let delays = peers.map(|peer| self.limiters[*peer].get_delay(now));
-        delays.fold(timeout, Duration::min)
+        let check_delay = self.next_liveness_check_at.saturating_duration_since(now);
+        delays.fold(timeout.min(check_delay), Duration::min)
+    }
+
+    fn check_liveness(&mut self, now: Instant) {
+        self.next_liveness_check_at = now + CHECK_INTERVAL;
+        for peer in 0..self.links.len() {
+            let Some(link) = &mut self.links[peer] else {
+                continue;
+            };
+            match link.check_liveness(now, self.limits.liveness, self.readable.is_queued[peer]) {
+                Ok(true) => self.writable.push(peer),
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::info!(peer, channel = ?self.channel, "replacing a silent connection");
+                    self.close(peer, &error);
+                }
+            }
+        }
     }
 
     fn record_events(&mut self) {
@@ -261,7 +288,7 @@ impl Mesh {
         };
         let from = ValidatorIndex(peer as u16);
         let (mut message_count, mut malformed_cause) = (0, None);
-        let result = link.read_frames(&mut self.read_buffer, &mut |payload| {
+        let result = link.read_messages(now, &mut self.read_buffer, &mut |payload| {
             message_count += 1;
             match decode_message(self.channel, payload) {
                 Ok(message) => {

@@ -6,15 +6,18 @@
 
 mod bulk;
 mod connector;
+mod dialer;
 mod frame;
 mod handle;
 mod handshake;
 mod limits;
 mod link;
+mod liveness;
 mod mesh;
 #[cfg(test)]
 mod mesh_tests;
 mod registry;
+mod resolver;
 #[cfg(test)]
 mod tests;
 mod tls;

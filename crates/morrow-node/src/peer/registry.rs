@@ -83,10 +83,16 @@ impl Registry {
         })
     }
 
-    /// Returns whether both channels to `peer` are open.
+    /// Returns whether both channels to `peer` are open. A mesh closes a link that is silent.
     pub fn is_connected(&self, peer: ValidatorIndex) -> bool {
-        let state = self.peers[peer.as_usize()].borrow();
-        state.find_closed_channel().is_none()
+        self.peers[peer.as_usize()].borrow().is_connected()
+    }
+
+    /// Returns when the control connection to `peer` was opened, if both channels are open.
+    #[allow(dead_code)]
+    pub fn get_connected_at(&self, peer: ValidatorIndex) -> Option<Instant> {
+        let [control, bulk] = self.peers[peer.as_usize()].borrow().entries;
+        bulk.and(control).map(|entry| entry.created_at)
     }
 
     /// Returns whether two processes were seen with the key of `peer`.
@@ -94,16 +100,20 @@ impl Registry {
         self.peers[peer.as_usize()].borrow().has_twin
     }
 
-    /// Waits until a channel to `peer` is closed, and returns it.
-    pub async fn wait_for_closed_channel(&self, peer: ValidatorIndex) -> Channel {
+    /// Waits until a channel to `peer` is closed.
+    pub async fn wait_until_disconnected(&self, peer: ValidatorIndex) {
+        self.wait_until(peer, |state| !state.is_connected()).await;
+    }
+
+    pub async fn wait_until_open(&self, peer: ValidatorIndex, channel: Channel) {
+        let is_open = |state: &PeerState| state.entries[channel as usize].is_some();
+        self.wait_until(peer, is_open).await;
+    }
+
+    async fn wait_until(&self, peer: ValidatorIndex, condition: impl FnMut(&PeerState) -> bool) {
         let mut receiver = self.peers[peer.as_usize()].subscribe();
-        loop {
-            if let Some(channel) = receiver.borrow_and_update().find_closed_channel() {
-                return channel;
-            }
-            let change = receiver.changed().await;
-            change.expect("the registry holds the sender");
-        }
+        let result = receiver.wait_for(condition).await;
+        result.expect("the registry holds the sender");
     }
 }
 
@@ -117,9 +127,8 @@ impl Entry {
 }
 
 impl PeerState {
-    fn find_closed_channel(&self) -> Option<Channel> {
-        let mut channels = [Channel::Control, Channel::Bulk].into_iter();
-        channels.find(|channel| self.entries[*channel as usize].is_none())
+    fn is_connected(&self) -> bool {
+        self.entries.iter().all(Option::is_some)
     }
 
     /// Returns true the first time that an incarnation returns, which no restart can cause.

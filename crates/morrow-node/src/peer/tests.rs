@@ -34,6 +34,18 @@ struct Endpoint {
     disconnects: IntCounter,
 }
 
+impl Handshaker {
+    pub(super) async fn connect(
+        &self,
+        socket: TcpStream,
+        peer: ValidatorIndex,
+        channel: Channel,
+    ) -> anyhow::Result<Connection> {
+        let stream = self.authenticate_peer(socket, peer).await?;
+        self.open_channel(stream, peer, channel).await
+    }
+}
+
 impl TestNetwork {
     fn new(seed: u8) -> Self {
         let (genesis, keys) =

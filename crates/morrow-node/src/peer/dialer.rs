@@ -1,0 +1,176 @@
+//! Reaches one peer through whichever of its addresses works.
+//!
+//! Attempts overlap, as in RFC 8305, but the race ends only once TLS has authenticated the peer. An
+//! address that drops packets, accepts and stays silent, or leads elsewhere thus delays no other.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use morrow_types::ValidatorIndex;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_rustls::TlsStream;
+
+use super::Handshaker;
+use super::liveness::scale_timeout;
+use super::resolver::Resolver;
+use crate::listener::HANDSHAKE_TIMEOUT;
+
+pub const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// Bounds the time from the end of a partition to the first packet. The kernel's own SYN
+/// retransmissions are a second or more apart.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
+/// An address that has accepted TCP gets no second attempt for this long, so that an overloaded
+/// peer is not given more handshakes.
+const HANDSHAKE_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// Peers that start together refuse the first attempts.
+const WARNING_DELAY: Duration = Duration::from_millis(1_500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub struct Dialer<'a> {
+    handshaker: &'a Handshaker,
+    peer: ValidatorIndex,
+    delay_bound: Duration,
+    resolver: Resolver,
+    /// The address of the latest success, which is tried first.
+    preferred_address: Option<SocketAddr>,
+    /// Counts attempts, to take the addresses in turn.
+    next_index: usize,
+    /// `None` while nothing has failed since the latest connection.
+    next_warning_at: Option<Instant>,
+}
+
+struct Attempt<'a> {
+    address: SocketAddr,
+    started_at: Instant,
+    is_accepted: Arc<AtomicBool>,
+    result: BoxFuture<'a, Result<TlsStream<TcpStream>>>,
+}
+
+impl<'a> Dialer<'a> {
+    pub fn new(
+        handshaker: &'a Handshaker,
+        peer: ValidatorIndex,
+        address: &str,
+        delay_bound: Duration,
+    ) -> Self {
+        Self {
+            handshaker,
+            peer,
+            delay_bound,
+            resolver: Resolver::new(address),
+            preferred_address: None,
+            next_index: 0,
+            next_warning_at: None,
+        }
+    }
+
+    /// Tries until TLS has authenticated the peer. Cancelling it closes every attempt.
+    pub async fn open_stream(&mut self) -> TlsStream<TcpStream> {
+        let (mut attempts, mut next_attempt_at) = (Vec::new(), Instant::now());
+        loop {
+            let had_address = !self.resolver.get_addresses().is_empty();
+            tokio::select! {
+                biased;
+                (address, result) = finish_attempt(&mut attempts) => match result {
+                    Ok(stream) => {
+                        self.preferred_address = Some(address);
+                        return stream;
+                    }
+                    Err(error) => self.record_failure(&error.context(address)),
+                },
+                result = self.resolver.finish_lookup() => match result {
+                    Ok(()) if had_address => {}
+                    Ok(()) => next_attempt_at = Instant::now(),
+                    Err(error) => self.record_failure(&error),
+                },
+                () = sleep_until(next_attempt_at) => {
+                    self.resolver.start_lookup();
+                    self.start_attempt(&mut attempts);
+                    next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
+                }
+            }
+        }
+    }
+
+    /// Logs `error` if failures have lasted, and lets the next attempt use another address.
+    pub fn record_failure(&mut self, error: &anyhow::Error) {
+        self.preferred_address = None;
+        let now = Instant::now();
+        if now >= *self.next_warning_at.get_or_insert(now + WARNING_DELAY) {
+            let (address, error) = (self.resolver.get_name(), format!("{error:#}"));
+            tracing::warn!(peer = %self.peer, address, error, "cannot connect to peer");
+            self.next_warning_at = Some(now + WARNING_INTERVAL);
+        }
+    }
+
+    pub fn clear_failures(&mut self) {
+        self.next_warning_at = None;
+    }
+
+    fn select_address(&mut self, attempts: &[Attempt<'_>]) -> Option<SocketAddr> {
+        let addresses = self.resolver.get_addresses();
+        let is_in_handshake = |address: &SocketAddr| {
+            attempts.iter().any(|attempt| {
+                attempt.address == *address
+                    && attempt.is_accepted.load(Ordering::Relaxed)
+                    && attempt.started_at.elapsed() < HANDSHAKE_ATTEMPT_INTERVAL
+            })
+        };
+        let preferred = (self.preferred_address.take()).filter(|it| addresses.contains(it));
+        let rotation = (0..addresses.len()).map(|_| {
+            self.next_index += 1;
+            addresses[(self.next_index - 1) % addresses.len()]
+        });
+        (preferred.into_iter().chain(rotation)).find(|address| !is_in_handshake(address))
+    }
+
+    fn start_attempt(&mut self, attempts: &mut Vec<Attempt<'a>>) {
+        let Some(address) = self.select_address(attempts) else {
+            return;
+        };
+        // The oldest attempt keeps its whole timeout, so that a slow path still connects.
+        if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
+            attempts.remove(1);
+        }
+        let (handshaker, peer, delay_bound) = (self.handshaker, self.peer, self.delay_bound);
+        let is_accepted = Arc::new(AtomicBool::new(false));
+        attempts.push(Attempt {
+            address,
+            started_at: Instant::now(),
+            is_accepted: is_accepted.clone(),
+            result: Box::pin(async move {
+                let limit = scale_timeout(CONNECT_TIMEOUT, delay_bound);
+                let socket = (timeout(limit, TcpStream::connect(address)).await.ok())
+                    .with_context(|| format!("no answer within {limit:?}"))??;
+                socket.set_nodelay(true)?;
+                is_accepted.store(true, Ordering::Relaxed);
+                let limit = scale_timeout(HANDSHAKE_TIMEOUT, delay_bound);
+                let result = timeout(limit, handshaker.authenticate_peer(socket, peer)).await;
+                result.context("the handshake timed out")?
+            }),
+        });
+    }
+}
+
+/// Waits until one of `attempts` ends, and removes it without changing the order of the others.
+async fn finish_attempt(
+    attempts: &mut Vec<Attempt<'_>>,
+) -> (SocketAddr, Result<TlsStream<TcpStream>>) {
+    std::future::poll_fn(|context| {
+        for index in 0..attempts.len() {
+            if let Poll::Ready(result) = attempts[index].result.poll_unpin(context) {
+                return Poll::Ready((attempts.remove(index).address, result));
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
