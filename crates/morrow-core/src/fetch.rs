@@ -16,12 +16,11 @@ const MIN_ANSWER_BYTES: usize = 4 << 10;
 /// How many random peers compete for each request.
 const SAMPLE_SIZE: usize = 3;
 
-/// Picks `count` of `holders`, or of all peers. Each is the most responsive of a random sample,
-/// which avoids silent peers without sending every request to the same one.
-pub(crate) fn choose_peers(
-    context: &mut Context,
+/// Returns those of `holders`, or of all peers, that were heard recently and are not penalized for
+/// a false block. If there is none, it returns all of them.
+pub(crate) fn list_reachable_peers(
+    context: &Context,
     holders: Option<ValidatorSet>,
-    count: usize,
 ) -> Vec<ValidatorIndex> {
     let mut candidates: Vec<ValidatorIndex> = context
         .network
@@ -30,12 +29,24 @@ pub(crate) fn choose_peers(
         .collect();
     // A false answer can be the quickest, so the response time does not keep its sender out.
     let is_preferred = |peer: &ValidatorIndex| {
-        !context.is_inactive(*peer)
+        context.peers.get_silence(*peer, context.now).is_some()
+            && !context.is_inactive(*peer)
             && !(context.peers).is_penalized(*peer, Offense::InvalidBlock, context.now)
     };
     if candidates.iter().any(is_preferred) {
         candidates.retain(is_preferred);
     }
+    candidates
+}
+
+/// Picks `count` of `holders`, or of all peers. Each is the most responsive of a random sample,
+/// which avoids silent peers without sending every request to the same one.
+pub(crate) fn choose_peers(
+    context: &mut Context,
+    holders: Option<ValidatorSet>,
+    count: usize,
+) -> Vec<ValidatorIndex> {
+    let mut candidates = list_reachable_peers(context, holders);
     let mut chosen = Vec::new();
     while chosen.len() < count && !candidates.is_empty() {
         let sample: [usize; SAMPLE_SIZE] =

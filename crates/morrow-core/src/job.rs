@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::{ShareJob, ShareOutcome, ShareWork, Verifier};
+use morrow_crypto::{ShareJob, ShareOutcome, ShareWork, SignedShares, Verifier};
 use morrow_types::{
     Batch, BlockBody, Certificate, CertifiedHeader, Evidence, EvidenceError, Height, LogHeader,
-    Network, Subject, TransferList, ValidatorIndex, Vote,
+    Network, RunId, Subject, TransferList, ValidatorIndex, Vote,
 };
 
 use crate::chain::{SequenceOutcome, SequenceTask};
+use crate::health::create_twin_statement;
 use crate::lanes::{
     AdmissionOutcome, AdmissionTask, AssemblyKey, BatchOutcome, BatchTask, DecodeTask,
 };
@@ -49,6 +50,8 @@ pub(crate) enum Task {
         signer: ValidatorIndex,
         vote: Vote,
     },
+    /// A signature of this validator's key which says that this run is not the signer's.
+    TwinProof(ValidatorIndex, RunId, Arc<SignedShares>),
     Admission(AdmissionTask),
     Batches(BatchTask),
     Decode(DecodeTask),
@@ -68,6 +71,9 @@ pub(crate) enum Outcome {
     OwnVote {
         reporter: ValidatorIndex,
         subject: Subject,
+        is_valid: bool,
+    },
+    TwinProof {
         is_valid: bool,
     },
     Admission(AdmissionOutcome),
@@ -97,9 +103,11 @@ impl Job {
         match &self.0.1 {
             Task::Shares(_, job) if job.is_late() => Priority::Block,
             Task::Shares(..) | Task::Certificate(..) => Priority::Consensus,
-            Task::Evidence(_) | Task::OwnVote { .. } | Task::Decode(_) | Task::Sequence(_) => {
-                Priority::Block
-            }
+            Task::Evidence(_)
+            | Task::OwnVote { .. }
+            | Task::TwinProof(..)
+            | Task::Decode(_)
+            | Task::Sequence(_) => Priority::Block,
             Task::Admission(_) | Task::Batches(_) | Task::BlockHeader(_) | Task::BlockBody(..) => {
                 Priority::Bulk
             }
@@ -143,6 +151,12 @@ impl Job {
                     subject: vote.subject,
                     is_valid,
                 }
+            }
+            Task::TwinProof(signer, run_id, shares) => {
+                work.shares.single_identities = 1;
+                let statement = create_twin_statement(&network, signer, run_id);
+                let is_valid = verifier.verify_identity(signer.0, &statement, &shares);
+                Outcome::TwinProof { is_valid }
             }
             Task::Admission(task) => Outcome::Admission(task.run(&network, verifier, &mut work)),
             Task::Batches(task) => Outcome::Batches(task.run(&network, verifier, &mut work)),

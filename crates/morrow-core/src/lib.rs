@@ -16,6 +16,7 @@ mod consensus;
 mod context;
 mod election;
 mod fetch;
+mod health;
 mod job;
 mod lanes;
 mod machine;

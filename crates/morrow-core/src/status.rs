@@ -33,6 +33,10 @@ pub struct PeerStatus {
     pub has_voted: bool,
     /// Whether its stored vote is held for the lowest block that is sequenced and not durable.
     pub has_stored: bool,
+    /// Whether it is active and its latest claim, which is unproven, says voting and whole.
+    pub is_healthy: bool,
+    /// Time since that claim arrived. A claim older than the connection may be from an earlier run.
+    pub claim_age_ms: Option<u64>,
     /// Its offenses.
     pub offenses: Vec<Offense>,
     /// The highest index of its lane that is in a sequenced block.
@@ -64,10 +68,21 @@ pub struct Status {
     pub durable_age_ms: Option<u64>,
     /// The highest height for which a durability certificate was verified.
     pub network_height: Height,
-    /// Whether the validator is at the end of the log with a complete duplicate window.
+    /// Whether a quorum has answered a recent query. If not, `network_height` may be far too low.
+    pub is_network_height_known: bool,
+    /// Whether the validator has synced the heights in those answers, is at the end of the log, and
+    /// has a complete duplicate window.
     pub is_caught_up: bool,
-    /// The number of older blocks that remain to be fetched or repaired.
+    /// Whether the validator is caught up and every retained block is synced on its disk.
+    pub is_whole: bool,
+    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_whole`.
     pub missing_block_count: u64,
+    /// The number of missing blocks that no reachable peer supplies.
+    pub unavailable_block_count: u64,
+    /// The number of absent blocks that every peer has pruned. They do not count as missing.
+    pub pruned_block_count: u64,
+    /// The number of other validators with [`PeerStatus::is_healthy`].
+    pub healthy_peer_count: usize,
     /// Whether the validator votes.
     pub voting: VotingState,
     /// Whether another process is known to use this validator's key.
@@ -80,4 +95,19 @@ pub struct Status {
     pub offenders: Vec<ValidatorIndex>,
     /// Every validator, by index.
     pub peers: Vec<PeerStatus>,
+}
+
+impl Status {
+    /// Returns whether `quorum` voting and whole validators remain if any one validator stops.
+    pub fn is_safe_to_stop(&self, quorum: usize) -> bool {
+        self.is_whole && self.voting == VotingState::Voting && self.healthy_peer_count >= quorum
+    }
+
+    /// Returns whether no reachable peer can supply a block that storage lacks, so that a client
+    /// gains nothing by waiting for one.
+    pub fn has_all_available_blocks(&self) -> bool {
+        let absent_count = self.unavailable_block_count + self.pruned_block_count;
+        // Without an absent block, a gap is damage that this snapshot does not show yet.
+        absent_count > 0 && self.missing_block_count == self.unavailable_block_count
+    }
 }

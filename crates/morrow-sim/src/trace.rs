@@ -268,7 +268,13 @@ pub(crate) fn describe_message(message: &Message) -> String {
         Message::BlockUnavailable(height) => format!("height={height}"),
         Message::RestartAnswer(answer) => format!("is_recovering={}", answer.is_recovering),
         Message::Probe(time) | Message::ProbeEcho(time) => format!("sent_at_us={time}"),
-        Message::RestartQuery { .. } => String::new(),
+        Message::HealthQuery { claim, .. } | Message::HealthAnswer { claim, .. } => format!(
+            "network_height={} is_whole={}",
+            claim.network_height, claim.is_whole
+        ),
+        Message::RestartQuery { .. } | Message::TwinChallenge(_) | Message::TwinProof { .. } => {
+            String::new()
+        }
     };
     format!("{} {fields}", get_message_label(message))
 }

@@ -28,7 +28,9 @@ pub use genesis::{
 pub use header::{CertifiedHeader, LogHeader, Proposal, hash_lane_indexes};
 pub use ids::{Height, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorIndex, ValidatorSet, View};
 pub use merkle::{MerkleTree, PathHasher, compute_path_root, hash_leaf};
-pub use message::{Channel, Message, Progress, RestartAnswer, WIRE_FORMAT_VERSION};
+pub use message::{
+    Channel, HealthClaim, Message, Progress, RestartAnswer, RunId, WIRE_FORMAT_VERSION,
+};
 pub use network::{IdAge, MAX_ID_LEAD_MS, Network, get_fault_count, get_quorum};
 pub use receipt::{ProofError, Receipt};
 pub use record::{Checkpoint, DataRecord, LogRecord, Restored, WindowBlock};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, SignedShares};
 
 use crate::{
     Batch, BatchId, BlockChunk, Certificate, Fragment, Height, MAX_CHUNK_BYTES, Proposal, View,
@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The version of the peer protocol.
-pub const WIRE_FORMAT_VERSION: u32 = 2;
+pub const WIRE_FORMAT_VERSION: u32 = 3;
 
 /// The two connections between a pair of validators, so that votes never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,6 +54,24 @@ pub struct RestartAnswer {
     pub certificate: Option<Arc<Certificate>>,
     /// The latest consensus vote that the peer holds from the starting validator.
     pub vote: Option<Vote>,
+}
+
+/// A random name for one run of a validator's process.
+pub type RunId = [u8; 16];
+
+/// A validator's unproven claim about its own state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HealthClaim {
+    /// The sender's run.
+    pub run_id: RunId,
+    /// The highest height for which the sender has verified a durability certificate.
+    pub network_height: Height,
+    /// Whether the sender has lost state, so that `network_height` may be too low.
+    pub is_recovering: bool,
+    /// Whether the sender is caught up and has synced every retained block.
+    pub is_whole: bool,
+    /// Whether the sender votes.
+    pub is_voting: bool,
 }
 
 /// A peer message. Cloning is cheap.
@@ -106,6 +124,24 @@ pub enum Message {
     Probe(u64),
     /// Answers `Probe`.
     ProbeEcho(u64),
+    /// Gives the sender's claim and asks for the recipient's. `sent_at_ns` is monotonic time.
+    HealthQuery {
+        claim: Arc<HealthClaim>,
+        sent_at_ns: u64,
+    },
+    /// Answers `HealthQuery`. A peer that is ahead first sends its durability certificate.
+    HealthAnswer {
+        claim: Arc<HealthClaim>,
+        query_run_id: RunId,
+        query_sent_at_ns: u64,
+    },
+    /// Asks the recipient to sign that this run, which was seen with its key, is not its own.
+    TwinChallenge(RunId),
+    /// Answers `TwinChallenge`, and is then relayed to the run that it names.
+    TwinProof {
+        run_id: RunId,
+        shares: Arc<SignedShares>,
+    },
 }
 
 impl Message {
@@ -145,6 +181,10 @@ impl Message {
             Self::RestartAnswer(_) => "restart-answer",
             Self::Probe(_) => "probe",
             Self::ProbeEcho(_) => "probe-echo",
+            Self::HealthQuery { .. } => "health-query",
+            Self::HealthAnswer { .. } => "health-answer",
+            Self::TwinChallenge(_) => "twin-challenge",
+            Self::TwinProof { .. } => "twin-proof",
         }
     }
 }

@@ -1,254 +1,247 @@
-//! The download of durable blocks. Each block comes from one peer, so a wrong one names its sender.
+//! The download of one durable block. Each attempt takes the whole block from one peer, so a wrong
+//! block names its sender. Several attempts can run at once, and the first to finish ends the rest.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, MAX_CHUNK_BYTES, Message,
-    Offense, TransferList, ValidatorIndex, hash_lane_indexes,
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, MAX_CHUNK_BYTES, TransferList,
+    ValidatorIndex, ValidatorSet, hash_lane_indexes,
 };
 
-use crate::context::Context;
-use crate::fetch::choose_peers;
-use crate::job::Task;
+/// Why an attempt ended without a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Failure {
+    Refused,
+    TimedOut,
+    Invalid,
+}
 
-/// The wait for one chunk, in percent of Δ. It grows with each timeout.
-const CHUNK_TIMEOUT: u32 = 1000;
+/// What the caller must do for an attempt.
+pub(super) enum Step {
+    Request {
+        position: u32,
+    },
+    CheckHeader(Box<CertifiedHeader>),
+    CheckBody(Box<CertifiedHeader>, Vec<TransferList>),
+    /// The request has just become overdue. It stays open.
+    ReportOverdue,
+    /// The attempt was removed.
+    ReportFailure(Failure),
+}
 
+/// How long a request may be open.
+#[derive(Clone, Copy)]
+pub(super) struct Timeouts {
+    /// Until it is overdue, which allows another attempt.
+    pub hedge: Duration,
+    /// Until it fails, if no earlier request for the block has timed out.
+    pub chunk: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// No request is open. The next one goes out at the deadline.
-    Idle,
-    /// A chunk is awaited until the deadline.
-    Requested,
-    /// A job is checking the header or the transfers.
+    /// The attempt awaits its next step.
+    Ready,
+    Requested {
+        at: Duration,
+        is_overdue: bool,
+    },
+    /// A job is checking the header or the transfers. At most one attempt is in this phase.
     Checking,
-    Done(Arc<DurableBlock>),
+    Failed(Failure),
 }
 
-struct Download {
-    phase: Phase,
+struct Attempt {
     peer: ValidatorIndex,
-    requested_at: Duration,
-    deadline: Duration,
-    attempt_count: u32,
-    timeout_count: u32,
-    /// The first chunk, which supplies the header and the lane indexes.
-    first: Option<Arc<BlockChunk>>,
-    is_header_verified: bool,
-    chunks: Vec<TransferList>,
+    phase: Phase,
+    chunks: Vec<Arc<BlockChunk>>,
 }
 
-impl Download {
+impl Attempt {
     fn get_position(&self) -> u32 {
-        self.chunks.iter().map(|chunk| chunk.len() as u32).sum()
+        let counts = self.chunks.iter().map(|chunk| chunk.transfers.len());
+        counts.sum::<usize>() as u32
     }
 
-    fn request_chunk(&mut self, context: &mut Context, height: Height) {
-        context.send(
-            self.peer,
-            Message::GetBlock {
-                height,
-                position: self.get_position(),
-            },
-        );
-        self.phase = Phase::Requested;
-        self.requested_at = context.now;
-        self.deadline =
-            context.now + context.get_delay(CHUNK_TIMEOUT) * (1 + self.timeout_count.min(15));
-        context.is_due(self.deadline);
-    }
-
-    /// Drops what the peer sent. Another peer is asked soon, and less often as attempts fail.
-    fn fail(&mut self, context: &mut Context) {
-        context
-            .peers
-            .record_response_time(self.peer, context.get_delay(2 * CHUNK_TIMEOUT));
-        self.phase = Phase::Idle;
-        self.deadline = context.now + context.get_delay(20) * self.attempt_count.min(100);
-        self.attempt_count = self.attempt_count.saturating_add(1);
-        (self.first, self.is_header_verified, self.chunks) = (None, false, Vec::new());
-        context.deadline = context.deadline.min(self.deadline);
-    }
-
-    fn reject(&mut self, context: &mut Context) {
-        context.blame(self.peer, Offense::InvalidBlock);
-        self.fail(context);
-    }
-
-    /// Takes the next step after a chunk or a header check. The verified header bounds the size.
-    fn continue_download(&mut self, context: &mut Context, height: Height) {
-        let Some(certified) = self.first.as_ref().map(|first| first.certified) else {
-            return;
+    /// Returns the step that follows the latest chunk. The `verified` header bounds the size.
+    fn get_next_step(&self, verified: Option<CertifiedHeader>) -> Step {
+        let position = self.get_position();
+        let Some(last) = self.chunks.last() else {
+            return Step::Request { position };
         };
-        self.phase = Phase::Checking;
-        let byte_count: usize = self.chunks.iter().map(|chunk| chunk.as_bytes().len()).sum();
-        if !self.is_header_verified {
-            context.start_job(Task::BlockHeader(Box::new(certified)));
-        } else if byte_count as u64 >= certified.header.transfer_bytes {
-            context.start_job(Task::BlockBody(
-                Box::new(certified.header),
-                std::mem::take(&mut self.chunks),
-            ));
-        } else if self
-            .chunks
-            .last()
-            .is_some_and(|chunk| chunk.as_bytes().len() < MAX_CHUNK_BYTES / 2)
-        {
+        let Some(verified) = verified else {
+            return Step::CheckHeader(Box::new(last.certified));
+        };
+        let lists = self.chunks.iter().map(|chunk| &chunk.transfers);
+        let byte_count: usize = lists.clone().map(|list| list.as_bytes().len()).sum();
+        if last.certified.header != verified.header {
+            Step::ReportFailure(Failure::Invalid)
+        } else if byte_count as u64 >= verified.header.transfer_bytes {
+            Step::CheckBody(Box::new(verified), lists.cloned().collect())
+        } else if last.transfers.as_bytes().len() < MAX_CHUNK_BYTES / 2 {
             // Small chunks would let a peer stretch a download without ever timing out.
-            self.reject(context);
+            Step::ReportFailure(Failure::Invalid)
         } else {
-            self.request_chunk(context, height);
+            Step::Request { position }
         }
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Downloads {
-    downloads: BTreeMap<Height, Download>,
+pub(super) struct Download {
+    attempts: Vec<Attempt>,
+    pub verified: Option<CertifiedHeader>,
+    pub block: Option<Arc<DurableBlock>>,
+    /// The peers that have failed in this round. A round asks each reachable peer once.
+    pub failed_peers: ValidatorSet,
+    refusal_count: usize,
+    pub round_count: u32,
+    pub failure_count: u32,
+    pub failed_at: Duration,
+    timeout_count: u32,
 }
 
-impl Downloads {
-    pub(super) fn has_above(&self, height: Height) -> bool {
-        self.downloads
-            .last_key_value()
-            .is_some_and(|(last, _)| *last > height)
+impl Download {
+    pub fn iter_peers(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> {
+        self.attempts.iter().map(|attempt| attempt.peer)
     }
 
-    pub(super) fn get_attempt_count(&self, height: Height) -> u32 {
-        self.downloads
-            .get(&height)
-            .map_or(0, |download| download.attempt_count)
+    pub fn is_checking(&self) -> bool {
+        (self.attempts.iter()).any(|attempt| attempt.phase == Phase::Checking)
     }
 
-    pub(super) fn get_verified_header(&self, height: Height) -> Option<CertifiedHeader> {
-        let download = self
-            .downloads
-            .get(&height)
-            .filter(|download| download.is_header_verified)?;
-        Some(download.first.as_ref()?.certified)
+    /// Returns whether the block is still needed, and every attempt, if there is any, is overdue.
+    pub fn needs_attempt(&self) -> bool {
+        let is_overdue = |attempt: &Attempt| matches!(attempt.phase, Phase::Requested { is_overdue, .. } if is_overdue);
+        self.block.is_none() && self.attempts.iter().all(is_overdue)
     }
 
-    /// Removes and returns a finished block whose height passes `is_next`.
-    pub(super) fn take_block(
+    pub fn add_attempt(&mut self, peer: ValidatorIndex) {
+        self.attempts.push(Attempt {
+            peer,
+            phase: Phase::Ready,
+            chunks: Vec::new(),
+        });
+    }
+
+    /// Lets every peer be asked again, and returns how many have refused in the round.
+    pub fn finish_round(&mut self) -> usize {
+        self.round_count = self.round_count.saturating_add(1);
+        self.failed_peers = ValidatorSet::default();
+        std::mem::take(&mut self.refusal_count)
+    }
+
+    /// Returns the next step of any attempt, with its peer. `is_due` is asked about each deadline.
+    pub fn poll_step(
         &mut self,
-        is_next: impl Fn(Height) -> bool,
-    ) -> Option<Arc<DurableBlock>> {
-        let mut finished = self.downloads.extract_if(.., |height, d| {
-            matches!(d.phase, Phase::Done(_)) && is_next(*height)
-        });
-        match finished.next()?.1.phase {
-            Phase::Done(block) => Some(block),
-            _ => None,
-        }
-    }
-
-    /// Makes `heights` the set of downloads, and sends the requests that are due.
-    pub(super) fn update(&mut self, context: &mut Context, heights: &[Height], may_start: bool) {
-        // A job's result must find the download that started it.
-        self.downloads.retain(|height, download| {
-            heights.contains(height) || matches!(download.phase, Phase::Checking)
-        });
-        for &height in heights.iter().filter(|_| may_start) {
-            self.downloads.entry(height).or_insert_with(|| Download {
-                phase: Phase::Idle,
-                peer: context.index,
-                requested_at: context.now,
-                deadline: context.now,
-                attempt_count: 0,
-                timeout_count: 0,
-                first: None,
-                is_header_verified: false,
-                chunks: Vec::new(),
-            });
-        }
-        for (&height, download) in &mut self.downloads {
-            if matches!(download.phase, Phase::Requested) && context.is_due(download.deadline) {
-                download.timeout_count = download.timeout_count.saturating_add(1);
-                download.fail(context);
+        now: Duration,
+        timeouts: Timeouts,
+        mut is_due: impl FnMut(Duration) -> bool,
+    ) -> Option<(ValidatorIndex, Step)> {
+        let is_checking = self.is_checking();
+        let timeout = timeouts.chunk * (1 + self.timeout_count.min(15));
+        let mut find_step = |attempt: &Attempt| match attempt.phase {
+            Phase::Failed(failure) => Some(Step::ReportFailure(failure)),
+            Phase::Ready if !is_checking => Some(attempt.get_next_step(self.verified)),
+            Phase::Requested { at, is_overdue } if !is_overdue => {
+                is_due(at + timeouts.hedge).then_some(Step::ReportOverdue)
             }
-            if matches!(download.phase, Phase::Idle)
-                && context.is_due(download.deadline)
-                && let Some(peer) = choose_peers(context, None, 1).pop()
-            {
-                download.peer = peer;
-                download.request_chunk(context, height);
+            Phase::Requested { at, .. } => {
+                is_due(at + timeout).then_some(Step::ReportFailure(Failure::TimedOut))
+            }
+            Phase::Ready | Phase::Checking => None,
+        };
+        let (index, step) = (self.attempts.iter().enumerate())
+            .find_map(|(index, attempt)| Some((index, find_step(attempt)?)))?;
+        let Attempt { peer, phase, .. } = &mut self.attempts[index];
+        let peer = *peer;
+        match step {
+            Step::Request { .. } => {
+                *phase = Phase::Requested {
+                    at: now,
+                    is_overdue: false,
+                }
+            }
+            Step::CheckHeader(_) | Step::CheckBody(..) => *phase = Phase::Checking,
+            Step::ReportOverdue => {
+                if let Phase::Requested { is_overdue, .. } = phase {
+                    *is_overdue = true;
+                }
+            }
+            Step::ReportFailure(failure) => {
+                self.attempts.remove(index);
+                self.failed_peers.insert(peer);
+                self.failed_at = now;
+                self.failure_count = self.failure_count.saturating_add(1);
+                self.refusal_count += usize::from(failure == Failure::Refused);
+                self.timeout_count += u32::from(failure == Failure::TimedOut);
             }
         }
+        Some((peer, step))
     }
 
-    fn get_requested(&mut self, height: Height, peer: ValidatorIndex) -> Option<&mut Download> {
-        self.downloads
-            .get_mut(&height)
-            .filter(|download| matches!(download.phase, Phase::Requested) && download.peer == peer)
+    /// Returns the attempt that awaits an answer from `peer`, and the time of its request.
+    fn get_requested(&mut self, peer: ValidatorIndex) -> Option<(&mut Attempt, Duration)> {
+        self.attempts
+            .iter_mut()
+            .find_map(|attempt| match attempt.phase {
+                Phase::Requested { at, .. } if attempt.peer == peer => Some((attempt, at)),
+                _ => None,
+            })
     }
 
+    /// Returns the time of the request if `chunk` is accepted as its answer.
     pub fn receive_chunk(
         &mut self,
-        context: &mut Context,
         from: ValidatorIndex,
         chunk: Arc<BlockChunk>,
-    ) {
-        let header = chunk.certified.header;
+    ) -> Option<Duration> {
         // A duplicated or delayed answer has another position, and is no offense.
-        let Some(download) = self
-            .get_requested(header.height, from)
-            .filter(|d| d.get_position() == chunk.first_position)
-        else {
-            return;
-        };
-        if hash_lane_indexes(&chunk.lane_indexes) != header.lanes_digest {
-            return download.reject(context);
+        let (attempt, requested_at) = (self.get_requested(from))
+            .filter(|(attempt, _)| attempt.get_position() == chunk.first_position)?;
+        if hash_lane_indexes(&chunk.lane_indexes) != chunk.certified.header.lanes_digest {
+            attempt.phase = Phase::Failed(Failure::Invalid);
+            return None;
         }
-        context
-            .peers
-            .record_response_time(from, context.now - download.requested_at);
-        download.chunks.push(chunk.transfers.clone());
-        download.first.get_or_insert(chunk);
-        download.continue_download(context, header.height);
+        attempt.phase = Phase::Ready;
+        attempt.chunks.push(chunk);
+        Some(requested_at)
     }
 
-    pub fn receive_unavailable(
-        &mut self,
-        context: &mut Context,
-        from: ValidatorIndex,
-        height: Height,
-    ) {
-        if let Some(download) = self.get_requested(height, from) {
-            download.fail(context);
+    pub fn receive_refusal(&mut self, from: ValidatorIndex) {
+        if let Some((attempt, _)) = self.get_requested(from) {
+            attempt.phase = Phase::Failed(Failure::Refused);
         }
     }
 
-    pub fn complete_header(&mut self, context: &mut Context, height: Height, is_valid: bool) {
-        let Some(download) = self.downloads.get_mut(&height) else {
-            return;
-        };
-        download.is_header_verified = is_valid;
-        if is_valid {
-            download.continue_download(context, height)
+    /// Ends the running check, and returns the attempt's latest chunk if the check has passed.
+    fn complete_check(&mut self, is_valid: bool) -> Option<Arc<BlockChunk>> {
+        let attempt =
+            (self.attempts.iter_mut()).find(|attempt| attempt.phase == Phase::Checking)?;
+        attempt.phase = if is_valid {
+            Phase::Ready
         } else {
-            download.reject(context)
-        }
+            Phase::Failed(Failure::Invalid)
+        };
+        attempt.chunks.last().filter(|_| is_valid).cloned()
     }
 
-    pub fn complete_body(
-        &mut self,
-        context: &mut Context,
-        height: Height,
-        body: Option<BlockBody>,
-    ) {
-        let Some(download) = self.downloads.get_mut(&height) else {
-            return;
-        };
-        let Some((body, first)) = body.zip(download.first.as_ref()) else {
-            return download.reject(context);
-        };
-        let (certified, lane_indexes) = (first.certified, first.lane_indexes.clone());
-        download.phase = Phase::Done(Arc::new(DurableBlock {
-            certified,
-            lane_indexes,
-            body,
-            finality: None,
-        }));
+    pub fn complete_header(&mut self, is_valid: bool) {
+        self.verified = self.complete_check(is_valid).map(|chunk| chunk.certified);
+    }
+
+    pub fn complete_body(&mut self, body: Option<BlockBody>) {
+        if let Some(chunk) = self.complete_check(body.is_some())
+            && let Some((certified, body)) = self.verified.zip(body)
+        {
+            self.attempts.clear();
+            self.block = Some(Arc::new(DurableBlock {
+                certified,
+                lane_indexes: chunk.lane_indexes.clone(),
+                body,
+                finality: None,
+            }));
+        }
     }
 }

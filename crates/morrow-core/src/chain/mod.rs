@@ -5,7 +5,10 @@
 //! quorum of stored votes has made it durable.
 
 mod download;
+mod downloads;
+mod history;
 mod sequencer;
+mod sources;
 mod sync;
 mod window;
 
@@ -39,6 +42,7 @@ struct PendingBlock {
 
 /// What may happen once a durable block's record is synced.
 struct AfterSync {
+    height: Height,
     write_count: u64,
     /// The previous block's view. One more block is kept for peers that lag slightly.
     prune_floor: View,
@@ -58,6 +62,8 @@ pub(crate) struct Chain {
     durable: Option<CertifiedHeader>,
     durable_lane_indexes: Vec<u64>,
     durable_at: Option<Duration>,
+    /// The highest durable block whose record is synced.
+    synced_height: Height,
     after_sync: VecDeque<AfterSync>,
     pub sync: Sync,
 }
@@ -92,6 +98,7 @@ impl Chain {
             durable,
             durable_lane_indexes: Vec::new(),
             durable_at: None,
+            synced_height: tip.height,
             after_sync: VecDeque::new(),
             sync,
         }
@@ -108,6 +115,10 @@ impl Chain {
     pub fn get_durable_height(&self) -> Height {
         self.durable
             .map_or(Height(0), |certified| certified.header.height)
+    }
+
+    pub fn get_synced_height(&self) -> Height {
+        self.synced_height
     }
 
     pub fn get_durable_header(&self) -> Option<&CertifiedHeader> {
@@ -156,6 +167,7 @@ impl Chain {
             .after_sync
             .pop_front_if(|step| step.write_count <= context.data.synced)
         {
+            self.synced_height = step.height;
             consensus.prune(context, step.prune_floor);
             let lookups = step
                 .lookups
@@ -278,6 +290,7 @@ impl Chain {
             .split_off(&self.get_durable_height().plus(1));
         let write_count = context.write_data(DataRecord::Block(Arc::clone(&block)));
         self.after_sync.push_back(AfterSync {
+            height: self.get_durable_height(),
             write_count,
             prune_floor,
             lookups: settlement.lookups,

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use morrow_types::{DataRecord, DurableBlock, Height, MAX_ID_LEAD_MS};
 
-use super::download::Downloads;
+use super::downloads::Downloads;
+use super::history::History;
 use super::sequencer::Tip;
 use super::{Chain, MAX_PENDING_BLOCKS};
 use crate::Event;
@@ -35,7 +36,7 @@ pub(crate) struct Sync {
     /// The highest height with a verified durability certificate.
     pub network_height: Height,
     pub downloads: Downloads,
-    max_live_lag: u64,
+    pub max_live_lag: u64,
     /// Since when the durable height has been below `network_height` without rising.
     waiting_since: Duration,
     jump_height: Option<Height>,
@@ -45,8 +46,7 @@ pub(crate) struct Sync {
     window_timestamp_ms: u64,
     /// The height and timestamp of a block that bounds the age of the missing ones below it.
     oldest_known: Option<(Height, u64)>,
-    /// Blocks below the durable height that storage lacks, ascending.
-    missing: Vec<RangeInclusive<Height>>,
+    pub history: History,
     /// The data log counts of fetched blocks that are not yet synced.
     unsynced: VecDeque<u64>,
     recent_block_bytes: u64,
@@ -57,13 +57,16 @@ impl Sync {
     pub(super) fn new(
         context: &Context,
         height: Height,
-        mut missing: Vec<RangeInclusive<Height>>,
+        missing: Vec<RangeInclusive<Height>>,
         retention_ms: Option<u64>,
     ) -> Self {
-        missing.sort_by_key(|range| *range.start());
+        let mut history = History::default();
+        for heights in missing {
+            history.add_missing(heights);
+        }
         Self {
             network_height: height,
-            downloads: Downloads::default(),
+            downloads: Downloads::new(&context.network),
             max_live_lag: (MAX_LIVE_LAG_MS / context.network.parameters.block_interval_ms)
                 .clamp(2, MAX_PENDING_BLOCKS / 2),
             waiting_since: context.now,
@@ -71,7 +74,7 @@ impl Sync {
             window_height: height,
             window_timestamp_ms: u64::MAX,
             oldest_known: None,
-            missing,
+            history,
             unsynced: VecDeque::new(),
             recent_block_bytes: 0,
             retention_ms,
@@ -80,13 +83,6 @@ impl Sync {
 
     pub fn is_window_complete(&self) -> bool {
         self.window_height == Height(0)
-    }
-
-    pub fn get_missing_count(&self) -> u64 {
-        self.missing
-            .iter()
-            .map(|range| range.end().0 - range.start().0 + 1)
-            .sum()
     }
 
     pub(super) fn raise_target(
@@ -121,55 +117,13 @@ impl Sync {
         }
     }
 
-    pub fn add_missing(&mut self, heights: RangeInclusive<Height>) {
-        if !heights.is_empty()
-            && !self
-                .missing
-                .iter()
-                .any(|range| range.contains(heights.start()))
-        {
-            self.missing.insert(
-                self.missing
-                    .partition_point(|range| range.start() < heights.start()),
-                heights,
-            );
-        }
-    }
-
-    /// Returns whether `height` was missing.
-    fn remove_missing(&mut self, height: Height) -> bool {
-        let Some(index) = self
-            .missing
-            .iter()
-            .position(|range| range.contains(&height))
-        else {
-            return false;
-        };
-        let range = self.missing[index].clone();
-        let rest = [
-            *range.start()..=height.minus(1),
-            height.plus(1)..=*range.end(),
-        ];
-        self.missing.splice(
-            index..=index,
-            rest.into_iter().filter(|range| !range.is_empty()),
-        );
-        true
-    }
-
-    fn iter_missing_downward(&self) -> impl Iterator<Item = Height> {
-        self.missing
-            .iter()
-            .rev()
-            .flat_map(|range| (range.start().0..=range.end().0).rev().map(Height))
-    }
-
     /// Writes an older block if storage lacks it.
     fn store_history(&mut self, context: &mut Context, block: Arc<DurableBlock>) {
         let header = block.certified.header;
-        if self.remove_missing(header.height) {
-            self.unsynced
-                .push_back(context.write_data(DataRecord::Block(block)));
+        if self.history.is_missing(header.height) {
+            let write_count = context.write_data(DataRecord::Block(block));
+            self.history.record_write(header.height, write_count);
+            self.unsynced.push_back(write_count);
         }
         self.record_old_block(header.height, header.timestamp_ms);
     }
@@ -195,7 +149,7 @@ impl Sync {
             .oldest_known
             .take_if(|(_, time_ms)| *time_ms < retained_ms)
         {
-            self.missing.retain(|range| *range.end() > height);
+            self.history.expire_through(height);
         }
     }
 }
@@ -210,10 +164,11 @@ impl Chain {
     /// can then serve that block, and a quorum needs this validator to sequence it from batches.
     pub(super) fn is_next_block_refused(&self) -> bool {
         let height = self.tip.height.plus(1);
-        self.sync.downloads.get_attempt_count(height) >= REFUSED_ATTEMPT_COUNT
+        self.sync.downloads.get_failure_count(height) >= REFUSED_ATTEMPT_COUNT
     }
 
     /// Sequenced blocks whose certificates are missing give no receipts, so they count as lag too.
+    /// This compares with the known certificates only, so the status also needs fresh evidence.
     pub fn is_caught_up(&self) -> bool {
         let highest_current = self.get_durable_height().plus(2 * self.sync.max_live_lag);
         !self.is_behind()
@@ -241,7 +196,7 @@ impl Chain {
         let is_refused = self
             .sync
             .downloads
-            .get_attempt_count(awaited.unwrap_or(next_height))
+            .get_failure_count(awaited.unwrap_or(next_height))
             >= MAX_FORWARD_ATTEMPTS;
         let is_far = awaited.is_none() && target > next_height.plus(window_length);
         self.sync.jump_height =
@@ -257,6 +212,7 @@ impl Chain {
         self.update_jump(context);
         let sync = &mut self.sync;
         sync.expire_requests(context, &self.tip);
+        sync.history.record_sync(context.data.synced);
         while sync
             .unsynced
             .pop_front_if(|count| *count <= context.data.synced)
@@ -265,7 +221,12 @@ impl Chain {
         let count = (DOWNLOAD_BYTES / sync.recent_block_bytes.max(1))
             .clamp(*DOWNLOAD_COUNT.start(), *DOWNLOAD_COUNT.end());
         // A block that is sequenced here lacks only its certificate, which is cheap to fetch.
-        let period_count = if self.pending.is_empty() { 3 } else { 1 };
+        // The batches of blocks that became durable before this run are not on their way.
+        let period_count = match (self.pending.is_empty(), self.durable_at) {
+            (false, _) => 1,
+            (true, None) => 0,
+            (true, Some(_)) => 3,
+        };
         let mut heights = Vec::new();
         if let Some(height) = sync.jump_height {
             heights.push(height);
@@ -285,8 +246,8 @@ impl Chain {
             let free_count = (count as usize).saturating_sub(heights.len()).max(1);
             if sync.is_window_complete() {
                 heights.extend(
-                    sync.iter_missing_downward()
-                        .take(free_count.min(MAX_BACKFILL_COUNT)),
+                    sync.history
+                        .list_next_heights(free_count.clamp(2, MAX_BACKFILL_COUNT)),
                 );
             } else {
                 heights.extend(
@@ -298,7 +259,9 @@ impl Chain {
             }
         }
         let may_start = (sync.unsynced.len() as u64) < count;
-        sync.downloads.update(context, &heights, may_start);
+        for (height, peer_count) in sync.downloads.update(context, &heights, may_start) {
+            sync.history.record_refusals(height, peer_count);
+        }
     }
 
     /// Applies one finished download that is next in its order, and returns whether it did.
@@ -348,7 +311,9 @@ impl Chain {
         let (header, next_height) = (block.certified.header, self.get_durable_height().plus(1));
         if header.height > next_height {
             self.pending.clear();
-            self.sync.add_missing(next_height..=header.height.minus(1));
+            self.sync
+                .history
+                .add_missing(next_height..=header.height.minus(1));
             self.sync.window_height = header.height.minus(1);
             self.sync.window_timestamp_ms = header.timestamp_ms;
         } else if header.previous != self.tip.digest {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use morrow_types::{Certificate, Message, Progress, RestartAnswer, Subject, ValidatorIndex, Vote};
+use morrow_types::{
+    Certificate, Height, Message, Progress, RestartAnswer, Subject, ValidatorIndex, Vote,
+};
 
 use super::Validator;
 use crate::Output;
@@ -12,6 +14,14 @@ impl Validator {
     /// Returns whether the message can enable another step. Most cannot: they only add to a count
     /// or start a job.
     pub(super) fn receive_message(&mut self, from: ValidatorIndex, message: Message) -> bool {
+        if self
+            .context
+            .peers
+            .get_silence(from, self.context.now)
+            .is_none()
+        {
+            self.query_new_peer(from);
+        }
         let (context, consensus, lanes) = (&mut self.context, &mut self.consensus, &mut self.lanes);
         context.peers.record_message(from, context.now);
         match message {
@@ -41,16 +51,22 @@ impl Validator {
             Message::Batch(batch) => lanes.receive_batch(context, from, batch),
             Message::Fragment(fragment) => lanes.receive_fragment(context, from, fragment),
             Message::FetchedBatch(batch) => lanes.receive_fetched_batch(context, from, batch),
-            Message::BlockChunk(chunk) => self
-                .chain
-                .sync
-                .downloads
-                .receive_chunk(context, from, chunk),
-            Message::BlockUnavailable(height) => self
-                .chain
-                .sync
-                .downloads
-                .receive_unavailable(context, from, height),
+            Message::BlockChunk(chunk) => {
+                return self
+                    .chain
+                    .sync
+                    .downloads
+                    .receive_chunk(context, from, chunk);
+            }
+            Message::BlockUnavailable(height) => {
+                return self.chain.sync.downloads.receive_unavailable(from, height);
+            }
+            Message::HealthAnswer {
+                claim,
+                query_run_id,
+                query_sent_at_ns,
+            } => return self.receive_health_answer(from, &claim, query_run_id, query_sent_at_ns),
+            Message::TwinProof { run_id, shares } => self.receive_twin_proof(from, run_id, shares),
             Message::RestartAnswer(answer) => {
                 let is_current =
                     self.restart
@@ -125,6 +141,10 @@ impl Validator {
                 };
                 Some(Message::RestartAnswer(Arc::new(answer)))
             }
+            Message::HealthQuery { claim, sent_at_ns } => {
+                Some(self.answer_health_query(from, &claim, sent_at_ns))
+            }
+            Message::TwinChallenge(run_id) => self.answer_twin_challenge(from, run_id),
             Message::Probe(sent_at) => Some(Message::ProbeEcho(sent_at)),
             _ if batches.is_empty() => None,
             _ => {
@@ -144,10 +164,15 @@ impl Validator {
     fn answer_heartbeat(&mut self, from: ValidatorIndex, progress: &Progress) -> Option<Message> {
         self.consensus
             .answer_heartbeat(&mut self.context, from, progress);
+        self.get_certificate_above(progress.durable_height)
+    }
+
+    /// Returns the latest durability certificate if its block is above `height`.
+    pub(super) fn get_certificate_above(&self, height: Height) -> Option<Message> {
         let durable = self
             .chain
             .get_durable_header()
-            .filter(|durable| durable.header.height > progress.durable_height)?;
+            .filter(|durable| durable.header.height > height)?;
         Some(Message::Certificate(Arc::new(durable.to_certificate())))
     }
 }

@@ -1,5 +1,6 @@
 //! The honest validator: it routes each input to a component, then lets all of them advance.
 
+mod health;
 mod messages;
 mod report;
 
@@ -15,6 +16,7 @@ use morrow_types::{
 use crate::chain::Chain;
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::health::{HealthMonitor, TwinDetector};
 use crate::job::Outcome;
 use crate::lanes::Lanes;
 use crate::restart::Restart;
@@ -47,6 +49,9 @@ pub struct Validator {
     consensus: Consensus,
     chain: Chain,
     restart: Restart,
+    health: HealthMonitor,
+    twin: TwinDetector,
+    signer: Arc<dyn Signer>,
     started_at: Duration,
     maintenance_at: Duration,
 }
@@ -54,7 +59,7 @@ pub struct Validator {
 impl Validator {
     /// Resumes from what storage holds. The first tick is due at once.
     pub fn new(config: Config, signer: Arc<dyn Signer>, mut restored: Restored, now: Now) -> Self {
-        let mut context = Context::new(&config, signer, now);
+        let mut context = Context::new(&config, Arc::clone(&signer), now);
         for evidence in &restored.evidence {
             context
                 .peers
@@ -76,6 +81,9 @@ impl Validator {
         }
         let started_at = now.monotonic;
         let mut validator = Self {
+            health: health::create_monitor(&context, &chain, now),
+            twin: TwinDetector::new(config.network.validator_count, context.draw_bytes()),
+            signer,
             context,
             lanes,
             tally,
@@ -201,20 +209,17 @@ impl Validator {
                     is_valid,
                 );
             }
+            Outcome::TwinProof { is_valid } => self.complete_twin_check(is_valid),
             Outcome::Admission(outcome) => self.lanes.complete_admission(context, outcome),
             Outcome::Batches(outcomes) => self.lanes.complete_batches(context, outcomes),
             Outcome::Decode(key, batch) => self.lanes.complete_decode(context, key, batch),
             Outcome::Sequence(outcome) => self.chain.complete_sequencing(context, *outcome),
-            Outcome::BlockHeader { height, is_valid } => self
-                .chain
-                .sync
-                .downloads
-                .complete_header(context, height, is_valid),
-            Outcome::BlockBody(height, body) => self
-                .chain
-                .sync
-                .downloads
-                .complete_body(context, height, body),
+            Outcome::BlockHeader { height, is_valid } => {
+                self.chain.sync.downloads.complete_header(height, is_valid)
+            }
+            Outcome::BlockBody(height, body) => {
+                self.chain.sync.downloads.complete_body(height, body)
+            }
         }
         if let Some(certificate) = certificate {
             self.apply_certificate(certificate);
@@ -254,6 +259,7 @@ impl Validator {
         self.lanes.poll_fetcher(context);
         self.update_position();
         self.release_synced();
+        self.advance_health();
     }
 
     fn release_synced(&mut self) {
@@ -317,6 +323,7 @@ impl Validator {
 
 impl Machine for Validator {
     fn handle(&mut self, now: Now, input: Input) {
+        self.health.record_input(now);
         let context = &mut self.context;
         context.now = now.monotonic.max(context.now);
         context.unix_ms = now.unix_ms;
@@ -348,7 +355,7 @@ impl Machine for Validator {
             }
             Input::BlockDamaged(height) => {
                 if height.0 > 0 && height <= self.chain.get_durable_height() {
-                    self.chain.sync.add_missing(height..=height);
+                    self.chain.sync.history.add_missing(height..=height);
                 }
             }
         }
@@ -364,6 +371,6 @@ impl Machine for Validator {
     }
 
     fn get_status(&self, now: Now) -> Status {
-        self.build_status(now.monotonic)
+        self.build_status(now)
     }
 }

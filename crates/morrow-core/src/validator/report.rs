@@ -6,10 +6,13 @@ use morrow_crypto::Digest;
 use morrow_types::Subject;
 
 use super::Validator;
-use crate::{PeerStatus, Status};
+use crate::{Now, PeerStatus, Status};
 
 impl Validator {
-    pub(super) fn build_status(&self, now: Duration) -> Status {
+    pub(super) fn build_status(&self, clocks: Now) -> Status {
+        let (now, history) = (clocks.monotonic, &self.chain.sync.history);
+        let is_network_height_known = self.health.is_network_height_known(clocks);
+        let missing_block_count = self.count_missing_blocks(clocks);
         let (context, view) = (&self.context, self.consensus.get_view());
         let get_age_ms = |time: Duration| now.saturating_sub(time).as_millis() as u64;
         let voters = [
@@ -37,6 +40,11 @@ impl Validator {
                 .map(|silence| silence.as_millis() as u64),
             has_voted: voters.iter().any(|voters| voters.contains(peer)),
             has_stored: stored_voters.is_some_and(|voters| voters.contains(peer)),
+            is_healthy: is_network_height_known
+                && self
+                    .get_peer_claim(peer)
+                    .is_some_and(|claim| claim.is_voting && claim.is_whole),
+            claim_age_ms: self.health.get_claim_time(peer).map(get_age_ms),
             offenses: context.peers.get_offenses(peer),
             lane_ordered_index: self.lanes.get_ordered_index(peer),
             lane_pending_bytes: self.lanes.get_held_bytes(peer),
@@ -53,10 +61,15 @@ impl Validator {
             durable_height: self.chain.get_durable_height(),
             durable_age_ms: self.chain.get_durable_at().map(get_age_ms),
             network_height: self.chain.sync.network_height,
-            is_caught_up: self.chain.is_caught_up(),
-            missing_block_count: self.chain.sync.get_missing_count(),
+            is_network_height_known,
+            is_caught_up: self.is_caught_up(clocks),
+            is_whole: missing_block_count == 0,
+            missing_block_count,
+            unavailable_block_count: history.count_refused(context.network.quorum - 1),
+            pruned_block_count: history.get_pruned_count(),
+            healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),
-            has_twin: self.restart.has_twin(),
+            has_twin: self.restart.has_twin() || self.twin.has_proof,
             pending_transfer_count: self.lanes.get_pending_transfer_count(),
             window_key_count: self.chain.get_window_key_count(),
             offenders: context

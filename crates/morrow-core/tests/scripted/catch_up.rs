@@ -168,3 +168,71 @@ fn jump_never_rewinds_the_sequenced_height() {
         "it has jumped"
     );
 }
+
+/// Returns a cluster whose validator 0 has just restarted after `absence_ms`, and in which the
+/// validators from `first_faulty` on send only the messages that pass `is_sent`.
+fn restart_among_faulty_peers(
+    validator_count: usize,
+    first_faulty: usize,
+    absence_ms: u64,
+    is_sent: fn(&Message) -> bool,
+) -> Cluster {
+    let parameters = Parameters {
+        block_interval_ms: 100,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(validator_count, parameters);
+    (0..validator_count).for_each(|index| cluster.start(index));
+    cluster.run_for(500);
+    cluster.cut_power(0);
+    cluster.run_for(absence_ms);
+    cluster.set_filter(move |from, _, message| from < first_faulty || is_sent(message));
+    cluster.start(0);
+    cluster
+}
+
+/// Runs until validator 0 has the blocks that validator 1 has now. Returns the virtual time taken.
+fn measure_catch_up_ms(cluster: &mut Cluster) -> u64 {
+    let (start_ms, height) = (
+        cluster.get_now().unix_ms,
+        cluster.get_status(1).durable_height,
+    );
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height >= height);
+    cluster.get_now().unix_ms - start_ms
+}
+
+#[test]
+fn catch_up_never_waits_for_the_timeout_of_a_silent_peer() {
+    for absence_ms in [1000, 3000, 6000] {
+        let mut cluster = restart_among_faulty_peers(13, 10, absence_ms, |_| false);
+        let duration_ms = measure_catch_up_ms(&mut cluster);
+        assert!(
+            duration_ms < 1000,
+            "absence_ms={absence_ms} duration_ms={duration_ms}"
+        );
+    }
+}
+
+#[test]
+fn peers_that_withhold_only_blocks_cause_no_series_of_timeouts() {
+    let is_sent = |message: &Message| !matches!(message, Message::BlockChunk(_));
+    let mut cluster = restart_among_faulty_peers(31, 21, 12_000, is_sent);
+    let duration_ms = measure_catch_up_ms(&mut cluster);
+    assert!(duration_ms < 1000, "duration_ms={duration_ms}");
+}
+
+#[test]
+fn network_height_stays_current_during_a_slow_catch_up() {
+    let mut cluster = restart_among_faulty_peers(4, 4, 30_000, |_| true);
+    for _ in 0..12 {
+        cluster.nodes[0].is_data_held = true;
+        cluster.run_for(300);
+        cluster.nodes[0].is_data_held = false;
+        cluster.run_for(1);
+        let (known, actual) = (
+            cluster.get_status(0).network_height,
+            cluster.get_status(1).durable_height,
+        );
+        assert!(known.plus(8) >= actual, "known={known} actual={actual}");
+    }
+}

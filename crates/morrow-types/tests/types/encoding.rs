@@ -37,6 +37,15 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
         Message::Batch(batch),
         create_chunk(fixture, 4, transfers),
         Message::BlockUnavailable(Height(3)),
+        Message::HealthAnswer {
+            claim: Arc::default(),
+            query_run_id: [2; 16],
+            query_sent_at_ns: 5,
+        },
+        Message::TwinProof {
+            run_id: [2; 16],
+            shares: fixture.sign_vote(0, subject).shares,
+        },
         Message::RestartAnswer(Arc::new(RestartAnswer {
             nonce: [1; 16],
             is_recovering: true,

@@ -1,0 +1,222 @@
+use std::sync::Arc;
+
+use morrow_core::Status;
+use morrow_types::*;
+
+use crate::cluster::Cluster;
+
+fn has_every_block(cluster: &Cluster, index: usize, height: Height) -> bool {
+    let reader = &cluster.nodes[index]
+        .process
+        .as_ref()
+        .unwrap()
+        .storage
+        .reader;
+    reader.get_height() >= height && reader.get_missing().is_empty()
+}
+
+fn assert_not_current(status: &Status) {
+    assert!(
+        !status.is_caught_up && status.missing_block_count > 0,
+        "{status:?}"
+    );
+}
+
+fn wipe_and_start(cluster: &mut Cluster, index: usize) {
+    cluster.cut_power(index);
+    cluster.nodes[index].disk.wipe();
+    cluster.start(index);
+}
+
+/// Returns a cluster whose history is long enough that a wiped validator skips ahead.
+fn start_with_long_history(validator_count: usize) -> Cluster {
+    let parameters = Parameters {
+        transfer_lifetime_ms: 20_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(validator_count, parameters);
+    (0..validator_count).for_each(|index| cluster.start(index));
+    cluster.run_for(150_000);
+    cluster
+}
+
+#[test]
+fn wiped_or_restored_validator_misses_blocks_until_all_are_synced() {
+    let mut cluster = start_with_long_history(4);
+    let backup = cluster.nodes[0].disk.take_snapshot();
+    for is_wiped in [false, true] {
+        cluster.run_for(2500);
+        let height = cluster.get_status(1).durable_height;
+        cluster.cut_power(0);
+        match is_wiped {
+            true => cluster.nodes[0].disk.wipe(),
+            false => cluster.nodes[0].disk.roll_back(&backup),
+        }
+        cluster.start(0);
+        for step in 0..5000 {
+            if !has_every_block(&cluster, 0, height) {
+                assert_ne!(cluster.get_status(0).missing_block_count, 0, "step {step}");
+            }
+            cluster.nodes[0].is_data_held = step % 100 != 0;
+            cluster.run_for(1);
+        }
+        assert_eq!(cluster.get_status(0).missing_block_count, 0);
+    }
+}
+
+/// Returns the messages for validator 0, with their senders.
+fn list_received(cluster: &Cluster) -> Vec<(usize, Message)> {
+    let sent = cluster.sent.iter();
+    sent.filter(|(from, to, _)| *from != 0 && to.is_none_or(|to| to == 0))
+        .map(|(from, _, message)| (*from, message.clone()))
+        .collect()
+}
+
+#[test]
+fn buffered_messages_after_a_pause_or_partition_are_not_fresh_evidence() {
+    for is_paused in [true, false] {
+        let mut cluster = Cluster::start_all(4);
+        cluster.run_for(2500);
+        cluster.sent.clear();
+        cluster.set_filter(|_, to, _| to != 0);
+        let paused = cluster.nodes[0].process.take_if(|_| is_paused);
+        cluster.run_for(8000);
+        if is_paused {
+            cluster.nodes[0].process = paused;
+        }
+        let (buffered, height) = (
+            list_received(&cluster),
+            cluster.get_status(0).durable_height,
+        );
+        assert_not_current(&cluster.get_status(0));
+        for (from, message) in &buffered[..buffered.len() / 2] {
+            cluster.inject(*from, 0, message.clone());
+            cluster.run_for(1);
+            assert_not_current(&cluster.get_status(0));
+        }
+        assert!(cluster.get_status(0).durable_height > height);
+        cluster.heal();
+        cluster.run_until(|cluster| cluster.get_status(0).is_caught_up);
+    }
+}
+
+#[test]
+fn false_and_replayed_answers_do_not_make_an_empty_disk_whole() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(2500);
+    let replayed = list_received(&cluster);
+    cluster.set_filter(|_, to, _| to != 0);
+    wipe_and_start(&mut cluster, 0);
+    cluster.sent.clear();
+    cluster.run_for(1);
+    let to_answer = |(_, _, message): &(_, _, Message)| match message {
+        Message::HealthQuery { claim, sent_at_ns } => Some(Message::HealthAnswer {
+            claim: Arc::default(),
+            query_run_id: claim.run_id,
+            query_sent_at_ns: *sent_at_ns,
+        }),
+        _ => None,
+    };
+    let false_answer = cluster.sent.iter().find_map(to_answer).unwrap();
+    (1..3).for_each(|from| cluster.inject(from, 0, false_answer.clone()));
+    for (from, mut message) in replayed {
+        // The monotonic clock of a new process can repeat the times of the old one.
+        if let Message::HealthAnswer {
+            query_sent_at_ns, ..
+        } = &mut message
+        {
+            *query_sent_at_ns = cluster.get_now().monotonic.as_nanos() as u64;
+            cluster.inject(from, 0, message);
+        }
+    }
+    assert_not_current(&cluster.get_status(0));
+    assert!(!cluster.get_status(0).is_network_height_known);
+    (3..6).for_each(|from| cluster.inject(from, 0, false_answer.clone()));
+    assert!(cluster.get_status(0).is_network_height_known);
+}
+
+#[test]
+fn healthy_peer_count_follows_a_crash_and_a_wipe() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(1000);
+    for _ in 0..3000 {
+        cluster.run_for(10);
+        let status = cluster.get_status(1);
+        assert!(
+            status.is_whole && status.healthy_peer_count == 6,
+            "{status:?}"
+        );
+    }
+    cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
+    wipe_and_start(&mut cluster, 0);
+    cluster.run_for(20);
+    assert_eq!(cluster.get_status(1).healthy_peer_count, 5);
+    assert!(cluster.get_status(1).is_safe_to_stop(5));
+    assert!(!cluster.get_status(0).is_safe_to_stop(5));
+    cluster.cut_power(6);
+    cluster.run_for(10_000);
+    assert!(!cluster.get_status(1).is_safe_to_stop(5));
+    assert_eq!(cluster.get_status(1).healthy_peer_count, 4);
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.get_status(1).healthy_peer_count == 5);
+    assert!(has_every_block(&cluster, 0, Height(30)));
+}
+
+/// Runs for 20 s, in which the validators below `pruner_count` refuse the blocks up to height 40.
+fn run_with_pruned_history(cluster: &mut Cluster, pruner_count: usize) {
+    let get_pruned_height = move |from, message: &Message| match message {
+        Message::BlockChunk(chunk) if from < pruner_count => {
+            Some(chunk.certified.header.height).filter(|height| *height <= Height(40))
+        }
+        _ => None,
+    };
+    cluster.set_filter(move |from, _, message| get_pruned_height(from, message).is_none());
+    for _ in 0..2000 {
+        cluster.run_for(10);
+        for (from, to, message) in std::mem::take(&mut cluster.sent) {
+            if let Some(height) = get_pruned_height(from, &message) {
+                cluster.inject(from, to.unwrap(), Message::BlockUnavailable(height));
+            }
+        }
+    }
+}
+
+/// Returns the missing, unavailable and pruned block counts.
+fn get_block_counts(cluster: &Cluster, index: usize) -> [u64; 3] {
+    let status = cluster.get_status(index);
+    [
+        status.missing_block_count,
+        status.unavailable_block_count,
+        status.pruned_block_count,
+    ]
+}
+
+#[test]
+fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
+    let mut cluster = start_with_long_history(7);
+    (0..2).for_each(|index| wipe_and_start(&mut cluster, index));
+    run_with_pruned_history(&mut cluster, 7);
+    for index in 0..2 {
+        assert_eq!(get_block_counts(&cluster, index), [0, 0, 40]);
+        let status = cluster.get_status(index);
+        assert!(status.is_whole && status.has_all_available_blocks());
+        let transfer = cluster.create_transfer();
+        let ticket = cluster.submit(index, &transfer);
+        cluster.wait_for_receipt(ticket);
+    }
+}
+
+#[test]
+fn history_that_only_a_stopped_peer_holds_stays_missing_until_it_returns() {
+    let mut cluster = start_with_long_history(7);
+    cluster.cut_power(6);
+    wipe_and_start(&mut cluster, 0);
+    run_with_pruned_history(&mut cluster, 6);
+    assert_eq!(get_block_counts(&cluster, 0), [40, 40, 0]);
+    let status = cluster.get_status(0);
+    assert!(!status.is_whole && status.has_all_available_blocks());
+    cluster.start(6);
+    run_with_pruned_history(&mut cluster, 6);
+    assert_eq!(get_block_counts(&cluster, 0), [0, 0, 0]);
+    assert!(has_every_block(&cluster, 0, Height(150)));
+}

@@ -1,0 +1,77 @@
+use morrow_core::Event;
+use morrow_storage::MemoryDisk;
+use morrow_types::*;
+
+use crate::cluster::{Cluster, Process};
+
+/// Starts a second process of validator 0 on an empty disk, and returns the first.
+fn start_twin(cluster: &mut Cluster) -> Option<Process> {
+    let first = cluster.nodes[0].process.take();
+    cluster.nodes[0].disk = MemoryDisk::new();
+    cluster.start(0);
+    first
+}
+
+/// The two processes take the connections from each other in turn.
+fn alternate_processes(cluster: &mut Cluster, other: &mut Option<Process>) {
+    for _ in 0..10 {
+        cluster.run_for(600);
+        std::mem::swap(&mut cluster.nodes[0].process, other);
+    }
+}
+
+#[test]
+fn both_processes_learn_of_a_twin_without_any_vote_of_it() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.set_filter(|from, _, message| from != 0 || !matches!(message, Message::Vote(_)));
+    cluster.run_for(2500);
+    let mut other = start_twin(&mut cluster);
+    alternate_processes(&mut cluster, &mut other);
+    assert!(cluster.get_status(0).has_twin);
+    cluster.nodes[0].process = other;
+    assert!(cluster.get_status(0).has_twin);
+    let events = cluster.nodes[0].events.iter();
+    assert_eq!(
+        events
+            .filter(|event| matches!(event, Event::TwinDetected { .. }))
+            .count(),
+        2
+    );
+    assert!(!cluster.get_status(1).has_twin);
+}
+
+fn get_run_id(cluster: &Cluster, index: usize) -> RunId {
+    let to_run_id = |(from, _, message): &(usize, _, Message)| match message {
+        Message::HealthQuery { claim, .. } if *from == index => Some(claim.run_id),
+        _ => None,
+    };
+    cluster.sent.iter().rev().find_map(to_run_id).unwrap()
+}
+
+#[test]
+fn peers_cannot_forge_reflect_or_replay_a_twin_proof() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2500);
+    let first_run_id = get_run_id(&cluster, 0);
+    cluster.inject(1, 0, Message::TwinChallenge([1; 16]));
+    cluster.cut_power(0);
+    cluster.start(0);
+    cluster.run_for(2500);
+    let run_id = get_run_id(&cluster, 0);
+    cluster.inject(1, 0, Message::TwinChallenge(run_id));
+    cluster.inject(1, 2, Message::TwinChallenge(run_id));
+    for _ in 0..100 {
+        cluster.inject(2, 0, Message::TwinChallenge(first_run_id));
+    }
+    let to_shares = |(_, _, message): &(_, _, Message)| match message {
+        Message::TwinProof { shares, .. } => Some(shares.clone()),
+        _ => None,
+    };
+    let signatures: Vec<_> = cluster.sent.iter().filter_map(to_shares).collect();
+    assert_eq!(signatures.len(), 3);
+    for shares in signatures {
+        cluster.inject(1, 0, Message::TwinProof { run_id, shares });
+        cluster.run_for(2500);
+    }
+    assert!(!cluster.get_status(0).has_twin);
+}
