@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use morrow_crypto::{Digest, PublicKey, ThresholdSignature};
 use morrow_types::{
-    BlockChunk, CertifiedHeader, Height, LogHeader, MAX_CHUNK_BYTES, MAX_VALIDATORS, Receipt,
-    Transfer, TransferError, TransferId, TransferList, View,
+    BlockChunk, CertifiedHeader, Height, LogHeader, MAX_CHUNK_BYTES, MAX_CLOCK_STATE_WORDS,
+    MAX_VALIDATORS, Receipt, Transfer, TransferError, TransferId, TransferList, View,
 };
 use prost::Message;
 
@@ -241,7 +241,11 @@ impl TryFrom<proto::BlockChunk> for BlockChunk {
 
     fn try_from(message: proto::BlockChunk) -> Result<Self, DecodeError> {
         check_limit("transfers", message.transfers.len(), MAX_CHUNK_BYTES)?;
-        check_limit("lane_indexes", message.lane_indexes.len(), MAX_VALIDATORS)?;
+        check_limit(
+            "lane_indexes",
+            message.lane_indexes.len(),
+            MAX_VALIDATORS + MAX_CLOCK_STATE_WORDS,
+        )?;
         Ok(Self {
             certified: decode_certified(message.certified)?,
             lane_indexes: message.lane_indexes,

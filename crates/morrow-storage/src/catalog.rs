@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use morrow_types::{ClockState, Network};
 use rangemap::RangeInclusiveSet;
 
 use crate::index::IndexEntry;
@@ -20,6 +21,8 @@ pub(crate) struct Catalog {
     pub height: u64,
     /// The heights that are stored and not known to be damaged.
     pub held: RangeInclusiveSet<u64>,
+    /// The heights that are kept even below `first_height`, because they hold unexpired early ids.
+    pub pinned: RangeInclusiveSet<u64>,
     /// The heights found damaged in this run and not yet replaced.
     pub damaged: RangeInclusiveSet<u64>,
     /// Every entry that is not in the index files yet, and the highest of the others.
@@ -34,6 +37,7 @@ impl Catalog {
             first_height: 1,
             height: 0,
             held: RangeInclusiveSet::new(),
+            pinned: RangeInclusiveSet::new(),
             damaged: RangeInclusiveSet::new(),
             entries: BTreeMap::new(),
             replacement_count: 0,
@@ -50,12 +54,22 @@ impl Catalog {
         self.entries.insert(height, entry);
     }
 
-    /// Forgets the blocks below `first_height`.
+    /// Sets `pinned` from the `lane_indexes` of the highest block.
+    pub fn pin_blocks(&mut self, network: &Network, lane_indexes: &[u64]) {
+        let clock = ClockState::decode(network, lane_indexes);
+        self.pinned = clock.early_ranges.iter_heights(0).collect();
+    }
+
+    pub fn is_retained(&self, height: u64) -> bool {
+        height >= self.first_height || self.pinned.contains(&height)
+    }
+
+    /// Forgets the blocks below `first_height` that are not pinned.
     pub fn prune_blocks(&mut self, first_height: u64) {
-        if first_height > self.first_height {
-            self.first_height = first_height;
-            self.held.remove(0..=first_height - 1);
-            self.damaged.remove(0..=first_height - 1);
+        self.first_height = self.first_height.max(first_height);
+        for heights in self.pinned.gaps(&(0..=self.first_height - 1)) {
+            self.held.remove(heights.clone());
+            self.damaged.remove(heights);
         }
     }
 

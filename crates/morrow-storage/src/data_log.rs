@@ -12,9 +12,9 @@ use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
-use crate::manifest::{FirstFiles, Manifest, get_segment_name};
+use crate::manifest::{Manifest, get_segment_name};
 use crate::recovery::Replay;
-use crate::retention::{delete_pruned_files, find_first_retained, has_prunable_gap};
+use crate::retention::{Pruner, find_first_retained, has_prunable_gap};
 use crate::store::Store;
 
 /// Leaves room for a block of 3 GiB within 32-bit offsets.
@@ -50,7 +50,7 @@ impl DataLog {
             unindexed_blocks: BTreeMap::new(),
             bytes_since_manifest: 0,
             copied_bytes: 0,
-            first_files: replay.first_files,
+            pruner: Pruner::new(replay.first_files),
         };
         writer.write_manifest()?;
         Ok(Self(Poisonable::new(writer)))
@@ -83,7 +83,7 @@ struct Writer {
     /// The old batches at the start of `segment`. If they counted toward its size, enough of them
     /// would start a new segment, and be copied again, at every append.
     copied_bytes: u32,
-    first_files: FirstFiles,
+    pruner: Pruner,
 }
 
 impl Writer {
@@ -125,13 +125,14 @@ impl Writer {
 
     fn append_block(&mut self, block: &DurableBlock) -> Result<()> {
         let height = block.certified.header.height.0;
-        if height < self.store.get_catalog().first_height {
+        if !self.store.get_catalog().is_retained(height) {
             return Ok(());
         }
         let entry = write_block(&mut self.segment, &self.batches, block)?;
         self.unsynced_blocks.push((height, entry));
         if height > self.height {
             self.height = height;
+            (self.store.get_catalog_mut()).pin_blocks(&self.store.network, &block.lane_indexes);
             self.lane_indexes.clone_from(&block.lane_indexes);
             self.batches
                 .retain(|id, _| is_unordered(id, &block.lane_indexes));
@@ -192,12 +193,13 @@ impl Writer {
         self.bytes_since_manifest = 0;
         let first_height = find_first_retained(store)?.unwrap_or(1);
         let mut catalog = store.get_catalog_mut();
+        catalog.pin_blocks(&store.network, &self.lane_indexes);
         catalog.prune_blocks(first_height);
         catalog.trim_entries();
         let manifest = Manifest {
             segment: self.segment.get_segment(),
             offset: self.segment.get_end(),
-            first_files: self.first_files,
+            first_files: self.pruner.first_files,
             first_height: catalog.first_height,
             held: catalog
                 .held
@@ -208,8 +210,7 @@ impl Writer {
         };
         drop(catalog);
         manifest.write(&store.directory)?;
-        self.first_files = delete_pruned_files(store, self.first_files, manifest.segment)?;
-        Ok(())
+        self.pruner.delete_files(store, manifest.segment)
     }
 }
 

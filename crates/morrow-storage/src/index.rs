@@ -20,6 +20,13 @@ pub(crate) fn get_index_name(number: u64) -> String {
     format!("index-{number:010}.bin")
 }
 
+pub(crate) fn parse_index_name(name: &str) -> Option<u64> {
+    name.strip_prefix("index-")?
+        .strip_suffix(".bin")?
+        .parse()
+        .ok()
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct IndexEntry {
     pub head: Location,

@@ -1,7 +1,7 @@
 //! Finds a transfer by its sender and id, or proves that it was never ordered.
 
 use morrow_crypto::PublicKey;
-use morrow_types::{Receipt, Transfer, TransferId, TransferKey};
+use morrow_types::{ClockState, Receipt, Transfer, TransferId, TransferKey};
 
 use crate::BlockReader;
 use crate::error::Result;
@@ -42,7 +42,7 @@ pub enum Resolution {
 }
 
 impl BlockReader {
-    /// Searches the blocks whose timestamps can order `id`.
+    /// Searches the blocks whose timestamps can order `id`, and those that may hold it as an early id.
     pub fn find_transfer(&self, sender: &PublicKey, id: &TransferId) -> Result<Lookup> {
         let search = Search {
             store: &self.store,
@@ -51,20 +51,21 @@ impl BlockReader {
             key: TransferKey::new(sender, id),
         };
         // Nearly every transfer is in one of the first blocks after its creation time.
-        let pivot = self
-            .store
-            .find_block_before(id.get_created_ms(), |height| {
-                self.store
-                    .read_block(height, |entry| Ok(entry.timestamp_ms))
-            })?;
-        let later = search.search_upward(pivot)?;
-        let (Some(pivot), false) = (pivot, matches!(later, Lookup::Found(_))) else {
-            return Ok(later);
-        };
-        Ok(match (search.search_downward(pivot)?, later) {
-            (Lookup::Expired, later) | (Lookup::Incomplete, later @ Lookup::Pruned) => later,
-            (earlier, _) => earlier,
-        })
+        let pivot = self.store.find_last_block(|height| {
+            let is_old = |entry: IndexEntry| Ok(entry.timestamp_ms < id.get_created_ms());
+            Ok(self.store.read_block(height, is_old)? == Some(true))
+        })?;
+        let mut result = search.search_upward(pivot)?;
+        for search_earlier in [Search::search_downward, Search::search_early_ranges] {
+            let (Some(pivot), false) = (pivot, matches!(result, Lookup::Found(_))) else {
+                break;
+            };
+            result = match (search_earlier(&search, pivot)?, result) {
+                (Lookup::Expired, later) | (Lookup::Incomplete, later @ Lookup::Pruned) => later,
+                (earlier, _) => earlier,
+            };
+        }
+        Ok(result)
     }
 
     /// Looks up `transfer` and compares its contents with the ordered ones.
@@ -130,7 +131,10 @@ impl Search<'_> {
         let mut result = Lookup::Expired;
         while expected_height > 0 {
             let catalog = self.store.get_catalog();
-            let Some(run) = catalog.find_previous_run(expected_height) else {
+            let run = catalog.find_previous_run(expected_height);
+            // A pinned block may lie far below, with pruned ones in between.
+            let lowest_height = catalog.first_height.min(expected_height);
+            let Some(run) = run.filter(|run| *run.end() >= lowest_height) else {
                 return Ok(match expected_height < catalog.first_height {
                     true => Lookup::Pruned,
                     false => Lookup::Incomplete,
@@ -147,6 +151,43 @@ impl Search<'_> {
                 Some(Lookup::Expired) => break,
                 Some(lookup) => return Ok(lookup),
                 None => {}
+            }
+        }
+        Ok(result)
+    }
+
+    /// Searches the early ranges of `pivot`. The id is early only for blocks up to that one, and
+    /// has not expired there, so those ranges cover every block that holds it as an early id.
+    fn search_early_ranges(&self, pivot: u64) -> Result<Lookup> {
+        let store = self.store;
+        let clock = store.read_block(pivot, |entry| {
+            let head = &store.load_head(pivot, entry)?.head;
+            Ok(ClockState::decode(&store.network, &head.lane_indexes))
+        })?;
+        let Some(clock) = clock else {
+            return Ok(Lookup::Pruned);
+        };
+        let mut result = Lookup::Expired;
+        for heights in clock.early_ranges.iter_heights(self.id.get_created_ms()) {
+            let (mut height, last_height) = heights.into_inner();
+            while height <= last_height {
+                let catalog = store.get_catalog();
+                let run = catalog.find_next_run(height);
+                if !catalog.is_retained(height) && !catalog.held.contains(&height) {
+                    result = Lookup::Pruned;
+                } else if !catalog.held.contains(&height) && result == Lookup::Expired {
+                    result = Lookup::Incomplete;
+                }
+                drop(catalog);
+                let Some(run) = run.filter(|run| *run.start() <= last_height) else {
+                    break;
+                };
+                let run = *run.start()..=last_height.min(*run.end());
+                height = run.end() + 1;
+                let blocks = run.clone().zip(store.peek_entries(run)?);
+                if let Some(lookup) = self.search_run(blocks, |_| false)? {
+                    return Ok(lookup);
+                }
             }
         }
         Ok(result)

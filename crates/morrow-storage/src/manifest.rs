@@ -22,7 +22,7 @@ pub(crate) fn parse_segment_name(name: &str) -> Option<u32> {
     digits.parse().ok()
 }
 
-/// The lowest numbers of the files that retention has not deleted.
+/// The lowest numbers of the files that retention has not deleted or kept for pinned blocks.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FirstFiles {
     pub segment: u32,
@@ -71,7 +71,7 @@ impl Manifest {
 
     fn is_valid(&self) -> bool {
         let is_valid_range = |&(first, last): &(u64, u64)| {
-            self.first_height <= first && first <= last && is_valid_height(last)
+            is_valid_height(first) && first <= last && is_valid_height(last)
         };
         self.offset >= FIRST_FRAME_OFFSET
             && is_valid_height(self.first_height)

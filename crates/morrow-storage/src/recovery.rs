@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use morrow_types::{Batch, BatchId, Checkpoint, WindowBlock};
+use morrow_types::{Batch, BatchId, Checkpoint, ClockState, Height, TransferKey, WindowBlock};
 
 use crate::data_log::is_unordered;
 use crate::directory::File;
@@ -112,7 +112,10 @@ fn apply_frame(
     match kind {
         FrameKind::SegmentStart => {
             let start = SegmentStart::try_from_slice(payload).ok()?;
-            store.get_catalog_mut().prune_blocks(start.first_height.0);
+            let mut catalog = store.get_catalog_mut();
+            if start.first_height.0 > catalog.first_height {
+                catalog.prune_blocks(start.first_height.0);
+            }
         }
         FrameKind::Batch => {
             let id = BatchId::deserialize(&mut payload).ok()?;
@@ -125,8 +128,9 @@ fn apply_frame(
             if height > catalog.height {
                 let batches = &mut replay.batches;
                 batches.retain(|id, _| is_unordered(id, &head.lane_indexes));
+                catalog.pin_blocks(&store.network, &head.lane_indexes);
             }
-            if height >= catalog.first_height {
+            if catalog.is_retained(height) {
                 let entry = IndexEntry::new(location, &head);
                 catalog.insert_block(height, entry);
                 return Some((height, entry));
@@ -160,15 +164,21 @@ pub(crate) fn restore_checkpoint(store: &Store) -> Result<Option<Checkpoint>> {
 pub(crate) fn restore_window(store: &Store, checkpoint: &Checkpoint) -> Result<Vec<WindowBlock>> {
     let header = &checkpoint.certified.header;
     let window_start_ms = store.network.get_window_start_ms(header.timestamp_ms);
-    let mut window = Vec::new();
-    for height in (1..=header.height.0).rev() {
-        let Some((_, block)) = read_window_block(store, height)? else {
-            break;
-        };
-        let is_last = block.timestamp_ms < window_start_ms;
+    let clock = ClockState::decode(&store.network, &checkpoint.lane_indexes);
+    let (mut window, mut height, mut is_past_start) = (Vec::new(), header.height, false);
+    while height > Height(0)
+        && let Some((_, mut block)) = read_window_block(store, height.0)?
+    {
+        if is_past_start {
+            // The blocks with early ids can be many, and their other keys have expired.
+            (block.keys).retain(|key| key.second >= TransferKey::to_second(window_start_ms));
+            block.keys.shrink_to_fit();
+        }
+        is_past_start = block.timestamp_ms < window_start_ms;
         window.push(block);
-        if is_last {
-            break;
+        height = height.minus(1);
+        if is_past_start {
+            height = clock.early_ranges.find_highest(height);
         }
     }
     Ok(window)

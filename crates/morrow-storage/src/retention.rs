@@ -1,11 +1,16 @@
 //! Chooses the first retained height, and deletes the files that only lower heights need.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use morrow_types::Height;
+
 use crate::error::{Result, ignore_damage};
 use crate::frame::{FRAME_HEADER_BYTES, FrameKind, Location};
-use crate::index::{HEIGHTS_PER_INDEX_FILE, get_index_name};
+use crate::index::{HEIGHTS_PER_INDEX_FILE, get_index_name, parse_index_name};
 use crate::layout::SegmentStart;
 use crate::log_file::FIRST_FRAME_OFFSET;
-use crate::manifest::{FirstFiles, get_segment_name};
+use crate::manifest::{FirstFiles, get_segment_name, parse_segment_name};
 use crate::store::Store;
 
 /// Bounds the time for which one deletion delays the data log.
@@ -27,9 +32,12 @@ pub(crate) fn find_first_retained(store: &Store) -> Result<Option<u64>> {
     let Some(timestamp_ms) = read_timestamp(height)? else {
         return Ok(None);
     };
-    let window_start_ms = store.network.get_window_start_ms(timestamp_ms);
-    let cutoff_ms = window_start_ms.min(timestamp_ms.saturating_sub(retention_ms));
-    store.find_block_before(cutoff_ms, read_timestamp)
+    let (network, tip) = (&store.network, (Height(height), timestamp_ms));
+    store.find_last_block(|height| {
+        let is_old =
+            |block_ms| network.is_past_retention((Height(height), block_ms), tip, retention_ms);
+        Ok(read_timestamp(height)?.is_some_and(is_old))
+    })
 }
 
 /// Returns whether retention would prune a missing block. The validator stops fetching such blocks,
@@ -45,30 +53,86 @@ pub(crate) fn has_prunable_gap(store: &Store) -> Result<bool> {
     Ok(find_first_retained(store)? > Some(*gap.end()))
 }
 
-/// Deletes unneeded files. The first retained height must be in a durable manifest.
-pub(crate) fn delete_pruned_files(
-    store: &Store,
-    first_files: FirstFiles,
-    current_segment: u32,
-) -> Result<FirstFiles> {
-    let first_height = store.get_catalog().first_height;
-    if first_height == 1 {
-        return Ok(first_files);
+/// Deletes the files that no retained block needs.
+pub(crate) struct Pruner {
+    pub first_files: FirstFiles,
+    /// Whether files below `first_files` may exist, because they were kept for pinned blocks.
+    has_kept_files: bool,
+}
+
+impl Pruner {
+    pub fn new(first_files: FirstFiles) -> Self {
+        Self {
+            first_files,
+            has_kept_files: true,
+        }
     }
-    let index_limit = first_files.index.saturating_add(MAX_DELETED_INDEX_FILES);
-    let next = FirstFiles {
-        segment: find_first_needed_segment(store, first_files.segment, current_segment)?,
-        index: (first_height / HEIGHTS_PER_INDEX_FILE).min(index_limit),
-    };
-    if next != first_files {
-        let segments = (first_files.segment..next.segment).map(get_segment_name);
-        for name in segments.chain((first_files.index..next.index).map(get_index_name)) {
-            store.directory.remove_file(&name)?;
+
+    /// The first retained height and the held heights must be in a durable manifest.
+    pub fn delete_files(&mut self, store: &Store, current_segment: u32) -> Result<()> {
+        let (first, first_height) = (self.first_files, store.get_catalog().first_height);
+        if first_height == 1 {
+            return Ok(());
+        }
+        let index_limit = first.index.saturating_add(MAX_DELETED_INDEX_FILES);
+        let next = FirstFiles {
+            segment: find_first_needed_segment(store, first.segment, current_segment)?,
+            index: (first_height / HEIGHTS_PER_INDEX_FILE).min(index_limit),
+        };
+        if next == first {
+            return Ok(());
+        }
+        let names = if self.has_kept_files {
+            let mut names = store.directory.list_files()?;
+            names.retain(|name| {
+                parse_segment_name(name).is_some_and(|number| number < next.segment)
+                    || parse_index_name(name).is_some_and(|number| number < next.index)
+            });
+            names
+        } else {
+            let segments = (first.segment..next.segment).map(get_segment_name);
+            segments
+                .chain((first.index..next.index).map(get_index_name))
+                .collect()
+        };
+        let pinned_names = list_pinned_files(store)?;
+        for name in names.iter().filter(|name| !pinned_names.contains(*name)) {
+            store.directory.remove_file(name)?;
         }
         store.directory.sync()?;
         store.close_files();
+        (self.first_files, self.has_kept_files) = (next, !pinned_names.is_empty());
+        Ok(())
     }
-    Ok(next)
+}
+
+fn list_pinned_files(store: &Store) -> Result<BTreeSet<String>> {
+    let (mut names, mut head_segments) = (BTreeSet::new(), BTreeSet::new());
+    let pinned = store.get_catalog().pinned.clone();
+    let find_run = |height| store.get_catalog().find_next_run(height);
+    for (mut height, last_height) in pinned.into_iter().map(RangeInclusive::into_inner) {
+        while let Some(run) = find_run(height).filter(|run| *run.start() <= last_height) {
+            names.insert(get_index_name(run.start() / HEIGHTS_PER_INDEX_FILE));
+            let entries = store.peek_entries(*run.start()..=last_height.min(*run.end()))?;
+            head_segments.extend(entries.iter().flatten().map(|entry| entry.head.segment));
+            height = run.end() + 1;
+        }
+    }
+    for segment in head_segments {
+        let start = read_segment_start(store, segment)?;
+        let oldest = start.map_or(0, |start| start.oldest_referenced_segment);
+        names.extend((oldest..=segment).map(get_segment_name));
+    }
+    Ok(names)
+}
+
+fn read_segment_start(store: &Store, segment: u32) -> Result<Option<SegmentStart>> {
+    let location = Location {
+        segment,
+        offset: FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES as u32,
+        length: SegmentStart::BYTES,
+    };
+    ignore_damage(store.read_value(FrameKind::SegmentStart, location))
 }
 
 fn find_first_needed_segment(store: &Store, first: u32, current: u32) -> Result<u32> {
@@ -76,13 +140,7 @@ fn find_first_needed_segment(store: &Store, first: u32, current: u32) -> Result<
     let limit = first.saturating_add(MAX_DELETED_SEGMENTS);
     let mut needed = first;
     for segment in first..=current {
-        let location = Location {
-            segment,
-            offset: FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES as u32,
-            length: SegmentStart::BYTES,
-        };
-        let start = store.read_value::<SegmentStart>(FrameKind::SegmentStart, location);
-        match ignore_damage(start)? {
+        match read_segment_start(store, segment)? {
             Some(start) if start.height.0 >= first_height || needed >= limit => break,
             Some(start) => needed = needed.max(start.oldest_referenced_segment),
             None => {}

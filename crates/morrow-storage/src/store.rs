@@ -104,7 +104,7 @@ impl Store {
         // A descriptor may refer to a file that was deleted or replaced.
         self.close_files();
         let mut catalog = self.get_catalog_mut();
-        if height < catalog.first_height {
+        if !catalog.is_retained(height) {
             return Ok(None);
         }
         if catalog.replacement_count == replacement_count {
@@ -114,14 +114,10 @@ impl Store {
         Err(StorageError::Damaged(Height(height)))
     }
 
-    /// Returns the highest held block whose timestamp is below `timestamp_ms`. The search starts at
-    /// the highest block with growing steps, so a recent time needs only recent entries.
-    /// It ignores a block for which `read_timestamp` returns `None`, and may then end too low.
-    pub fn find_block_before(
-        &self,
-        timestamp_ms: u64,
-        read_timestamp: impl Fn(u64) -> Result<Option<u64>>,
-    ) -> Result<Option<u64>> {
+    /// Returns the highest held block whose height `is_old`. The search starts at the highest block
+    /// with growing steps, so a recent result needs only recent entries. If `is_old` is false for a
+    /// block below an old one, the search may end too low.
+    pub fn find_last_block(&self, is_old: impl Fn(u64) -> Result<bool>) -> Result<Option<u64>> {
         let catalog = self.get_catalog();
         let (mut low, mut high) = (catalog.first_height, catalog.height);
         drop(catalog);
@@ -137,11 +133,9 @@ impl Store {
                 high = middle - 1;
                 continue;
             };
-            match read_timestamp(height)? {
-                Some(block_ms) if block_ms < timestamp_ms => {
-                    (found, low) = (Some(height), height + 1);
-                }
-                _ => high = middle - 1,
+            match is_old(height)? {
+                true => (found, low) = (Some(height), height + 1),
+                false => high = middle - 1,
             }
         }
         Ok(found)

@@ -96,7 +96,7 @@ pub struct Finality {
 pub struct DurableBlock {
     /// The header and its durability certificate.
     pub certified: CertifiedHeader,
-    /// Every lane's ordered index after this block.
+    /// Every lane's ordered index after this block, followed by the [`crate::ClockState`].
     pub lane_indexes: Vec<u64>,
     /// The transfers.
     pub body: BlockBody,
@@ -121,7 +121,7 @@ impl DurableBlock {
 pub struct BlockChunk {
     /// The header and its durability certificate.
     pub certified: CertifiedHeader,
-    /// Every lane's ordered index after this block.
+    /// Every lane's ordered index after this block, followed by the [`crate::ClockState`].
     pub lane_indexes: Vec<u64>,
     /// The position of the first of `transfers`.
     pub first_position: u32,

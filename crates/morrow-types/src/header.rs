@@ -40,7 +40,7 @@ pub struct LogHeader {
     pub height: Height,
     /// The proposal's view.
     pub view: View,
-    /// The proposal's timestamp, or the previous header's plus 1 if that is later.
+    /// Block time, which increases with the height. [`crate::ClockState`] derives it.
     pub timestamp_ms: u64,
     /// The proposal's digest.
     pub proposal: Digest,
@@ -54,7 +54,7 @@ pub struct LogHeader {
     pub transfer_bytes: u64,
     /// The Merkle root over the transfers.
     pub transfers_root: Digest,
-    /// The digest of every lane's ordered index after this block.
+    /// The digest of every lane's ordered index and of the clock state after this block.
     pub lanes_digest: Digest,
 }
 

@@ -4,6 +4,8 @@
 
 mod batch;
 mod block;
+mod clock;
+mod early_ranges;
 mod evidence;
 mod file;
 mod genesis;
@@ -20,6 +22,8 @@ mod vote;
 
 pub use batch::{Batch, BatchId, Fragment, HashedBatch, MAX_BATCH_BYTES};
 pub use block::{BlockBody, BlockChunk, BlockPart, DurableBlock, Finality, MAX_CHUNK_BYTES};
+pub use clock::{ClockState, MAX_CLOCK_STATE_WORDS};
+pub use early_ranges::EarlyRanges;
 pub use evidence::{Evidence, EvidenceError, Offense};
 pub use file::{FileError, FileErrorCause, MAX_TEXT_FILE_BYTES, read_text_file};
 pub use genesis::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 
-use crate::{Parameters, ValidatorIndex, encode};
+use crate::{Height, Parameters, ValidatorIndex, encode};
 
 /// How long before its creation time a transfer can be ordered, to allow for client clocks.
 pub const MAX_ID_LEAD_MS: u64 = 30_000;
@@ -80,7 +80,8 @@ impl Network {
         self.get_domain("morrow/v1/transfer")
     }
 
-    /// Returns the block timestamps that can order an id created at `created_ms`.
+    /// Returns the block timestamps that can order an id created at `created_ms`. While block time
+    /// lags the clocks, an earlier block can too; see [`crate::ClockState::get_id_age`].
     pub fn get_id_range(&self, created_ms: u64) -> RangeInclusive<u64> {
         let end = created_ms.saturating_add(self.parameters.transfer_lifetime_ms);
         created_ms.saturating_sub(MAX_ID_LEAD_MS)..=end
@@ -101,5 +102,20 @@ impl Network {
     /// Returns the oldest timestamp of a block that can hold an id still current at `timestamp_ms`.
     pub fn get_window_start_ms(&self, timestamp_ms: u64) -> u64 {
         timestamp_ms.saturating_sub(self.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS)
+    }
+
+    /// Returns whether `block` is older than both `retention_ms` and the duplicate window at `tip`.
+    /// Each is a height and a timestamp. The blocks in between must fill the period too, because
+    /// no error of wall clocks can produce them.
+    pub fn is_past_retention(
+        &self,
+        block: (Height, u64),
+        tip: (Height, u64),
+        retention_ms: u64,
+    ) -> bool {
+        let ((height, timestamp_ms), (tip_height, tip_ms)) = (block, tip);
+        height < tip_height.minus(retention_ms / self.parameters.block_interval_ms)
+            && timestamp_ms < tip_ms.saturating_sub(retention_ms)
+            && timestamp_ms < self.get_window_start_ms(tip_ms)
     }
 }

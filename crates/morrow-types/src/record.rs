@@ -58,7 +58,7 @@ pub enum DataRecord {
 pub struct Checkpoint {
     /// The block's header and certificate.
     pub certified: CertifiedHeader,
-    /// Every lane's ordered index after the block.
+    /// Every lane's ordered index after the block, followed by the [`crate::ClockState`].
     pub lane_indexes: Vec<u64>,
 }
 
@@ -80,8 +80,9 @@ pub struct Restored {
     pub log: Vec<LogRecord>,
     /// The highest stored block.
     pub checkpoint: Option<Checkpoint>,
-    /// Consecutive blocks from the checkpoint downward. They end with height 1, with the first
-    /// block older than [`crate::Network::get_window_start_ms`] of the checkpoint, or above a gap.
+    /// The blocks from the checkpoint down to the first one that is older than its
+    /// [`crate::Network::get_window_start_ms`], then the lower ones of its [`crate::EarlyRanges`].
+    /// They end above the first block that is missing.
     pub window: Vec<WindowBlock>,
     /// Heights below the checkpoint that are neither stored intact nor pruned by retention.
     pub missing: Vec<RangeInclusive<Height>>,

@@ -74,9 +74,14 @@ impl Chain {
             .checkpoint
             .as_ref()
             .map(|checkpoint| checkpoint.certified);
-        let tip = durable.map_or(Tip::from_genesis(&context.network), |certified| {
-            Tip::from_header(&certified.header)
-        });
+        let tip = match &restored.checkpoint {
+            Some(block) => Tip::from_block(
+                &context.network,
+                &block.certified.header,
+                &block.lane_indexes,
+            ),
+            None => Tip::from_genesis(&context.network),
+        };
         let mut window = DuplicateWindow::new(u64::from_le_bytes(context.draw_bytes()));
         let mut sync = Sync::new(
             context,
@@ -90,6 +95,7 @@ impl Chain {
         }
         window.expire(&context.network, tip.timestamp_ms);
         Self {
+            synced_height: tip.height,
             tip,
             window_key_count: window.get_key_count(),
             window: Some(window),
@@ -98,7 +104,6 @@ impl Chain {
             durable,
             durable_lane_indexes: Vec::new(),
             durable_at: None,
-            synced_height: tip.height,
             after_sync: VecDeque::new(),
             sync,
         }
@@ -110,6 +115,12 @@ impl Chain {
 
     pub fn get_timestamp_ms(&self) -> u64 {
         self.tip.timestamp_ms
+    }
+
+    /// Returns whether an id created at `created_ms` may have been ordered as an early id.
+    pub fn may_hold_early_id(&self, created_ms: u64) -> bool {
+        let mut heights = self.tip.clock.early_ranges.iter_heights(created_ms);
+        heights.next().is_some()
     }
 
     pub fn get_durable_height(&self) -> Height {
@@ -199,7 +210,7 @@ impl Chain {
                 consensus.extend_strict_period(context);
             }
             let task = SequenceTask {
-                previous: self.tip,
+                previous: self.tip.clone(),
                 proposal_digest,
                 finality,
                 expansion,
@@ -214,7 +225,7 @@ impl Chain {
         let SequenceOutcome { block, window } = outcome;
         self.window_key_count = window.get_key_count();
         self.window = Some(window);
-        self.tip = Tip::from_header(&block.header);
+        self.tip = Tip::from_block(&context.network, &block.header, &block.lane_indexes);
         context.emit(Event::Sequenced {
             header: block.header,
             digest: self.tip.digest,

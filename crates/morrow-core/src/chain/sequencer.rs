@@ -2,8 +2,8 @@
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    BatchId, BlockBody, BlockPart, Finality, HashedBatch, Height, IdAge, LogHeader, MerkleTree,
-    Network, TransferKey, ValidatorIndex, View, hash_lane_indexes,
+    BatchId, BlockBody, BlockPart, ClockState, Finality, HashedBatch, Height, IdAge, LogHeader,
+    MerkleTree, Network, TransferKey, ValidatorIndex, View, hash_lane_indexes,
 };
 
 use super::window::DuplicateWindow;
@@ -14,19 +14,21 @@ use crate::lanes::Expansion;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Placement {
     At(u32),
-    /// A duplicate, or past its lifetime.
+    /// Storage must answer: a duplicate, or an id that no block can order now or soon.
     Dropped,
+    /// A block can order it soon.
     TooEarly,
 }
 
 /// What the next block takes from the previous one.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Tip {
     pub height: Height,
     pub view: View,
     pub proposal: Digest,
     pub digest: Digest,
     pub timestamp_ms: u64,
+    pub clock: ClockState,
     next_sequence: u64,
 }
 
@@ -38,17 +40,19 @@ impl Tip {
             proposal: network.id,
             digest: network.id,
             timestamp_ms: 0,
+            clock: ClockState::default(),
             next_sequence: 1,
         }
     }
 
-    pub fn from_header(header: &LogHeader) -> Self {
+    pub fn from_block(network: &Network, header: &LogHeader, lane_indexes: &[u64]) -> Self {
         Self {
             height: header.height,
             view: header.view,
             proposal: header.proposal,
             digest: header.compute_digest(),
             timestamp_ms: header.timestamp_ms,
+            clock: ClockState::decode(network, lane_indexes),
             next_sequence: header.get_next_sequence(),
         }
     }
@@ -113,12 +117,19 @@ impl BodyBuilder {
 
 impl SequenceTask {
     pub fn run(mut self, network: &Network, work: &mut Work) -> SequenceOutcome {
-        let timestamp_ms = self
-            .finality
-            .proposal
-            .timestamp_ms
-            .max(self.previous.timestamp_ms.saturating_add(1));
+        let (height, mut clock) = (self.previous.height.plus(1), self.previous.clock);
+        let timestamp_ms = clock.advance(
+            network,
+            self.previous.timestamp_ms,
+            self.finality.proposal.timestamp_ms,
+            |created_ms| self.window.count_keys(created_ms),
+        );
         self.window.expire(network, timestamp_ms);
+        let has_room = !self.window.is_full(network, timestamp_ms);
+        // A lane sends a transfer that was too early again with every block. One that was admitted
+        // under a wrong clock would take up the lane for as long as that clock was ahead.
+        let retry_until_ms = timestamp_ms.saturating_add(network.get_step_budget_ms());
+        let mut last_created_ms = 0;
         work.sequenced_count = self
             .expansion
             .batches
@@ -132,12 +143,17 @@ impl SequenceTask {
         for hashed in &self.expansion.batches {
             let transfers = hashed.batch.transfers.iter().enumerate();
             let placed = transfers.map(|(index, transfer)| {
-                match network.get_id_age(transfer.get_id().get_created_ms(), timestamp_ms) {
-                    IdAge::TooEarly => Placement::TooEarly,
-                    IdAge::Current if self.window.insert(&hashed.keys[index]) => {
+                let created_ms = transfer.get_id().get_created_ms();
+                let get_age = |time_ms| clock.get_id_age(network, created_ms, time_ms);
+                match get_age(timestamp_ms) {
+                    IdAge::TooEarly if get_age(retry_until_ms) != IdAge::TooEarly => {
+                        Placement::TooEarly
+                    }
+                    IdAge::Current if has_room && self.window.insert(&hashed.keys[index]) => {
+                        last_created_ms = created_ms.max(last_created_ms);
                         Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))
                     }
-                    IdAge::Current | IdAge::Expired => Placement::Dropped,
+                    _ => Placement::Dropped,
                 }
             });
             let placed: Vec<Placement> = placed.collect();
@@ -151,12 +167,16 @@ impl SequenceTask {
             tree: MerkleTree::new(builder.leaves),
         };
         let Expansion {
-            lane_indexes,
+            mut lane_indexes,
             write_count,
             ..
         } = self.expansion;
+        clock
+            .early_ranges
+            .record_block(network, height, timestamp_ms, last_created_ms);
+        clock.encode(&mut lane_indexes);
         let header = LogHeader {
-            height: self.previous.height.plus(1),
+            height,
             view: self.finality.proposal.view,
             timestamp_ms,
             proposal: self.proposal_digest,

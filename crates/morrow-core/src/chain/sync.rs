@@ -111,7 +111,10 @@ impl Sync {
     ) {
         if height == self.window_height {
             let is_last = timestamp_ms < context.network.get_window_start_ms(tip.timestamp_ms);
-            self.window_height = if is_last { Height(0) } else { height.minus(1) };
+            self.window_height = match is_last {
+                true => tip.clock.early_ranges.find_highest(height.minus(1)),
+                false => height.minus(1),
+            };
             self.window_timestamp_ms = timestamp_ms;
             self.record_old_block(height, timestamp_ms);
         }
@@ -138,16 +141,16 @@ impl Sync {
     fn expire_requests(&mut self, context: &Context, tip: &Tip) {
         let window_start_ms = context.network.get_window_start_ms(tip.timestamp_ms);
         if self.window_timestamp_ms < window_start_ms {
-            self.window_height = Height(0);
+            self.window_height = tip.clock.early_ranges.find_highest(self.window_height);
         }
         let Some(retention_ms) = self.retention_ms else {
             return;
         };
         self.record_old_block(tip.height, tip.timestamp_ms);
-        let retained_ms = window_start_ms.min(tip.timestamp_ms.saturating_sub(retention_ms));
+        let (network, tip) = (&context.network, (tip.height, tip.timestamp_ms));
         if let Some((height, _)) = self
             .oldest_known
-            .take_if(|(_, time_ms)| *time_ms < retained_ms)
+            .take_if(|block| network.is_past_retention(*block, tip, retention_ms))
         {
             self.history.expire_through(height);
         }
@@ -294,6 +297,11 @@ impl Chain {
         let header = block.certified.header;
         if let Some(window) = self.window.as_mut().filter(|_| !is_complete) {
             window.extend(&block.body.keys);
+            window.expire(&context.network, self.tip.timestamp_ms);
+            if self.tip.clock.early_ranges.find_highest(header.height) == header.height {
+                // Storage keeps this block even if it is past the retention period.
+                self.sync.history.add_missing(header.height..=header.height);
+            }
             self.sync
                 .record_window_block(context, &self.tip, header.height, header.timestamp_ms);
         }
@@ -323,7 +331,7 @@ impl Chain {
         }
         self.sync.jump_height = None;
         self.sync.recent_block_bytes = header.transfer_bytes;
-        self.tip = Tip::from_header(&header);
+        self.tip = Tip::from_block(&context.network, &header, &block.lane_indexes);
         if let Some(window) = &mut self.window {
             window.extend(&block.body.keys);
             window.expire(&context.network, header.timestamp_ms);

@@ -1,10 +1,15 @@
 //! The keys of every ordered transfer whose id is still within its lifetime.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
-use morrow_types::{Network, TransferKey};
+use morrow_types::{MAX_ID_LEAD_MS, Network, TransferKey};
+
+/// The limit on keys for each millisecond of an id's range: a million transfers a second. Only
+/// clocks that keep block time from advancing let the window reach it.
+const MAX_KEYS_PER_MILLISECOND: u64 = 1000;
 
 /// Keys are grouped by their id's second, so that a whole group expires at once.
 pub(crate) struct DuplicateWindow {
@@ -53,5 +58,47 @@ impl DuplicateWindow {
 
     pub fn get_key_count(&self) -> usize {
         self.key_count
+    }
+
+    /// Counts the keys of the seconds that `created_ms` touches.
+    pub fn count_keys(&self, created_ms: RangeInclusive<u64>) -> usize {
+        let last_second = TransferKey::to_second(*created_ms.end());
+        self.groups
+            .range(TransferKey::to_second(*created_ms.start())..)
+            .take_while(|(second, _)| **second <= last_second)
+            .map(|(_, group)| group.len())
+            .sum()
+    }
+
+    /// Returns whether the block at `timestamp_ms` must order nothing. The partly expired second is
+    /// not counted, because a window that was rebuilt from blocks may lack its expired keys.
+    pub fn is_full(&self, network: &Network, timestamp_ms: u64) -> bool {
+        let lifetime_ms = network.parameters.transfer_lifetime_ms;
+        let count = self.key_count - self.count_keys(0..=timestamp_ms.saturating_sub(lifetime_ms));
+        count as u64 >= (lifetime_ms + MAX_ID_LEAD_MS) * MAX_KEYS_PER_MILLISECOND
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Model;
+    use morrow_types::{Genesis, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn limit_ignores_the_partly_expired_second() {
+        let network = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32])
+            .0
+            .to_network();
+        let mut window = DuplicateWindow::new(1);
+        window.key_count = 329_999_999;
+        for (second, is_full) in [(700, false), (701, true)] {
+            window.insert(&TransferKey {
+                second,
+                hash: [0; 12],
+            });
+            assert_eq!(window.is_full(&network, 1_000_500), is_full);
+        }
     }
 }

@@ -186,11 +186,10 @@ impl Consensus {
         let Some(proposal) = self.store.get_proposal(view, digest).cloned() else {
             return false;
         };
-        let latest_ms = context
-            .unix_ms
-            .saturating_add(context.network.parameters.clock_skew_ms);
         let is_valid = proposal.seed == seed
-            && proposal.timestamp_ms <= latest_ms
+            && context
+                .network
+                .accepts_timestamp(&proposal, context.unix_ms)
             && self.check_ancestry(context, &proposal)
             && proposal
                 .cut

@@ -151,15 +151,16 @@ impl Validator {
     fn submit(&mut self, submissions: Vec<(Ticket, Transfer)>) {
         let can_admit = self.can_admit();
         let context = &mut self.context;
+        let block_ms = self.chain.get_timestamp_ms();
+        let latest_ms = block_ms.max(context.unix_ms);
         for (ticket, transfer) in submissions {
             let created_ms = transfer.to_ref().get_id().get_created_ms();
-            let output = if context
-                .network
-                .get_id_age(created_ms, self.chain.get_timestamp_ms())
-                == IdAge::Expired
+            let is_too_early = context.network.get_id_age(created_ms, latest_ms) == IdAge::TooEarly;
+            let output = if context.network.get_id_age(created_ms, block_ms) == IdAge::Expired
+                || (is_too_early && self.chain.may_hold_early_id(created_ms))
             {
                 Output::Lookup { ticket, transfer }
-            } else if context.network.get_id_age(created_ms, context.unix_ms) == IdAge::TooEarly {
+            } else if is_too_early {
                 Output::Refuse {
                     ticket,
                     refusal: Refusal::TooEarly,

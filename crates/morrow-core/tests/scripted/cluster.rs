@@ -37,6 +37,8 @@ pub struct Node {
     pub events: Vec<Event>,
     pub is_log_held: bool,
     pub is_data_held: bool,
+    /// The error of the wall clock.
+    pub clock_error_ms: i64,
 }
 
 type Filter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
@@ -49,6 +51,8 @@ pub struct Cluster {
     pub sent: Vec<(usize, Option<usize>, Message)>,
     pub answers: BTreeMap<Ticket, Answer>,
     pub job_count: usize,
+    /// For the validators that start later.
+    pub storage_options: Options,
     /// The Ed25519 signatures that all validators have verified.
     pub signature_count: usize,
     /// How long every job takes.
@@ -90,6 +94,7 @@ impl Cluster {
                 events: Vec::new(),
                 is_log_held: false,
                 is_data_held: false,
+                clock_error_ms: 0,
             }
         };
         Self {
@@ -99,6 +104,7 @@ impl Cluster {
             sent: Vec::new(),
             answers: BTreeMap::new(),
             job_count: 0,
+            storage_options: Options::default(),
             signature_count: 0,
             job_duration: Duration::ZERO,
             running_jobs: VecDeque::new(),
@@ -133,14 +139,14 @@ impl Cluster {
             index: to_index(index),
             seed,
             recover: false,
-            retention_ms: None,
+            retention_ms: self.storage_options.retention_ms,
         };
         let (now, node) = (self.get_now(), &mut self.nodes[index]);
         let mut storage = morrow_storage::open(
             node.disk.clone(),
             &self.network,
             config.index,
-            Options::default(),
+            self.storage_options,
         )
         .unwrap();
         let validator = Validator::new(
@@ -378,7 +384,8 @@ impl Cluster {
     }
 
     pub fn handle(&mut self, index: usize, input: Input) {
-        let now = self.get_now();
+        let mut now = self.get_now();
+        now.unix_ms = (now.unix_ms).saturating_add_signed(self.nodes[index].clock_error_ms);
         let Some(process) = &mut self.nodes[index].process else {
             return;
         };

@@ -2,6 +2,7 @@
 //! The simulator covers the same code with random schedules.
 
 mod catch_up;
+mod clocks;
 mod cluster;
 mod congestion;
 mod consensus;

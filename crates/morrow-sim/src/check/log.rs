@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    BlockBody, DurableBlock, Height, IdAge, LogHeader, TransferKey, TransferRef, ValidatorIndex,
-    hash_leaf,
+    BlockBody, ClockState, DurableBlock, Height, IdAge, LogHeader, TransferKey, TransferRef,
+    ValidatorIndex, hash_leaf,
 };
 
 use super::Violations;
@@ -140,8 +140,9 @@ impl<'a> LogChecker<'a> {
         if let Err(error) = BlockBody::from_chunks(header, vec![block.body.iter().collect()]) {
             violations.add(now, Promise::P7, "wrong-block-body", error.to_string());
         }
+        let clock = ClockState::decode(&self.keys.network, &block.lane_indexes);
         for (position, transfer) in (0..).zip(block.body.iter()) {
-            if let Err((check, cause)) = self.add_transfer(header, position, transfer) {
+            if let Err((check, cause)) = self.add_transfer(header, &clock, position, transfer) {
                 let (id, height) = (transfer.get_id(), header.height);
                 let message =
                     format!("transfer {id} at height {height}, position {position} {cause}");
@@ -181,6 +182,7 @@ impl<'a> LogChecker<'a> {
     fn add_transfer(
         &mut self,
         header: &LogHeader,
+        clock: &ClockState,
         position: u32,
         transfer: TransferRef<'_>,
     ) -> Result<(), (&'static str, String)> {
@@ -201,7 +203,11 @@ impl<'a> LogChecker<'a> {
         if !(self.keys.is_validly_signed)(transfer, network) {
             return Err(("forged-transfer", "has an invalid signature".to_owned()));
         }
-        let age = network.get_id_age(transfer.get_id().get_created_ms(), header.timestamp_ms);
+        let age = clock.get_id_age(
+            network,
+            transfer.get_id().get_created_ms(),
+            header.timestamp_ms,
+        );
         if age != IdAge::Current {
             return Err((
                 "id-out-of-range",

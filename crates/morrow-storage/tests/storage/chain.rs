@@ -27,6 +27,7 @@ pub fn create_network() -> Network {
         validator_count: 4,
         quorum: 3,
         parameters: Parameters {
+            block_interval_ms: 10_000,
             transfer_lifetime_ms: LIFETIME_MS,
             ..Parameters::default()
         },

@@ -1,5 +1,6 @@
 //! Tests of the public interface, with real signatures.
 
+mod clock;
 mod encoding;
 mod evidence;
 mod fixture;

@@ -1,0 +1,192 @@
+//! Errors of wall clocks. The cluster's own clock is the true time.
+
+use morrow_storage::{MemoryDisk, Options};
+use morrow_types::*;
+
+use crate::cluster::{Answer, Cluster};
+
+const HOUR_MS: i64 = 3_600_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
+const LIFETIME_MS: u64 = 20_000;
+
+fn start_cluster(retention_ms: Option<u64>) -> Cluster {
+    let parameters = Parameters {
+        transfer_lifetime_ms: LIFETIME_MS,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    cluster.storage_options = Options {
+        retention_ms,
+        segment_bytes: 4 << 10,
+        manifest_interval_blocks: 4,
+        ..Options::default()
+    };
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(3000);
+    cluster
+}
+
+fn set_clock_errors(cluster: &mut Cluster, errors_ms: [i64; 4]) {
+    for (node, error_ms) in cluster.nodes.iter_mut().zip(errors_ms) {
+        node.clock_error_ms = error_ms;
+    }
+}
+
+fn restart_all(cluster: &mut Cluster, error_ms: i64) {
+    (0..4).for_each(|index| cluster.cut_power(index));
+    set_clock_errors(cluster, [error_ms; 4]);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(3000);
+}
+
+fn create_transfer(cluster: &mut Cluster, client_error_ms: i64) -> Transfer {
+    let mut fields = cluster.create_fields();
+    let created_ms = fields
+        .id
+        .get_created_ms()
+        .saturating_add_signed(client_error_ms);
+    fields.id = TransferId::new(created_ms, &[0; 10]);
+    cluster.run_for(1);
+    cluster.sign_transfer(&fields)
+}
+
+fn get_answer(cluster: &mut Cluster, index: usize, transfer: &Transfer) -> Answer {
+    let ticket = cluster.submit(index, transfer);
+    cluster.wait_for_answer(ticket)
+}
+
+fn order_transfer(cluster: &mut Cluster, client_error_ms: i64) -> Receipt {
+    let transfer = create_transfer(cluster, client_error_ms);
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket)
+}
+
+#[track_caller]
+fn assert_same_receipt(cluster: &mut Cluster, index: usize, receipt: &Receipt) {
+    let answer = get_answer(cluster, index, &receipt.transfer);
+    assert_eq!(answer, Answer::Receipt(receipt.clone()));
+}
+
+#[track_caller]
+fn assert_true_block_time(cluster: &mut Cluster) {
+    let block_ms = order_transfer(cluster, 0).certified.header.timestamp_ms;
+    assert!(block_ms.abs_diff(cluster.get_now().unix_ms) < 2000);
+}
+
+#[test]
+fn forward_step_of_any_number_of_clocks_expires_nothing() {
+    for wrong_count in 1..=4 {
+        let mut cluster = start_cluster(None);
+        let older = create_transfer(&mut cluster, 0);
+        set_clock_errors(
+            &mut cluster,
+            [0, 1, 2, 3].map(|index| i64::from(index < wrong_count) * 8 * HOUR_MS),
+        );
+        cluster.run_for(10_000);
+        let ticket = cluster.submit(0, &older);
+        cluster.wait_for_receipt(ticket);
+        cluster.run_for(60_000);
+        order_transfer(&mut cluster, 0);
+        set_clock_errors(&mut cluster, [0; 4]);
+        order_transfer(&mut cluster, 0);
+        cluster.run_for(60_000);
+        assert_true_block_time(&mut cluster);
+    }
+}
+
+#[test]
+fn restart_with_clocks_ahead_orders_the_ids_of_both_times() {
+    let mut cluster = start_cluster(None);
+    restart_all(&mut cluster, 72 * HOUR_MS);
+    let receipts =
+        [72 * HOUR_MS, HOUR_MS, 0].map(|error_ms| order_transfer(&mut cluster, error_ms));
+    restart_all(&mut cluster, 0);
+    order_transfer(&mut cluster, 0);
+    for receipt in &receipts {
+        assert_same_receipt(&mut cluster, 1, receipt);
+    }
+}
+
+#[test]
+fn early_id_is_ordered_once_after_pruning_restarts_and_a_wipe() {
+    let mut cluster = start_cluster(Some(0));
+    set_clock_errors(&mut cluster, [300_000; 4]);
+    let receipt = order_transfer(&mut cluster, 300_000);
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(240_000);
+    let reader = &cluster.nodes[1].process.as_ref().unwrap().storage.reader;
+    assert!(reader.get_first_height() > receipt.certified.header.height.plus(100));
+
+    cluster.cut_power(0);
+    cluster.nodes[0].disk = MemoryDisk::new();
+    cluster.start(0);
+    cluster.run_for(50_000);
+    restart_all(&mut cluster, 0);
+    // Every block now needs the sequencer of the wiped validator.
+    cluster.cut_power(3);
+    assert_same_receipt(&mut cluster, 0, &receipt);
+    cluster.run_for(40_000);
+    assert_eq!(cluster.get_status(0).window_key_count, 0);
+    // Storage may have pruned the block by now, but must not deny the transfer.
+    assert_ne!(
+        get_answer(&mut cluster, 1, &receipt.transfer),
+        Answer::Expired
+    );
+    assert_eq!(order_transfer(&mut cluster, 0).get_sequence(), 2);
+}
+
+#[test]
+fn early_id_is_found_after_its_lifetime() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [120_000; 4]);
+    let (receipt, unsent) = (
+        order_transfer(&mut cluster, 120_000),
+        create_transfer(&mut cluster, 120_000),
+    );
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(150_000);
+    assert_same_receipt(&mut cluster, 1, &receipt);
+    assert_eq!(get_answer(&mut cluster, 1, &unsent), Answer::Expired);
+}
+
+#[test]
+fn forward_step_prunes_nothing() {
+    let mut cluster = start_cluster(Some(HOUR_MS as u64));
+    restart_all(&mut cluster, YEAR_MS);
+    cluster.run_for(20_000);
+    let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
+    assert_eq!(reader.get_first_height(), Height(1));
+}
+
+#[test]
+fn keys_leave_the_window_and_expired_stays_final_while_clocks_are_behind() {
+    let mut cluster = start_cluster(None);
+    let expired = create_transfer(&mut cluster, -8 * HOUR_MS);
+    assert_eq!(get_answer(&mut cluster, 0, &expired), Answer::Expired);
+    order_transfer(&mut cluster, 0);
+    restart_all(&mut cluster, -8 * HOUR_MS);
+    assert_eq!(get_answer(&mut cluster, 0, &expired), Answer::Expired);
+    cluster.run_for(90_000);
+    assert_eq!(cluster.get_status(0).window_key_count, 0);
+    set_clock_errors(&mut cluster, [0; 4]);
+    order_transfer(&mut cluster, 0);
+}
+
+#[test]
+fn id_that_one_wrong_clock_admitted_leaves_the_lane() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [YEAR_MS, 0, 0, 0]);
+    let transfer = create_transfer(&mut cluster, YEAR_MS);
+    assert_eq!(get_answer(&mut cluster, 0, &transfer), Answer::Unknown);
+    assert_eq!(cluster.get_status(0).pending_transfer_count, 0);
+}
+
+#[test]
+fn network_that_started_under_wrong_clocks_orders_ids_of_the_later_time() {
+    for error_ms in [-YEAR_MS, YEAR_MS] {
+        let mut cluster = Cluster::new(4, Parameters::default());
+        restart_all(&mut cluster, error_ms);
+        set_clock_errors(&mut cluster, [0; 4]);
+        order_transfer(&mut cluster, error_ms.max(0));
+    }
+}
