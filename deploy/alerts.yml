@@ -7,12 +7,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The validator does not answer. Its last log line names the cause.
+      - alert: MorrowUnhealthy
+        expr: morrow_healthy == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The consensus thread or the disk hangs. /healthz says which.
       - alert: MorrowNotReady
         expr: morrow_ready == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The validator has no recent block or is catching up. Its status page lists the missing votes.
+          summary: The validator cannot serve clients. /readyz says why, and the status page lists any missing votes.
       - alert: MorrowNotVoting
         expr: morrow_voting == 0
         for: 2m
@@ -30,16 +36,23 @@ groups:
         annotations:
           summary: Two processes use the key of a peer. The status page names it.
       - alert: MorrowQuorumAtRisk
-        expr: morrow_connected_peers + 1 - morrow_quorum < (morrow_validators - morrow_quorum) / 2
+        expr: morrow_validators_in_service - morrow_quorum < (morrow_validators - morrow_quorum) / 2
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Over half of the tolerated number of validators is disconnected.
-      - alert: MorrowOffender
-        expr: morrow_offenders > 0
+          summary: Over half of the tolerated number of validators is out of service. The status page names them.
+      - alert: MorrowUnsafeToStop
+        expr: morrow_safe_to_stop == 0
+        for: 15m
         labels: {severity: warning}
         annotations:
-          summary: A validator misbehaved. Export the evidence.
+          summary: Do not take any validator down. /safez says why.
+      # Each offense of each validator is an alert of its own, which resolves after a day.
+      - alert: MorrowOffender
+        expr: morrow_offender unless last_over_time(morrow_offender[1d] offset 1d)
+        labels: {severity: warning}
+        annotations:
+          summary: Validator {{ $labels.validator }} committed the offense {{ $labels.offense }}. Export the evidence.
       - alert: MorrowSlowReceipts
         expr: histogram_quantile(0.99, rate(morrow_receipt_seconds_bucket[5m])) > 2
         for: 5m
@@ -64,6 +77,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of vote log syncs take more than 25 ms, which delays votes.
+      - alert: MorrowDiskStalled
+        expr: max_over_time(morrow_disk_stalled[5m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The disk has stopped completing writes or reads. Check it, and replace it if this recurs.
       - alert: MorrowDiskFilling
         expr: predict_linear(morrow_disk_free_bytes[1h], 3 * 86400) < 0 or morrow_disk_free_bytes < 0.1 * morrow_disk_total_bytes
         for: 30m
@@ -81,8 +99,34 @@ groups:
         annotations:
           summary: Stored blocks were damaged and are fetched again. Check the disk.
       - alert: MorrowHistoryIncomplete
-        expr: morrow_missing_blocks > 0 and delta(morrow_missing_blocks[15m]) >= 0
+        expr: morrow_missing_blocks > 0 and delta(morrow_missing_blocks[15m]) >= 0 unless morrow_ready == 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Blocks are missing and no peer provides them.
+          summary: Blocks are missing, and their number is not falling.
+      - alert: MorrowBlocksUnavailable
+        expr: morrow_unavailable_blocks > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: No reachable peer provides some missing blocks. Start the validators that are down, and wipe none.
+      - alert: MorrowHistoryPrunedByPeers
+        expr: morrow_peer_pruned_blocks > 0 unless max_over_time(morrow_peer_pruned_blocks[1d] offset 1d) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Every peer has pruned blocks that this validator was to retain. Only archives hold them.
+      - alert: MorrowReadsFailing
+        expr: increase(morrow_failed_reads_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Reads of stored blocks fail. The log names the error.
+      - alert: MorrowProcessPaused
+        expr: increase(morrow_pauses_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The validator did not run for 2 s or more. Check its CPU limit, swap and hypervisor.
+      - alert: MorrowLogLinesDropped
+        expr: increase(morrow_dropped_log_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Log lines are lost, because the reader of standard error is blocked or slow.

@@ -2,6 +2,9 @@
 //!
 //! A turn handles all ready input before it writes to any socket, so that the messages of one turn
 //! share a TLS record and a system call. Bulk data and submissions get a bounded share of a turn.
+//!
+//! While the disk is stalled, the machine is cut off from peers and clients. Its unsynced writes then
+//! stop growing, peers skip it as they skip a crashed leader, and it later catches up as after a partition.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,10 +13,11 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
 use morrow_api::MAX_MESSAGE_ENTRIES;
-use morrow_core::{Input, Machine, Now, Output, Ticket};
+use morrow_core::{Input, Machine, Now, Output, Refusal, Ticket};
 use morrow_types::{Channel, DataRecord, LogRecord, Message, Transfer};
 use prometheus::Histogram;
 
+use crate::activity::ActivityMonitor;
 use crate::api::{Reply, ReplySender};
 use crate::observer::Observer;
 use crate::peer::{BulkReceiver, Destination, Mesh, MeshHandle, Wakeup};
@@ -77,6 +81,7 @@ pub struct Driver {
     pub data_log: LogWriter<DataRecord>,
     pub block_server: BlockServer,
     pub observer: Observer,
+    pub activity: ActivityMonitor,
     pub snapshot: SnapshotCell,
     pub turn_seconds: Histogram,
 }
@@ -87,8 +92,12 @@ impl Driver {
         let mut next_snapshot_time = Duration::ZERO;
         while !self.is_stopping.load(Ordering::Acquire) {
             let now = self.clock.get_now();
-            self.handle_inputs(now);
-            let replies = self.perform_outputs(now)?;
+            let started_at = self.clock.0 + now.monotonic;
+            let turn_gap = self.activity.start_turn(started_at);
+            self.observer.observe_turn_gap(turn_gap);
+            let mut replies = Vec::new();
+            self.handle_inputs(now, &mut replies);
+            self.perform_outputs(now, &mut replies)?;
             self.vote_log.flush();
             self.data_log.flush();
             self.bulk.flush();
@@ -97,7 +106,8 @@ impl Driver {
             if now.monotonic >= next_snapshot_time || replies.iter().any(Reply::is_block) {
                 let status = self.machine.get_status(now);
                 self.observer.observe_status(&status);
-                self.snapshot.publish(status);
+                let activity = self.activity.get_activity().clone();
+                self.snapshot.publish(status, activity, started_at);
                 next_snapshot_time = now.monotonic + MIN_SNAPSHOT_INTERVAL;
             }
             self.replies.send(replies);
@@ -116,12 +126,25 @@ impl Driver {
         (self.machine.get_deadline().saturating_sub(time)).min(MAX_WAIT)
     }
 
-    fn handle_inputs(&mut self, now: Now) {
-        let mut handle = |input| self.machine.handle(now, input);
-        self.local_inputs.try_iter().for_each(&mut handle);
-        self.control.receive(&mut handle);
+    fn is_disk_stalled(&self) -> bool {
+        self.activity.get_activity().is_disk_stalled()
+    }
+
+    fn handle_inputs(&mut self, now: Now, replies: &mut Vec<Reply>) {
+        for input in self.local_inputs.try_iter() {
+            self.activity.record_input(&input);
+            self.machine.handle(now, input);
+        }
+        let is_disk_stalled = self.is_disk_stalled();
+        let mut handle_peer_input = |input| {
+            self.activity.record_input(&input);
+            if !is_disk_stalled {
+                self.machine.handle(now, input);
+            }
+        };
+        self.control.receive(&mut handle_peer_input);
         let bulk_inputs = self.bulk_inputs.try_recv().unwrap_or_default();
-        bulk_inputs.into_iter().for_each(&mut handle);
+        bulk_inputs.into_iter().for_each(handle_peer_input);
 
         let mut submissions = self.submissions.try_recv().unwrap_or_default();
         while submissions.len() < MAX_MESSAGE_ENTRIES
@@ -129,8 +152,11 @@ impl Driver {
         {
             submissions.extend(more);
         }
-        if !submissions.is_empty() {
-            handle(Input::Submit(submissions));
+        if is_disk_stalled {
+            let refuse = |(ticket, _)| Reply::Refusal(ticket, Refusal::Behind);
+            replies.extend(submissions.into_iter().map(refuse));
+        } else if !submissions.is_empty() {
+            self.machine.handle(now, Input::Submit(submissions));
         }
         // Last, so that a timer does not fire for a message that has already arrived.
         if self.machine.get_deadline() <= now.monotonic {
@@ -138,9 +164,9 @@ impl Driver {
         }
     }
 
-    fn perform_outputs(&mut self, now: Now) -> Result<Vec<Reply>> {
-        let mut replies = Vec::new();
+    fn perform_outputs(&mut self, now: Now, replies: &mut Vec<Reply>) -> Result<()> {
         while let Some(output) = self.machine.poll_output() {
+            self.activity.record_output(&output);
             match output {
                 Output::Send { to, message } => self.send_message(Destination::Peer(to), message),
                 Output::Broadcast(message) => self.send_message(Destination::All, message),
@@ -161,10 +187,13 @@ impl Driver {
                 Output::Event(event) => self.observer.observe_event(now, event)?,
             }
         }
-        Ok(replies)
+        Ok(())
     }
 
     fn send_message(&mut self, destination: Destination, message: Message) {
+        if self.is_disk_stalled() {
+            return;
+        }
         match message.get_channel() {
             Channel::Control => self.control.send(destination, &message),
             Channel::Bulk => self.bulk.send(destination, message),

@@ -8,8 +8,10 @@
 //! | `consensus-job`, `block-job`, `bulk-job` | The machine's jobs, one pool per priority. |
 //! | `api` | gRPC, receipts and block streams. |
 //! | `lookup`, `block-server`, `scrub` | Rate-limited reads of stored blocks. |
-//! | main | Peer handshakes, HTTP, signals and the disk check. |
+//! | `disk-check` | Free space. |
+//! | main | Peer handshakes, HTTP and signals. It never waits for the data directory. |
 
+mod activity;
 mod api;
 mod config;
 mod driver;
@@ -26,6 +28,7 @@ mod observer;
 mod peer;
 mod rate;
 mod setup;
+mod signals;
 mod snapshot;
 mod storage;
 mod threads;

@@ -39,7 +39,7 @@ macro_rules! define_metrics {
 
 define_metrics! {
     receipt_seconds: Histogram = create_histogram("morrow_receipt_seconds", "Time from a submission to its receipt.", LATENCY_BUCKETS);
-    stage_seconds: HistogramVec = create_histograms("morrow_stage_seconds", "Time from a block's previous stage to this one.", "stage");
+    stage_seconds: HistogramVec = create_stage_histograms("morrow_stage_seconds", "Time from a block's previous stage to this one.");
     turn_seconds: Histogram = create_histogram("morrow_turn_seconds", "Time of one turn of the consensus thread.", DURATION_BUCKETS);
     job_seconds: HistogramVec = create_histograms("morrow_job_seconds", "Run time of a job.", "priority");
     job_wait_seconds: HistogramVec = create_histograms("morrow_job_wait_seconds", "Time that a job waited for a thread.", "priority");
@@ -48,6 +48,9 @@ define_metrics! {
     certificates: IntCounterVec = create_counters("morrow_certificates_total", "Certificates formed or verified.", &["kind"]);
     guarded_views: IntCounter = create_counter("morrow_guarded_views_total", "Guarded views entered.");
     offenses: IntCounterVec = create_counters("morrow_offenses_total", "Offenses, once per validator and kind.", &["offense"]);
+    pauses: IntCounter = create_counter("morrow_pauses_total", "Times that the consensus thread did not run for 2 s or more.");
+    dropped_log_lines: IntCounter = create_counter("morrow_dropped_log_lines_total", "Log lines that standard error did not accept in time.");
+    failed_reads: IntCounter = create_counter("morrow_failed_reads_total", "Reads of stored blocks that the operating system refused.");
     damaged_reads: IntCounter = create_counter("morrow_damaged_reads_total", "Reads that found a damaged block.");
     results: IntCounterVec = create_counters("morrow_results_total", "Results of submissions and lookups.", &["result"]);
     block_read_bytes: IntCounterVec = create_counters("morrow_block_read_bytes_total", "Transfer bytes read from stored blocks.", &["reader"]);
@@ -62,6 +65,7 @@ define_metrics! {
     client_connections: IntGauge = create_gauge("morrow_client_connections", "Open gRPC connections.");
     client_streams: IntGauge = create_gauge("morrow_client_streams", "Open gRPC calls.");
     client_memory_bytes: IntGauge = create_gauge("morrow_client_memory_bytes", "Memory reserved for gRPC clients.");
+    first_height: IntGauge = create_gauge("morrow_first_height", "The lowest stored block. Older ones are pruned or not yet fetched.");
     disk_free_bytes: IntGauge = create_gauge("morrow_disk_free_bytes", "Free space on the data directory's volume.");
     disk_total_bytes: IntGauge = create_gauge("morrow_disk_total_bytes", "Size of the data directory's volume.");
 }
@@ -171,4 +175,13 @@ fn create_histogram(name: &str, help: &str, buckets: &[f64]) -> prometheus::Resu
 fn create_histograms(name: &str, help: &str, label: &str) -> prometheus::Result<HistogramVec> {
     let options = HistogramOpts::new(name, help).buckets(DURATION_BUCKETS.to_vec());
     HistogramVec::new(options, &[label])
+}
+
+/// One stage includes the block interval, and the others take milliseconds.
+fn create_stage_histograms(name: &str, help: &str) -> prometheus::Result<HistogramVec> {
+    let short = DURATION_BUCKETS
+        .iter()
+        .filter(|bound| **bound < LATENCY_BUCKETS[0]);
+    let buckets = short.chain(LATENCY_BUCKETS).copied().collect();
+    HistogramVec::new(HistogramOpts::new(name, help).buckets(buckets), &["stage"])
 }

@@ -1,20 +1,24 @@
 //! Starts the threads of a validator, connects them, and stops them.
 
 use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use morrow_core::{Machine, Now};
 use morrow_storage::Opened;
 use morrow_types::{Channel, KeyOrigin, Restored};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
+use crate::activity::ActivityMonitor;
 use crate::api::{ApiParts, Authenticator, spawn_api};
 use crate::driver::{Clock, Driver, InputSender};
 use crate::http::{Reporter, spawn_http};
@@ -30,22 +34,32 @@ use crate::{Config, Setup};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 2;
+/// How long a stop waits for queued writes. Abandoning them is as safe as a crash.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DESCRIPTORS: u64 = 1 << 20;
 
 /// Runs the machine that `create_machine` returns until `stop_signal` completes or a failure
 /// occurs. Call it inside a current-thread runtime, and exit the process when it returns: only the
 /// threads that write to disk are joined.
 pub async fn run_node(
-    setup: &Setup,
+    setup: &Arc<Setup>,
     create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     stop_signal: impl Future<Output = ()>,
+    count_dropped_log_lines: fn() -> u64,
 ) -> Result<()> {
+    let hangups = signal(SignalKind::hangup()).context("cannot install the SIGHUP handler")?;
+    let mut stop_signal = pin!(stop_signal);
     raise_descriptor_limit()?;
     let authenticator = Authenticator::new(&setup.config)?;
-    // The lock is taken first, so that a second start of one validator names the directory.
-    let disk = morrow_storage::FileDisk::open(&setup.config.data_directory)?;
-    let listeners = Listeners::bind(&setup.config)?;
-    let opened = storage::open(disk, setup)?;
+    let opening_setup = setup.clone();
+    let opening = spawn_blocking(move || open_resources(&opening_setup));
+    let (listeners, opened) = tokio::select! {
+        result = opening => result??,
+        () = &mut stop_signal => {
+            tracing::warn!("validator stopped before the data directory was open");
+            return Ok(());
+        }
+    };
     log_start(setup, &opened);
 
     let (supervisor, mut failures) = Supervisor::new();
@@ -54,6 +68,7 @@ pub async fn run_node(
         setup,
         supervisor,
         metrics: Arc::new(Metrics::new()?),
+        count_dropped_log_lines,
     };
     let node = starter.start(
         api_runtime,
@@ -62,15 +77,27 @@ pub async fn run_node(
         opened,
         create_machine,
     )?;
-    let result = tokio::select! {
+    tokio::spawn(handle_hangups(hangups));
+    tokio::select! {
         Some(error) = failures.recv() => return Err(error),
-        result = node.reader.maintain_storage() => result,
-        () = stop_signal => Ok(()),
-    };
-    node.stop();
-    failures.try_recv().map_or(result, Err)?;
+        () = stop_signal => node.stop().await?,
+    }
+    failures.try_recv().map_or(Ok(()), Err)?;
     tracing::info!("validator stopped");
     Ok(())
+}
+
+fn open_resources(setup: &Setup) -> Result<(Listeners, Opened)> {
+    // The lock is taken first, so that a second start of one validator names the directory.
+    let disk = morrow_storage::FileDisk::open(&setup.config.data_directory)?;
+    let listeners = Listeners::bind(&setup.config)?;
+    Ok((listeners, storage::open(disk, setup)?))
+}
+
+async fn handle_hangups(mut hangups: Signal) {
+    while hangups.recv().await.is_some() {
+        tracing::info!("received SIGHUP");
+    }
 }
 
 struct Listeners {
@@ -90,7 +117,6 @@ impl Listeners {
 }
 
 struct RunningNode {
-    reader: Reader,
     is_stopping: Arc<AtomicBool>,
     wakeup: Arc<Wakeup>,
     log_threads: [JoinHandle<()>; 2],
@@ -98,12 +124,18 @@ struct RunningNode {
 
 impl RunningNode {
     /// The consensus thread drops the queues of the logs, which then sync what remains and end.
-    fn stop(self) {
+    async fn stop(self) -> Result<()> {
         self.is_stopping.store(true, Ordering::Release);
         self.wakeup.notify_urgently();
-        for thread in self.log_threads {
-            thread.join().expect("the supervisor catches panics");
-        }
+        let wait_for_logs = async {
+            while !self.log_threads.iter().all(JoinHandle::is_finished) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let result = tokio::time::timeout(STOP_TIMEOUT, wait_for_logs).await;
+        result.map_err(|_| {
+            anyhow!("the disk did not sync the queued writes within {STOP_TIMEOUT:?} of the stop signal; check the disk")
+        })
     }
 }
 
@@ -111,6 +143,7 @@ struct Starter<'a> {
     setup: &'a Setup,
     supervisor: Supervisor,
     metrics: Arc<Metrics>,
+    count_dropped_log_lines: fn() -> u64,
 }
 
 impl Starter<'_> {
@@ -126,12 +159,12 @@ impl Starter<'_> {
         let clock = Clock::start();
         let machine = create_machine(opened.restored, clock.get_now());
         let status = machine.get_status(clock.get_now());
-        let snapshot = SnapshotCell::new(status, &setup.network.parameters);
 
         let (control, control_handle) = self.create_mesh(Channel::Control)?;
         let (bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
         let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
         let registry = self.spawn_connector(listeners.peer, meshes.clone())?;
+        let snapshot = SnapshotCell::new(status, &setup.network, registry.clone());
         self.spawn_http(listeners.http, snapshot.clone(), registry);
 
         let (inputs, local_inputs) = InputSender::new(wakeup.clone());
@@ -139,13 +172,15 @@ impl Starter<'_> {
             blocks: opened.reader,
             inputs: inputs.clone(),
             metrics: metrics.clone(),
+            monitor: Default::default(),
             logged_damage: Arc::default(),
         };
+        tokio::spawn(reader.monitor.clone().report_stalls(snapshot.clone()));
         let (height_sender, stored_height) = watch::channel(reader.blocks.get_height());
         let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
         let (data_log, data_thread) =
             spawn_data_log(supervisor, opened.data_log, reader.clone(), height_sender)?;
-        self.spawn_scrub(reader.clone())?;
+        self.spawn_disk_checks(reader.clone())?;
 
         let api_parts = ApiParts {
             listener: listeners.api,
@@ -171,11 +206,11 @@ impl Starter<'_> {
             data_log,
             block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
             observer: Observer::new(metrics.clone()),
+            activity: ActivityMonitor::new(setup.network.validator_count),
             snapshot,
             turn_seconds: metrics.turn_seconds.clone(),
         };
         let node = RunningNode {
-            reader,
             is_stopping: driver.is_stopping.clone(),
             wakeup,
             log_threads: [vote_thread, data_thread],
@@ -215,11 +250,15 @@ impl Starter<'_> {
             snapshot,
             registry,
             metrics: self.metrics.clone(),
+            count_dropped_log_lines: self.count_dropped_log_lines,
         };
         spawn_http(listener, reporter);
     }
 
-    fn spawn_scrub(&self, reader: Reader) -> Result<()> {
+    fn spawn_disk_checks(&self, reader: Reader) -> Result<()> {
+        let space_reader = reader.clone();
+        let maintain = move || space_reader.maintain_storage();
+        (self.supervisor).spawn("disk-check", ThreadClass::Data, maintain)?;
         let mib_per_second = self.setup.config.limits.scrub_mib_per_second;
         if mib_per_second > 0 {
             let scrub = move || reader.scrub_blocks(mib_per_second);

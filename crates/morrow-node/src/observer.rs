@@ -9,6 +9,7 @@ use morrow_core::{Event, Now, Status};
 use morrow_types::{LogHeader, Subject, View};
 
 use crate::metrics::Metrics;
+use crate::signals::MIN_PAUSE;
 
 /// Views that never reach a durable block are dropped once this many are newer.
 const MAX_TRACKED_VIEWS: usize = 64;
@@ -34,6 +35,7 @@ pub struct Observer {
     /// The latest stage of each view, and when it ended.
     stages: BTreeMap<View, (Stage, Duration)>,
     is_caught_up: bool,
+    is_pruning_logged: bool,
 }
 
 impl Observer {
@@ -42,6 +44,7 @@ impl Observer {
             metrics,
             stages: BTreeMap::new(),
             is_caught_up: false,
+            is_pruning_logged: false,
         }
     }
 
@@ -96,16 +99,30 @@ impl Observer {
         self.record_stage(now, header.view, Stage::Store);
     }
 
+    pub fn observe_turn_gap(&self, gap: Duration) {
+        if gap >= MIN_PAUSE {
+            let duration_ms = gap.as_millis() as u64;
+            tracing::warn!(duration_ms, "the process was paused or had no CPU");
+            self.metrics.pauses.inc();
+        }
+    }
+
     pub fn observe_status(&mut self, status: &Status) {
-        let (height, network_height) = (status.durable_height.0, status.network_height.0);
-        // Until a block becomes durable in this run, the network's height is unknown.
-        let is_caught_up = status.is_caught_up && status.durable_age_ms.is_some();
-        match (self.is_caught_up, is_caught_up) {
+        let height = status.durable_height.0;
+        let network_height = (status.is_network_height_known).then_some(status.network_height.0);
+        match (self.is_caught_up, status.is_caught_up) {
             (false, true) => tracing::info!(height, "caught up"),
             (true, false) => tracing::warn!(height, network_height, "catching up"),
             _ => {}
         }
-        self.is_caught_up = is_caught_up;
+        self.is_caught_up = status.is_caught_up;
+        let block_count = status.pruned_block_count;
+        if block_count > 0 && !std::mem::replace(&mut self.is_pruning_logged, true) {
+            tracing::warn!(
+                block_count,
+                "every peer has pruned older blocks that this validator lacks; only archives hold them"
+            );
+        }
     }
 
     fn observe_certificate(&mut self, now: Now, subject: Subject) {

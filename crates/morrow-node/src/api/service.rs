@@ -6,7 +6,6 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use morrow_api::proto::validator_server::Validator;
 use morrow_api::{Answer, BusyReason, proto};
-use morrow_core::VotingState;
 use morrow_types::Height;
 use tokio::sync::oneshot;
 use tonic::{Request, Response, Status, Streaming};
@@ -100,9 +99,12 @@ impl Validator for Service {
                 .map(|index| index.0.into())
                 .collect(),
             is_ready: snapshot.is_ready(),
-            is_voting: status.voting == VotingState::Voting,
+            is_voting: snapshot.get_abstention_reason().is_none(),
             pending_transfer_count: status.pending_transfer_count as u64,
-            missing_block_count: status.missing_block_count,
+            missing_block_count: snapshot.count_missing_blocks(),
+            is_whole: snapshot.get_incomplete_reason().is_none(),
+            is_safe_to_stop: snapshot.get_unsafe_reason().is_none(),
+            first_height: self.0.metrics.first_height.get() as u64,
         }))
     }
 }

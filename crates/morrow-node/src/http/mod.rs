@@ -1,5 +1,6 @@
 //! The operators' HTTP endpoints. They are read-only and have no authentication.
 
+mod problem_log;
 mod report;
 
 use std::sync::Arc;
@@ -26,7 +27,7 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 's
 
 pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
     let reporter = Arc::new(reporter);
-    tokio::spawn(reporter.clone().log_problems());
+    tokio::spawn(problem_log::log_problems(reporter.clone()));
     let metrics = reporter.metrics.get_listener_metrics("http");
     let page = (
         [(CONTENT_SECURITY_POLICY, PAGE_POLICY)],
@@ -42,6 +43,7 @@ pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
         .route("/status.json", get(get_report))
         .route("/healthz", get(get_health))
         .route("/readyz", get(get_readiness))
+        .route("/safez", get(get_stop_safety))
         .route("/metrics", get(get_metrics))
         .with_state(reporter);
     let serve = move |socket| {
@@ -67,18 +69,21 @@ async fn get_report(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse 
 }
 
 async fn get_health(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
-    match reporter.snapshot.get().is_healthy() {
-        true => (StatusCode::OK, "ok\n"),
-        false => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "the consensus thread is unresponsive\n",
-        ),
-    }
+    create_probe_response("ok", reporter.snapshot.get().get_unhealthy_reason())
 }
 
 async fn get_readiness(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
-    match reporter.snapshot.get().get_unready_reason() {
-        None => (StatusCode::OK, "ready\n".to_owned()),
+    create_probe_response("ready", reporter.snapshot.get().get_unready_reason())
+}
+
+async fn get_stop_safety(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
+    let reason = reporter.snapshot.get().get_unsafe_reason();
+    create_probe_response("safe to stop one validator", reason.as_deref())
+}
+
+fn create_probe_response(success: &str, failure: Option<&str>) -> (StatusCode, String) {
+    match failure {
+        None => (StatusCode::OK, format!("{success}\n")),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }

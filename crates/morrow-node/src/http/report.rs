@@ -1,9 +1,8 @@
 //! The validator's state, as JSON for the status page and as Prometheus gauges.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use morrow_core::{Status, VotingState};
+use morrow_core::Status;
 use morrow_types::{Genesis, Network};
 use prometheus::core::Metric;
 use prometheus::{Gauge, IntGaugeVec, Opts, TextEncoder};
@@ -14,7 +13,6 @@ use crate::peer::Registry;
 use crate::snapshot::{Snapshot, SnapshotCell};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
-const PROBLEM_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Reporter {
     pub genesis: Genesis,
@@ -22,24 +20,24 @@ pub struct Reporter {
     pub snapshot: SnapshotCell,
     pub registry: Arc<Registry>,
     pub metrics: Arc<Metrics>,
+    pub count_dropped_log_lines: fn() -> u64,
 }
 
 impl Reporter {
-    /// Logs what the validator is waiting for, while it is not ready or does not vote.
-    pub async fn log_problems(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(PROBLEM_LOG_INTERVAL).await;
-            let snapshot = self.snapshot.get();
-            if let Some(reason) = snapshot.describe_abstention() {
-                tracing::warn!(reason, "not voting");
-            }
-            if let Some(reason) = snapshot.get_unready_reason() {
-                let votes = self.describe_stall(&snapshot);
-                let status = &snapshot.status;
-                let (height, network_height) = (status.durable_height.0, status.network_height.0);
-                tracing::warn!(reason, height, network_height, votes, "not ready");
-            }
-        }
+    /// Adds to the reason for not being ready how far behind the validator is, or which votes it lacks.
+    pub fn describe_unreadiness(&self, snapshot: &Snapshot) -> Option<String> {
+        let (reason, status) = (snapshot.get_unready_reason()?, &snapshot.status);
+        let network_height = match status.is_network_height_known {
+            true => status.network_height.to_string(),
+            false => "unknown".to_owned(),
+        };
+        let height = status.durable_height;
+        let text =
+            format!("{reason}; the height is {height}, and the network's is {network_height}");
+        Some(match self.describe_stall(snapshot) {
+            Some(votes) => format!("{text}; {votes}"),
+            None => text,
+        })
     }
 
     pub fn create_report(&self) -> Value {
@@ -49,6 +47,7 @@ impl Reporter {
             json!({
                 "name": member.name,
                 "is_connected": self.registry.is_connected(index),
+                "is_in_service": snapshot.is_in_service(index),
                 "has_twin": self.registry.has_twin(index),
             })
         });
@@ -63,7 +62,10 @@ impl Reporter {
             "quorum": self.network.quorum,
             "unready_reason": snapshot.get_unready_reason(),
             "stall": self.describe_stall(&snapshot),
-            "abstention": snapshot.describe_abstention(),
+            "abstention": snapshot.get_abstention_reason(),
+            "incomplete_reason": snapshot.get_incomplete_reason(),
+            "unsafe_reason": snapshot.get_unsafe_reason(),
+            "first_height": self.metrics.first_height.get(),
             "block_age_ms": snapshot.get_block_age().map(|age| age.as_millis() as u64),
             "transfer_count": self.metrics.transfers.get(),
             "receipt_count": histogram.get_sample_count(),
@@ -92,28 +94,35 @@ impl Reporter {
         ];
         info.with_label_values(&labels).set(1);
         registry.register(Box::new(info))?;
+        registry.register(Box::new(create_offender_gauges(&snapshot.status)?))?;
         let families = [registry.gather(), self.metrics.registry.gather()].concat();
         TextEncoder::new().encode_to_string(&families)
     }
 
-    /// Votes say nothing about a validator that is ready or that the network is ahead of.
+    /// Votes say nothing while blocks are recent, the network is ahead, or the fault is local.
     fn describe_stall(&self, snapshot: &Snapshot) -> Option<String> {
         let is_behind = snapshot.status.network_height > snapshot.status.finalized_height;
-        (!snapshot.is_ready() && !is_behind)
-            .then(|| snapshot.describe_missing_votes(self.network.quorum))
+        let is_local = snapshot.is_disk_stalled() || snapshot.count_connected_peers() == 0;
+        let is_stalled = (snapshot.get_block_age()).is_none_or(|age| age > snapshot.max_recent_age);
+        (is_stalled && !is_behind && !is_local).then(|| snapshot.describe_missing_votes())
     }
 
     /// Returns the name, help text and value of each gauge.
     #[rustfmt::skip]
     fn get_gauges(&self, snapshot: &Snapshot) -> Vec<(&'static str, &'static str, f64)> {
         let status: &Status = &snapshot.status;
-        let connected = self.network.iter_validators().filter(|i| self.registry.is_connected(*i));
         let twins = self.network.iter_validators().filter(|i| self.registry.has_twin(*i));
         let lane_bytes: usize = status.peers.iter().map(|peer| peer.lane_pending_bytes).sum();
         let block_age = snapshot.get_block_age().map_or(f64::INFINITY, |age| age.as_secs_f64());
         vec![
             ("ready", "1 if /readyz succeeds.", snapshot.is_ready().into()),
-            ("voting", "1 if the validator casts votes.", (status.voting == VotingState::Voting).into()),
+            ("healthy", "1 if /healthz succeeds.", snapshot.get_unhealthy_reason().is_none().into()),
+            ("voting", "1 if consensus votes have recently left for a quorum.", snapshot.get_abstention_reason().is_none().into()),
+            ("whole", "1 if the validator is caught up and no block is missing.", snapshot.get_incomplete_reason().is_none().into()),
+            ("safe_to_stop", "1 if /safez succeeds: any one validator may be taken down.", snapshot.get_unsafe_reason().is_none().into()),
+            ("validators_in_service", "Validators that are ready, voting and whole, including this one.", snapshot.count_validators_in_service() as f64),
+            ("disk_stalled", "1 if the disk does not complete a write or a read.", snapshot.is_disk_stalled().into()),
+            ("sync_wait_seconds", "Time that the oldest unsynced write has waited.", snapshot.activity.sync_wait.as_secs_f64()),
             ("twin", "1 if another process uses this validator's key.", status.has_twin.into()),
             ("peer_twins", "Peers whose key two processes use.", twins.count() as f64),
             ("view", "The current view.", status.view.0 as f64),
@@ -121,14 +130,32 @@ impl Reporter {
             ("durable_height", "The highest durable block.", status.durable_height.0 as f64),
             ("network_height", "The highest block known to be durable anywhere.", status.network_height.0 as f64),
             ("block_age_seconds", "Time since a block became durable.", block_age),
-            ("missing_blocks", "Older blocks to be fetched or repaired.", status.missing_block_count as f64),
+            ("missing_blocks", "Blocks to be fetched or repaired. At least 1 unless the validator is whole.", snapshot.count_missing_blocks() as f64),
+            ("unavailable_blocks", "Missing blocks that no reachable peer provides.", status.unavailable_block_count as f64),
+            ("peer_pruned_blocks", "Blocks that this validator would retain, but lacks and every peer has pruned.", status.pruned_block_count as f64),
             ("pending_transfers", "Submissions that await a result.", status.pending_transfer_count as f64),
             ("lane_pending_bytes", "Bytes in all lanes that are not yet durable.", lane_bytes as f64),
             ("window_keys", "Keys in the duplicate window.", status.window_key_count as f64),
             ("offenders", "Validators with at least one offense.", status.offenders.len() as f64),
-            ("connected_peers", "Peers with both connections open.", connected.count() as f64),
+            ("connected_peers", "Peers with both connections open.", snapshot.count_connected_peers() as f64),
             ("validators", "The number of validators.", self.network.validator_count as f64),
             ("quorum", "The number of votes in a certificate.", self.network.quorum as f64),
         ]
     }
+}
+
+/// One series per validator and offense, so that each new one raises an alert of its own.
+fn create_offender_gauges(status: &Status) -> prometheus::Result<IntGaugeVec> {
+    let options = Opts::new(
+        "morrow_offender",
+        "An offense of the validator with this index. Always 1.",
+    );
+    let gauges = IntGaugeVec::new(options, &["validator", "offense"])?;
+    for (index, peer) in status.peers.iter().enumerate() {
+        for offense in &peer.offenses {
+            let labels = [&index.to_string(), offense.get_name()];
+            gauges.with_label_values(&labels).set(1);
+        }
+    }
+    Ok(gauges)
 }

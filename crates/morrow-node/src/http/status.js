@@ -49,12 +49,14 @@ function getNotices(report) {
   const { status } = report;
   const twins = findIndexes(report.members, (member) => member.has_twin);
   return [
-    report.unready_reason ? [`Not ready: ${report.unready_reason}.`, "bad"] : ["Ready.", "good"],
+    report.unready_reason ? [`Not ready: ${report.unready_reason}.`, "bad"]
+      : report.unsafe_reason ? [`Ready, but do not stop any validator: ${report.unsafe_reason}.`, "warning"]
+      : ["Ready. It is safe to stop one validator.", "good"],
     [report.stall && `Stalled: ${report.stall}.`, "bad"],
     [status.has_twin && "Another process votes with this validator's key. Stop one of them.", "bad"],
     [report.abstention && `Not voting: ${report.abstention}.`, "warning"],
     [status.network_height > status.durable_height + 1 && `The network is at height ${formatNumber(status.network_height)}.`, "warning"],
-    [status.missing_block_count && `Older blocks to fetch or repair: ${formatNumber(status.missing_block_count)}.`, "warning"],
+    [report.incomplete_reason && `Not whole: ${report.incomplete_reason}.`, "warning"],
     [twins.length && `Indexes of the validators whose key two processes use: ${twins.join(", ")}.`, "warning"],
     [status.offenders.length && `Indexes of the offenders: ${status.offenders.join(", ")}.`, "warning"],
   ].filter(([text]) => text);
@@ -69,6 +71,7 @@ function getFigures(report) {
   return [
     ["Durable height", formatNumber(status.durable_height)],
     ["Finalized height", formatNumber(status.finalized_height)],
+    ["First stored height", formatNumber(report.first_height)],
     ["Latest block age", formatDuration(report.block_age_ms)],
     [status.is_guarded ? "View (guarded)" : "View", formatNumber(status.view)],
     ["Leader", status.leader],
@@ -90,7 +93,8 @@ function createValidatorRow({ status, members, unready_reason }, index) {
   const cells = [
     [index],
     [member.name + (index === status.leader ? " (leader)" : "")],
-    isSelf ? ["this validator", "muted"] : member.is_connected ? ["connected", "good"] : ["disconnected", "bad"],
+    isSelf ? ["this validator", "muted"] : !member.is_connected ? ["disconnected", "bad"]
+      : member.is_in_service ? ["in service", "good"] : ["connected, out of service", "warning"],
     isSelf ? ["–", "muted"] : [formatDuration(peer.silent_ms)],
     formatVote(peer.has_voted),
     isStoring ? formatVote(peer.has_stored) : ["–", "muted"],
@@ -118,9 +122,9 @@ function renderReport(report) {
     return figure;
   }));
   const hasProblem = (member, index) =>
-    (!member.is_connected && index !== status.index) || status.peers[index].offenses.length > 0;
+    (!member.is_in_service && index !== status.index) || status.peers[index].offenses.length > 0;
   const problems = findIndexes(members, hasProblem);
-  setChildren("order", [problems.length ? "(disconnected and offending ones first)" : ""]);
+  setChildren("order", [problems.length ? "(those out of service and offenders first)" : ""]);
   const indexes = new Set([...problems, ...members.keys()]);
   setChildren("validators", [...indexes].map((index) => createValidatorRow(report, index)));
 }

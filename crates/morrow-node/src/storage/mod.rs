@@ -2,6 +2,7 @@
 
 mod block_server;
 mod logs;
+mod read_monitor;
 mod reader;
 
 use std::path::Path;

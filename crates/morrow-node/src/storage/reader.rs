@@ -9,6 +9,7 @@ use morrow_core::Input;
 use morrow_storage::{BlockReader, ScrubCursor, SpaceLevel, StorageError};
 use morrow_types::Height;
 
+use super::read_monitor::ReadMonitor;
 use crate::MIB;
 use crate::driver::InputSender;
 use crate::metrics::Metrics;
@@ -24,6 +25,7 @@ pub struct Reader {
     pub blocks: BlockReader,
     pub inputs: InputSender,
     pub metrics: Arc<Metrics>,
+    pub monitor: ReadMonitor,
     /// Every read of a damaged block fails until its repair, but only the first is logged.
     pub logged_damage: Arc<AtomicU64>,
 }
@@ -34,7 +36,7 @@ impl Reader {
         &self,
         operation: impl FnOnce(&BlockReader) -> Result<T, StorageError>,
     ) -> Option<T> {
-        match operation(&self.blocks) {
+        match self.monitor.track_read(|| operation(&self.blocks)) {
             Ok(value) => return Some(value),
             Err(StorageError::Damaged(height)) => {
                 if self.logged_damage.swap(height.0, Ordering::Relaxed) != height.0 {
@@ -46,7 +48,10 @@ impl Reader {
                 self.metrics.damaged_reads.inc();
                 self.inputs.send(Input::BlockDamaged(height));
             }
-            Err(error) => tracing::error!(%error, "cannot read stored blocks"),
+            Err(error) => {
+                tracing::error!(%error, "cannot read stored blocks");
+                self.metrics.failed_reads.inc();
+            }
         }
         None
     }
@@ -68,11 +73,11 @@ impl Reader {
     }
 
     /// Clears the read caches periodically, warns while space is low, and fails once it is exhausted.
-    pub async fn maintain_storage(&self) -> Result<()> {
+    pub fn maintain_storage(&self) -> Result<()> {
         let mut warned_at: Option<Instant> = None;
         loop {
             self.blocks.clear_caches();
-            let (level, space) = self.blocks.check_space()?;
+            let (level, space) = self.monitor.track_read(|| self.blocks.check_space())?;
             self.metrics.disk_free_bytes.set(space.free_bytes as i64);
             self.metrics.disk_total_bytes.set(space.total_bytes as i64);
             let free_mib = space.free_bytes / MIB as u64;
@@ -89,7 +94,7 @@ impl Reader {
                      limits.disk_stop_mib; add space or set retention_hours, then restart"
                 ),
             }
-            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            std::thread::sleep(MAINTENANCE_INTERVAL);
         }
     }
 }

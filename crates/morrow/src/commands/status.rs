@@ -23,8 +23,11 @@ struct StatusReport {
     validator: u32,
     is_ready: bool,
     is_voting: bool,
+    is_whole: bool,
+    is_safe_to_stop: bool,
     view: u64,
     leader: u32,
+    first_height: u64,
     finalized_height: u64,
     durable_height: u64,
     pending_transfer_count: u64,
@@ -40,8 +43,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         validator: status.validator_index,
         is_ready: status.is_ready,
         is_voting: status.is_voting,
+        is_whole: status.is_whole,
+        is_safe_to_stop: status.is_safe_to_stop,
         view: status.view,
         leader: status.leader,
+        first_height: status.first_height,
         finalized_height: status.finalized_height,
         durable_height: status.durable_height,
         pending_transfer_count: status.pending_transfer_count,
@@ -51,20 +57,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.json {
         return print_json(&report);
     }
-    let readiness = if report.is_ready {
-        "ready"
-    } else {
-        "not ready"
-    };
-    let voting = if report.is_voting {
-        "voting"
-    } else {
-        "not voting"
-    };
+    let describe = |is_true, name| format!("{}{name}", if is_true { "" } else { "not " });
+    let readiness = describe(report.is_ready, "ready");
+    let voting = describe(report.is_voting, "voting");
+    let wholeness = describe(report.is_whole, "whole");
+    let safety = if report.is_safe_to_stop { "yes" } else { "no" };
     print_line(format_args!(
-        "validator          {} ({readiness}, {voting})\n\
+        "validator          {} ({readiness}, {voting}, {wholeness})\n\
+         safe to stop one   {safety}\n\
          network            {}\n\
          view               {} (leader {})\n\
+         first height       {}\n\
          finalized height   {}\n\
          durable height     {}\n\
          pending transfers  {}\n\
@@ -74,6 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         report.network_id,
         report.view,
         report.leader,
+        report.first_height,
         report.finalized_height,
         report.durable_height,
         report.pending_transfer_count,

@@ -6,7 +6,7 @@ use crate::network::process::NodeArguments;
 
 /// Run one validator in the foreground
 ///
-/// It serves gRPC for clients, and /healthz, /readyz, /metrics and a status page over HTTP.
+/// It serves gRPC for clients, and /healthz, /readyz, /safez, /metrics and a status page over HTTP.
 /// SIGTERM or SIGINT stops it cleanly.
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use morrow_core::{Machine, Now};
@@ -9,6 +10,8 @@ use morrow_node::{Setup, run_node};
 use morrow_types::Restored;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
+
+use crate::logging::{count_dropped_lines, run_with_log_queue};
 
 /// Blocking threads only resolve host names.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -25,18 +28,18 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
-    pub fn load_setup(&self) -> Result<Setup> {
-        Setup::load(&self.config)
+    pub fn load_setup(&self) -> Result<Arc<Setup>> {
+        Setup::load(&self.config).map(Arc::new)
     }
 
     /// Runs the machine that `create_machine` returns, until a signal or a failure.
     pub fn run_machine(
         &self,
-        setup: &Setup,
+        setup: &Arc<Setup>,
         create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     ) -> Result<()> {
         crate::allocator::shorten_purge_delay();
-        run_on_main_thread(async {
+        let node = async {
             let signal = listen_for_stop_signal()?;
             let stop = async {
                 tokio::select! {
@@ -44,8 +47,9 @@ impl NodeArguments {
                     () = wait_for_closed_input(), if self.stop_on_closed_input => {}
                 }
             };
-            run_node(setup, create_machine, stop).await
-        })
+            run_node(setup, create_machine, stop, count_dropped_lines).await
+        };
+        run_with_log_queue(|| run_on_main_thread(node))
     }
 }
 

@@ -3,6 +3,8 @@
 // CALL_LOG: a file that gets the line "NAME INODE BYTES" for each sync and positioned write.
 // TRIGGER_PATH, FILE_PATTERN, ERROR_NUMBER: once the trigger file exists, the next sync of a path
 // that contains the pattern fails with that error, and later ones succeed.
+// BLOCKED_CALL: "sync" or "read". Instead of failing, each such call creates the file BLOCKED_PATH
+// and blocks while the trigger file exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -22,12 +24,24 @@ static void log_call(const char *name, int descriptor, size_t byte_count) {
     }
 }
 
-static int sync_file(long call_number, int descriptor) {
+static int is_triggered(int descriptor) {
     char link[64], path[4096] = {0};
-    const char *trigger = getenv("TRIGGER_PATH");
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    if (trigger && readlink(link, path, sizeof path - 1) > 0 &&
-        strstr(path, getenv("FILE_PATTERN")) && unlink(trigger) == 0) {
+    return getenv("TRIGGER_PATH") && access(getenv("TRIGGER_PATH"), F_OK) == 0 &&
+           readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FILE_PATTERN"));
+}
+
+static void block_call(const char *name, int descriptor) {
+    const char *blocked_call = getenv("BLOCKED_CALL");
+    while (blocked_call && strcmp(blocked_call, name) == 0 && is_triggered(descriptor)) {
+        close(creat(getenv("BLOCKED_PATH"), 0600));
+        usleep(20000);
+    }
+}
+
+static int sync_file(long call_number, int descriptor) {
+    block_call("sync", descriptor);
+    if (getenv("ERROR_NUMBER") && is_triggered(descriptor) && unlink(getenv("TRIGGER_PATH")) == 0) {
         errno = atoi(getenv("ERROR_NUMBER"));
         return -1;
     }
@@ -42,4 +56,9 @@ int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
 ssize_t pwrite64(int descriptor, const void *bytes, size_t byte_count, off64_t offset) {
     log_call("write", descriptor, byte_count);
     return syscall(SYS_pwrite64, descriptor, bytes, byte_count, offset);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t byte_count, off64_t offset) {
+    block_call("read", descriptor);
+    return syscall(SYS_pread64, descriptor, bytes, byte_count, offset);
 }

@@ -1,4 +1,4 @@
-//! Preloads `disk_shim.c`, which records or fails the syncs of a process.
+//! Preloads `disk_shim.c`, which records, fails or blocks the disk calls of a process.
 
 use std::fs;
 use std::path::PathBuf;
@@ -6,6 +6,8 @@ use std::process::Command;
 
 use rustix::io::Errno;
 use tempfile::TempDir;
+
+use crate::support::wait_until;
 
 pub struct DiskShim {
     directory: TempDir,
@@ -29,13 +31,35 @@ impl DiskShim {
         fs::write(self.get_trigger_path(), "").unwrap();
     }
 
-    /// After the trigger, one sync of a path that contains `pattern` fails with `error`.
-    pub fn inject_sync_error(&self, mut command: Command, pattern: &str, error: Errno) -> Command {
+    pub fn remove_trigger(&self) {
+        fs::remove_file(self.get_trigger_path()).unwrap();
+    }
+
+    pub fn wait_until_blocked(&self) {
+        wait_until("a call blocks", || {
+            self.directory.path().join("blocked").exists()
+        });
+    }
+
+    fn attach_trigger<'a>(&self, command: &'a mut Command, pattern: &str) -> &'a mut Command {
         command
             .env("LD_PRELOAD", self.directory.path().join("shim.so"))
             .env("TRIGGER_PATH", self.get_trigger_path())
             .env("FILE_PATTERN", pattern)
+    }
+
+    /// After the trigger, one sync of a path that contains `pattern` fails with `error`.
+    pub fn inject_sync_error(&self, mut command: Command, pattern: &str, error: Errno) -> Command {
+        self.attach_trigger(&mut command, pattern)
             .env("ERROR_NUMBER", error.raw_os_error().to_string());
+        command
+    }
+
+    /// While the trigger exists, each `call` ("sync" or "read") on a path that contains `pattern` blocks.
+    pub fn inject_blocking(&self, mut command: Command, call: &str, pattern: &str) -> Command {
+        self.attach_trigger(&mut command, pattern)
+            .env("BLOCKED_CALL", call)
+            .env("BLOCKED_PATH", self.directory.path().join("blocked"));
         command
     }
 

@@ -3,7 +3,6 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
-use std::process::Command;
 use std::time::Duration;
 
 use morrow_client::Outcome;
@@ -138,17 +137,8 @@ async fn more_than_f_lost_validators_wait_until_the_operator_accepts_the_loss() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_processes_with_one_key_raise_an_alert_and_cause_no_fork() {
-    const TWIN: usize = VALIDATOR_COUNT;
     let mut network = TestNetwork::initialize(&[]);
-    let mut copy = Command::new("cp");
-    copy.arg("-Rp")
-        .args([network.get_path(0, ""), network.get_path(TWIN, "")]);
-    assert!(copy.status().unwrap().success());
-    network.edit_config(TWIN, |config| {
-        config.peer.listen = network.get_address(TWIN, 0).parse().unwrap();
-        config.api.listen = network.get_address(TWIN, 1).parse().unwrap();
-        config.http.listen = network.get_address(TWIN, 2).parse().unwrap();
-    });
+    network.copy_validator_to_twin(0);
     network.start_validators(0..VALIDATOR_COUNT);
     network.spawn(TWIN, network.create_validator_command(TWIN));
     for index in 1..VALIDATOR_COUNT {

@@ -17,6 +17,8 @@ use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const VALIDATOR_COUNT: usize = 4;
+/// The index of the directory and ports of a second process with a validator's key.
+pub const TWIN: usize = VALIDATOR_COUNT;
 /// One more validator's worth, for a twin.
 const PORT_COUNT: u16 = 3 * (VALIDATOR_COUNT as u16 + 1);
 
@@ -130,8 +132,12 @@ impl TestNetwork {
         indexes.for_each(|index| self.wait_until_ready(index));
     }
 
-    pub fn spawn(&mut self, index: usize, mut command: Command) {
+    pub fn spawn(&mut self, index: usize, command: Command) {
         let log = File::create(self.get_path(index, "validator.log")).unwrap();
+        self.spawn_with_log(index, command, log);
+    }
+
+    pub fn spawn_with_log(&mut self, index: usize, mut command: Command, log: impl Into<Stdio>) {
         command
             .arg("--stop-on-closed-input")
             .stdin(Stdio::piped())
@@ -139,8 +145,24 @@ impl TestNetwork {
         self.children[index] = Some(command.spawn().unwrap());
     }
 
-    pub fn stop_validator(&mut self, index: usize, signal: Signal) -> ExitStatus {
+    pub fn copy_validator_to_twin(&self, index: usize) {
+        let mut copy = Command::new("cp");
+        copy.arg("-Rp")
+            .args([self.get_path(index, ""), self.get_path(TWIN, "")]);
+        assert!(copy.status().unwrap().success());
+        self.edit_config(TWIN, |config| {
+            config.peer.listen = self.get_address(TWIN, 0).parse().unwrap();
+            config.api.listen = self.get_address(TWIN, 1).parse().unwrap();
+            config.http.listen = self.get_address(TWIN, 2).parse().unwrap();
+        });
+    }
+
+    pub fn signal_validator(&self, index: usize, signal: Signal) {
         send_signal(self.children[index].as_ref().unwrap().id(), signal);
+    }
+
+    pub fn stop_validator(&mut self, index: usize, signal: Signal) -> ExitStatus {
+        self.signal_validator(index, signal);
         self.wait_for_exit(index)
     }
 
@@ -158,6 +180,24 @@ impl TestNetwork {
                 .is_some_and(|(code, _)| code == 200)
         };
         wait_until(&format!("validator {index} is ready"), is_ready);
+    }
+
+    #[track_caller]
+    pub fn wait_until_safe_to_stop(&self, index: usize) {
+        let is_safe = || matches!(self.get_http(index, "/safez"), Some((200, _)));
+        wait_until(&format!("/safez of validator {index} succeeds"), is_safe);
+    }
+
+    #[track_caller]
+    pub fn wait_for_metric(&self, index: usize, series: &str, expected: f64) {
+        let description = format!("{series} of validator {index} is {expected}");
+        wait_until(&description, || self.get_metric(index, series) == expected);
+    }
+
+    #[track_caller]
+    pub fn wait_for_log(&self, index: usize, expected: &str) {
+        let description = format!("validator {index} logs: {expected}");
+        wait_until(&description, || self.read_log(index).contains(expected));
     }
 
     pub fn get_path(&self, index: usize, name: &str) -> PathBuf {
@@ -185,6 +225,7 @@ impl TestNetwork {
     /// Returns the status code and the body, or `None` if the request fails.
     pub fn get_http(&self, index: usize, path: &str) -> Option<(u16, String)> {
         let mut socket = TcpStream::connect(self.get_address(index, 2)).ok()?;
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         write!(socket, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").ok()?;
         let mut response = String::new();
         socket.read_to_string(&mut response).ok()?;

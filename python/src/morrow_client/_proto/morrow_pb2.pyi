@@ -655,6 +655,9 @@ class GetStatusResponse(_message.Message):
     IS_VOTING_FIELD_NUMBER: _builtins.int
     PENDING_TRANSFER_COUNT_FIELD_NUMBER: _builtins.int
     MISSING_BLOCK_COUNT_FIELD_NUMBER: _builtins.int
+    IS_WHOLE_FIELD_NUMBER: _builtins.int
+    IS_SAFE_TO_STOP_FIELD_NUMBER: _builtins.int
+    FIRST_HEIGHT_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -670,11 +673,19 @@ class GetStatusResponse(_message.Message):
     is_ready: _builtins.bool
     """Whether the validator is caught up and its latest durable block is recent."""
     is_voting: _builtins.bool
-    """Whether the validator casts consensus votes."""
+    """Whether consensus votes have recently left the validator for a quorum."""
     pending_transfer_count: _builtins.int
     """The number of submissions that await a result."""
     missing_block_count: _builtins.int
-    """The number of older blocks that remain to be fetched or repaired."""
+    """The number of blocks that remain to be fetched or repaired. At least 1 unless `is_whole`."""
+    is_whole: _builtins.bool
+    """Whether the validator is caught up and stores every retained block that its peers can provide."""
+    is_safe_to_stop: _builtins.bool
+    """Whether any one validator may be taken down: this one and at least a quorum of its peers are
+    ready, voting and whole.
+    """
+    first_height: _builtins.int
+    """The lowest stored block. Older ones are pruned or not yet fetched."""
     @_builtins.property
     def offenders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The indexes of validators with at least one offense, ascending."""
@@ -693,10 +704,13 @@ class GetStatusResponse(_message.Message):
         is_voting: _builtins.bool = ...,
         pending_transfer_count: _builtins.int = ...,
         missing_block_count: _builtins.int = ...,
+        is_whole: _builtins.bool = ...,
+        is_safe_to_stop: _builtins.bool = ...,
+        first_height: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["durable_height", b"durable_height", "finalized_height", b"finalized_height", "is_ready", b"is_ready", "is_voting", b"is_voting", "leader", b"leader", "missing_block_count", b"missing_block_count", "network_id", b"network_id", "offenders", b"offenders", "pending_transfer_count", b"pending_transfer_count", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["durable_height", b"durable_height", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_voting", b"is_voting", "is_whole", b"is_whole", "leader", b"leader", "missing_block_count", b"missing_block_count", "network_id", b"network_id", "offenders", b"offenders", "pending_transfer_count", b"pending_transfer_count", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,213 @@
+//! The health signals. HTTP, gRPC, metrics and logs all take them from here.
+//!
+//! Each `get_*_reason` returns why its signal is false, or `None` while it is true. Ages are taken
+//! at the call, so a signal becomes false even if the consensus thread publishes nothing more.
+
+use std::time::{Duration, Instant};
+
+use morrow_core::{PeerStatus, VotingState};
+use morrow_types::{Offense, ValidatorIndex};
+
+use crate::snapshot::Snapshot;
+
+/// The consensus thread has a turn at least twice a second, so a gap this long is a pause.
+pub const MIN_PAUSE: Duration = Duration::from_secs(2);
+/// A consensus thread or a sync that makes no progress for this long is taken to hang.
+const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+
+const WRITE_STALL: &str = "the disk does not complete writes";
+const READ_STALL: &str = "the disk does not complete reads";
+const THREAD_STALL: &str = "the consensus thread is unresponsive";
+
+/// Returns the first reason whose condition holds.
+fn find_reason<const N: usize>(checks: [(bool, &'static str); N]) -> Option<&'static str> {
+    (checks.into_iter()).find_map(|(holds, reason)| holds.then_some(reason))
+}
+
+impl Snapshot {
+    /// Healthy means that neither the process nor its disk hangs. Peers have no effect on it.
+    pub fn get_unhealthy_reason(&self) -> Option<&'static str> {
+        find_reason([
+            (self.created_at.elapsed() > HANG_TIMEOUT, THREAD_STALL),
+            (self.activity.sync_wait > HANG_TIMEOUT, WRITE_STALL),
+            (self.is_read_stalled, READ_STALL),
+        ])
+    }
+
+    /// Ready means that the validator should receive client traffic.
+    pub fn get_unready_reason(&self) -> Option<&'static str> {
+        let (status, block_age) = (&self.status, self.get_block_age());
+        let is_block_old = block_age > Some(self.max_recent_age);
+        self.api_problem.or(find_reason([
+            (self.activity.is_disk_stalled(), WRITE_STALL),
+            (self.is_read_stalled, READ_STALL),
+            (self.is_outdated(), THREAD_STALL),
+            (
+                !status.is_network_height_known,
+                "no quorum of validators has answered recently",
+            ),
+            (
+                block_age.is_none(),
+                "no block has become durable since the start",
+            ),
+            (is_block_old, "the latest durable block is not recent"),
+            (!status.is_caught_up, "the validator is catching up"),
+        ]))
+    }
+
+    /// Voting means that consensus votes leave for enough peers to form a quorum.
+    pub fn get_abstention_reason(&self) -> Option<String> {
+        if self.activity.is_disk_stalled() {
+            return Some(WRITE_STALL.to_owned());
+        }
+        let (connected_count, required_count) = (self.count_connected_peers(), self.quorum - 1);
+        Some(match self.status.voting {
+            VotingState::Starting {
+                answer_count,
+                required_count,
+            } => format!(
+                "{answer_count} of {required_count} required peers have confirmed that the vote log is current"
+            ),
+            VotingState::Recovering {
+                answer_count,
+                required_count,
+            } => format!(
+                "the vote log was lost, and {answer_count} of {required_count} required peers with an intact one have answered"
+            ),
+            VotingState::Abstaining { floor } => format!(
+                "an earlier run may have voted up to view {floor}, which the network has yet to pass"
+            ),
+            VotingState::Voting if connected_count < required_count => {
+                format!("{connected_count} of {required_count} required peers are connected")
+            }
+            VotingState::Voting if !self.is_recent(self.activity.voted_at) => {
+                format!("no vote has left in the last {:?}", self.max_recent_age)
+            }
+            VotingState::Voting => return None,
+        })
+    }
+
+    /// Whole means that the disk holds every block that the validator should retain and can get.
+    pub fn get_incomplete_reason(&self) -> Option<String> {
+        match (
+            self.count_missing_blocks(),
+            self.status.unavailable_block_count,
+        ) {
+            (0, _) => None,
+            (count, 0) => Some(format!(
+                "at least {count} blocks are not known to be stored"
+            )),
+            (_, count) => Some(format!("no reachable peer provides {count} missing blocks")),
+        }
+    }
+
+    /// Safe to stop means that this validator is in service, and that a quorum stays in service
+    /// without any one validator. In service means ready, voting and whole. This is
+    /// [`morrow_core::Status::is_safe_to_stop`], narrowed by what only the process can measure.
+    pub fn get_unsafe_reason(&self) -> Option<String> {
+        let required_count = self.quorum + 1;
+        self.get_out_of_service_reason().or_else(|| {
+            let count = self.count_validators_in_service();
+            let is_absent = |peer: &_| *peer != self.status.index && !self.is_in_service(*peer);
+            let absent = self.iter_validators().filter(is_absent).map(|peer| peer.0);
+            (count < required_count).then(|| {
+                let absent: Vec<u16> = absent.collect();
+                format!("{count} of {required_count} required validators are in service; out of service: {absent:?}")
+            })
+        })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.get_unready_reason().is_none()
+    }
+
+    /// Returns the time since a block became durable, or `None` if none did in this run.
+    pub fn get_block_age(&self) -> Option<Duration> {
+        let age = Duration::from_millis(self.status.durable_age_ms?);
+        Some(age + self.created_at.elapsed())
+    }
+
+    /// Returns at least 1 while the validator cannot tell whether it has the latest blocks.
+    pub fn count_missing_blocks(&self) -> u64 {
+        let is_uncertain = self.is_outdated() || self.is_disk_stalled();
+        (self.status.missing_block_count).max(is_uncertain.into())
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.activity.is_disk_stalled() || self.is_read_stalled
+    }
+
+    pub fn count_connected_peers(&self) -> usize {
+        let is_connected = |peer: &_| self.registry.is_connected(*peer);
+        self.iter_validators().filter(is_connected).count()
+    }
+
+    pub fn count_validators_in_service(&self) -> usize {
+        let is_in_service = |index: &_| self.is_in_service(*index);
+        self.iter_validators().filter(is_in_service).count()
+    }
+
+    /// A peer's own claim may be false, so it counts only together with a recent vote. Both must
+    /// have arrived on the current connection, because older ones may be from before a wipe.
+    pub fn is_in_service(&self, index: ValidatorIndex) -> bool {
+        if index == self.status.index {
+            return self.get_out_of_service_reason().is_none();
+        }
+        let peer = &self.status.peers[index.as_usize()];
+        let voted_at = self.activity.peers_voted_at[index.as_usize()];
+        let claimed_at =
+            (peer.claim_age_ms).map(|age| self.created_at - Duration::from_millis(age));
+        let is_invalid_vote =
+            |offense: &_| matches!(offense, Offense::InvalidShare | Offense::InvalidIdentity);
+        peer.is_healthy
+            && self.is_recent(voted_at)
+            && (self.registry.get_connected_at(index))
+                .is_some_and(|time| Some(time) <= voted_at.min(claimed_at))
+            && !peer.offenses.iter().any(is_invalid_vote)
+    }
+
+    /// Says which round lacks votes, and whose.
+    pub fn describe_missing_votes(&self) -> String {
+        let (status, quorum) = (&self.status, self.quorum);
+        let is_storing = status.finalized_height > status.durable_height;
+        let has_vote = |peer: &PeerStatus| {
+            if is_storing {
+                peer.has_stored
+            } else {
+                peer.has_voted
+            }
+        };
+        let peers = status.peers.iter().enumerate();
+        let missing: Vec<usize> = peers
+            .filter(|(_, peer)| !has_vote(peer))
+            .map(|(index, _)| index)
+            .collect();
+        let round = match is_storing {
+            true => format!("block {}", status.durable_height.plus(1)),
+            false => format!("view {}", status.view),
+        };
+        let vote_count = status.peers.len() - missing.len();
+        format!(
+            "{round} has {vote_count} of {quorum} required votes; missing validators: {missing:?}"
+        )
+    }
+
+    fn get_out_of_service_reason(&self) -> Option<String> {
+        let twin = (self.status.has_twin).then_some("another process uses this validator's key");
+        (twin.or(self.get_unready_reason()).map(str::to_owned))
+            .or_else(|| self.get_abstention_reason())
+            .or_else(|| self.get_incomplete_reason())
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.created_at.elapsed() >= MIN_PAUSE
+    }
+
+    fn is_recent(&self, time: Option<Instant>) -> bool {
+        time.is_some_and(|time| time.elapsed() <= self.max_recent_age)
+    }
+
+    fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        (0..self.status.peers.len() as u16).map(ValidatorIndex)
+    }
+}

@@ -1,1 +1,0 @@
-//! Health signals are true only while the validator does its job.
