@@ -13,6 +13,7 @@ use crate::health::create_twin_statement;
 use crate::lanes::{
     AdmissionOutcome, AdmissionTask, AssemblyKey, BatchOutcome, BatchTask, DecodeTask,
 };
+use crate::{JobCache, NoCache};
 
 /// The order in which a driver starts jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -116,6 +117,11 @@ impl Job {
 
     /// Does the work.
     pub fn run(self, verifier: &dyn Verifier) -> JobOutput {
+        self.run_with_cache(verifier, &mut NoCache)
+    }
+
+    /// Does the work, except for the parts whose results `cache` holds.
+    pub fn run_with_cache(self, verifier: &dyn Verifier, cache: &mut dyn JobCache) -> JobOutput {
         let (network, task) = *self.0;
         let mut work = Work::default();
         let outcome = match task {
@@ -159,9 +165,11 @@ impl Job {
                 Outcome::TwinProof { is_valid }
             }
             Task::Admission(task) => Outcome::Admission(task.run(&network, verifier, &mut work)),
-            Task::Batches(task) => Outcome::Batches(task.run(&network, verifier, &mut work)),
-            Task::Decode(task) => Outcome::Decode(task.key, task.run(&network, &mut work)),
-            Task::Sequence(task) => Outcome::Sequence(Box::new(task.run(&network, &mut work))),
+            Task::Batches(task) => Outcome::Batches(task.run(&network, verifier, cache, &mut work)),
+            Task::Decode(task) => Outcome::Decode(task.key, task.run(&network, cache, &mut work)),
+            Task::Sequence(task) => {
+                Outcome::Sequence(Box::new(task.run(&network, cache, &mut work)))
+            }
             Task::BlockHeader(certified) => {
                 work.certificate_count = 1;
                 let is_valid = certified.verify(&network, verifier).is_ok();

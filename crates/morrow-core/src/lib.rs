@@ -18,6 +18,7 @@ mod election;
 mod fetch;
 mod health;
 mod job;
+mod job_cache;
 mod lanes;
 mod machine;
 mod outbox;
@@ -29,8 +30,10 @@ mod tally;
 mod timing;
 mod validator;
 
+pub use chain::{BodyInput, BodyOutput};
 pub use election::elect_committee;
 pub use job::{Job, JobOutput, Priority, Work};
+pub use job_cache::{JobCache, NoCache};
 pub use lanes::encode_fragments;
 pub use machine::{Event, Input, Machine, Now, Output, Refusal, Ticket};
 pub use status::{PeerStatus, Status, VotingState};

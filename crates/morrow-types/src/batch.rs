@@ -45,22 +45,29 @@ impl Batch {
     }
 }
 
-/// A batch whose digest is correct, with the hashes that sequencing needs.
-#[derive(Debug)]
+/// A batch whose digest is correct, with the hashes that sequencing needs. Cloning is cheap.
+#[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct HashedBatch {
     /// The batch.
     pub batch: Arc<Batch>,
     /// The Merkle leaf of each transfer.
-    pub leaves: Vec<Digest>,
+    pub leaves: Arc<[Digest]>,
     /// The key of each transfer.
-    pub keys: Vec<TransferKey>,
+    pub keys: Arc<[TransferKey]>,
+}
+
+/// The digest determines every other field.
+impl PartialEq for HashedBatch {
+    fn eq(&self, other: &Self) -> bool {
+        self.batch.id == other.batch.id
+    }
 }
 
 impl HashedBatch {
     /// Builds the batch at `index` of `lane`.
     pub fn new(lane: ValidatorIndex, index: u64, parent: Digest, transfers: TransferList) -> Self {
-        let leaves: Vec<Digest> = transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect();
+        let leaves: Arc<[Digest]> = transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect();
         let keys = transfers
             .iter()
             .map(|transfer| transfer.compute_key())

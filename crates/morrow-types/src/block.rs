@@ -27,7 +27,7 @@ pub struct BlockPart {
 }
 
 /// The transfers of a block in log order, with their keys and Merkle tree.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct BlockBody {
     /// The transfers.
     pub parts: Vec<BlockPart>,

@@ -3,6 +3,8 @@
 //! Built level by level: a node without a sibling moves up unchanged, which gives the same root as
 //! the RFC's recursive split.
 
+use std::sync::Arc;
+
 use morrow_crypto::{Digest, hash_parts};
 
 /// Hashes one leaf.
@@ -14,10 +16,10 @@ fn hash_node(left: &Digest, right: &Digest) -> Digest {
     hash_parts(&[&[1], &left.0, &right.0])
 }
 
-/// All levels of a tree, from the leaf hashes to the root.
+/// All levels of a tree, from the leaf hashes to the root. Cloning shares them.
 #[derive(Clone, Debug)]
 pub struct MerkleTree {
-    levels: Vec<Vec<Digest>>,
+    levels: Arc<[Vec<Digest>]>,
 }
 
 impl MerkleTree {
@@ -31,7 +33,9 @@ impl MerkleTree {
             });
             levels.push(parents.collect());
         }
-        Self { levels }
+        Self {
+            levels: levels.into(),
+        }
     }
 
     /// Returns the root, which is the hash of no bytes for an empty tree.

@@ -21,6 +21,7 @@ use morrow_types::{
     Transfer, View, Vote,
 };
 
+pub use self::sequencer::{BodyInput, BodyOutput};
 pub(crate) use self::sequencer::{Placement, SequenceOutcome, SequenceTask};
 use self::sequencer::{SequencedBlock, Tip};
 use self::sync::Sync;

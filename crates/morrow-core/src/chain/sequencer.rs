@@ -1,5 +1,7 @@
 //! Turns the batches of a finalized cut into a block. The result depends on the chain alone.
 
+use std::sync::Arc;
+
 use morrow_crypto::Digest;
 use morrow_types::{
     BatchId, BlockBody, BlockPart, ClockState, Finality, HashedBatch, Height, IdAge, LogHeader,
@@ -7,8 +9,8 @@ use morrow_types::{
 };
 
 use super::window::DuplicateWindow;
-use crate::Work;
 use crate::lanes::Expansion;
+use crate::{JobCache, Work};
 
 /// What sequencing did with one transfer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,32 +117,45 @@ impl BodyBuilder {
     }
 }
 
-impl SequenceTask {
-    pub fn run(mut self, network: &Network, work: &mut Work) -> SequenceOutcome {
-        let (height, mut clock) = (self.previous.height.plus(1), self.previous.clock);
-        let timestamp_ms = clock.advance(
-            network,
-            self.previous.timestamp_ms,
-            self.finality.proposal.timestamp_ms,
-            |created_ms| self.window.count_keys(created_ms),
-        );
+/// Everything that determines a block's transfers. Equal inputs yield equal outputs.
+#[derive(Clone, PartialEq)]
+pub struct BodyInput {
+    timestamp_ms: u64,
+    clock: ClockState,
+    batches: Vec<Arc<HashedBatch>>,
+    window: DuplicateWindow,
+}
+
+/// A block's transfers, and the duplicate window after them.
+#[derive(Clone)]
+pub struct BodyOutput {
+    body: BlockBody,
+    byte_count: usize,
+    /// The highest creation time of an ordered id.
+    last_created_ms: u64,
+    placements: Arc<[(BatchId, Vec<Placement>)]>,
+    window: DuplicateWindow,
+}
+
+impl BodyInput {
+    fn count_transfers(&self) -> usize {
+        self.batches.iter().map(|hashed| hashed.keys.len()).sum()
+    }
+
+    /// Orders the transfers that are within their lifetime and not in the window.
+    pub fn build_body(mut self, network: &Network) -> BodyOutput {
+        let (timestamp_ms, clock) = (self.timestamp_ms, &self.clock);
         self.window.expire(network, timestamp_ms);
         let has_room = !self.window.is_full(network, timestamp_ms);
         // A lane sends a transfer that was too early again with every block. One that was admitted
         // under a wrong clock would take up the lane for as long as that clock was ahead.
         let retry_until_ms = timestamp_ms.saturating_add(network.get_step_budget_ms());
         let mut last_created_ms = 0;
-        work.sequenced_count = self
-            .expansion
-            .batches
-            .iter()
-            .map(|hashed| hashed.keys.len())
-            .sum();
         let mut builder = BodyBuilder::default();
-        builder.keys.reserve(work.sequenced_count);
-        builder.leaves.reserve(work.sequenced_count);
+        builder.keys.reserve(self.count_transfers());
+        builder.leaves.reserve(self.count_transfers());
         let mut placements = Vec::new();
-        for hashed in &self.expansion.batches {
+        for hashed in &self.batches {
             let transfers = hashed.batch.transfers.iter().enumerate();
             let placed = transfers.map(|(index, transfer)| {
                 let created_ms = transfer.get_id().get_created_ms();
@@ -156,16 +171,52 @@ impl SequenceTask {
                     _ => Placement::Dropped,
                 }
             });
-            let placed: Vec<Placement> = placed.collect();
-            if hashed.batch.id.lane == self.own_lane {
-                placements.push((hashed.batch.id, placed));
-            }
+            placements.push((hashed.batch.id, placed.collect()));
         }
-        let body = BlockBody {
-            parts: builder.parts,
-            keys: builder.keys,
-            tree: MerkleTree::new(builder.leaves),
+        BodyOutput {
+            body: BlockBody {
+                parts: builder.parts,
+                keys: builder.keys,
+                tree: MerkleTree::new(builder.leaves),
+            },
+            byte_count: builder.byte_count,
+            last_created_ms,
+            placements: placements.into(),
+            window: self.window,
+        }
+    }
+}
+
+impl SequenceTask {
+    pub fn run(
+        self,
+        network: &Network,
+        cache: &mut dyn JobCache,
+        work: &mut Work,
+    ) -> SequenceOutcome {
+        let (height, mut clock) = (self.previous.height.plus(1), self.previous.clock);
+        let timestamp_ms = clock.advance(
+            network,
+            self.previous.timestamp_ms,
+            self.finality.proposal.timestamp_ms,
+            |created_ms| self.window.count_keys(created_ms),
+        );
+        let input = BodyInput {
+            timestamp_ms,
+            clock: clock.clone(),
+            batches: self.expansion.batches,
+            window: self.window,
         };
+        work.sequenced_count = input.count_transfers();
+        let BodyOutput {
+            body,
+            byte_count,
+            last_created_ms,
+            placements,
+            window,
+        } = cache.build_body(network, input);
+        let placements = placements.iter().filter(|(id, _)| id.lane == self.own_lane);
+        let placements = placements.cloned().collect();
         let Expansion {
             mut lane_indexes,
             write_count,
@@ -183,7 +234,7 @@ impl SequenceTask {
             previous: self.previous.digest,
             first_sequence: self.previous.next_sequence,
             transfer_count: body.keys.len() as u32,
-            transfer_bytes: builder.byte_count as u64,
+            transfer_bytes: byte_count as u64,
             transfers_root: body.tree.get_root(),
             lanes_digest: hash_lane_indexes(&lane_indexes),
         };
@@ -195,9 +246,6 @@ impl SequenceTask {
             placements,
             write_count,
         };
-        SequenceOutcome {
-            block,
-            window: self.window,
-        }
+        SequenceOutcome { block, window }
     }
 }

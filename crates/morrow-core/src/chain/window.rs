@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
@@ -11,12 +12,21 @@ use morrow_types::{MAX_ID_LEAD_MS, Network, TransferKey};
 /// clocks that keep block time from advancing let the window reach it.
 const MAX_KEYS_PER_MILLISECOND: u64 = 1000;
 
-/// Keys are grouped by their id's second, so that a whole group expires at once.
+/// Keys are grouped by their id's second, so that a whole group expires at once. A clone shares
+/// each group until one side changes it.
+#[derive(Clone)]
 pub(crate) struct DuplicateWindow {
-    groups: BTreeMap<u32, HashSet<[u8; 12], FixedState>>,
+    groups: BTreeMap<u32, Arc<HashSet<[u8; 12], FixedState>>>,
     /// Secret, so that a sender cannot choose keys that collide in a table.
     hash_seed: u64,
     key_count: usize,
+}
+
+/// Compares the keys. `Arc` skips the groups that both sides share.
+impl PartialEq for DuplicateWindow {
+    fn eq(&self, other: &Self) -> bool {
+        self.groups == other.groups
+    }
 }
 
 impl DuplicateWindow {
@@ -30,9 +40,9 @@ impl DuplicateWindow {
 
     /// Adds `key` and returns whether it was absent.
     pub fn insert(&mut self, key: &TransferKey) -> bool {
-        let create_group = || HashSet::with_hasher(FixedState::with_seed(self.hash_seed));
+        let create_group = || Arc::new(HashSet::with_hasher(FixedState::with_seed(self.hash_seed)));
         let group = self.groups.entry(key.second).or_insert_with(create_group);
-        let is_new = group.insert(key.hash);
+        let is_new = Arc::make_mut(group).insert(key.hash);
         self.key_count += usize::from(is_new);
         is_new
     }

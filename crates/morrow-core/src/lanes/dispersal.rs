@@ -17,9 +17,9 @@ use super::Lanes;
 use super::division::is_spare_echo;
 use super::erasure::decode_shards;
 use super::lane::Usage;
-use crate::Work;
 use crate::context::{Context, Load};
 use crate::job::Task;
+use crate::{JobCache, Work};
 
 /// Room for a batch's fields beside its transfers.
 const BATCH_HEADER_BYTES: usize = 128;
@@ -346,14 +346,21 @@ pub(crate) struct DecodeTask {
 }
 
 impl DecodeTask {
-    pub fn run(self, network: &Network, work: &mut Work) -> Option<Batch> {
+    pub fn run(
+        self,
+        network: &Network,
+        cache: &mut dyn JobCache,
+        work: &mut Work,
+    ) -> Option<Batch> {
         let threshold = self.key.threshold;
-        let shards = self
-            .fragments
-            .iter()
-            .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
-        let bytes = decode_shards(threshold, network.validator_count, &shards.collect())?;
-        work.hashed_bytes += bytes.len();
-        borsh::BorshDeserialize::deserialize(&mut bytes.as_slice()).ok()
+        work.hashed_bytes += threshold * self.key.shard_length;
+        cache.decode_batch(&self.fragments, &|| {
+            let shards = self
+                .fragments
+                .iter()
+                .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
+            let bytes = decode_shards(threshold, network.validator_count, &shards.collect())?;
+            borsh::BorshDeserialize::deserialize(&mut bytes.as_slice()).ok()
+        })
     }
 }

@@ -10,9 +10,9 @@ use morrow_types::{Batch, BatchId, HashedBatch, Network, ValidatorIndex};
 use super::Schedule;
 use super::admission::verify_transfers;
 use super::lane::{Lane, Usage};
-use crate::Work;
 use crate::context::Context;
 use crate::job::Task;
+use crate::{JobCache, Work};
 
 /// A job takes batches until it has this many transfer bytes. Larger pools gain little.
 const JOB_BYTES: usize = 256 << 10;
@@ -226,10 +226,18 @@ impl BatchTask {
         self,
         network: &Network,
         verifier: &dyn Verifier,
+        cache: &mut dyn JobCache,
         work: &mut Work,
     ) -> Vec<BatchOutcome> {
         let unverified = self.entries.iter().filter(|entry| !entry.is_vouched);
-        let transfers = unverified.flat_map(|entry| entry.batch.transfers.iter());
+        let (known, unknown): (Vec<_>, Vec<_>) =
+            unverified.partition(|entry| cache.is_known_valid(&entry.batch));
+        for entry in known {
+            work.signature_count += entry.batch.transfers.len();
+        }
+        let transfers = unknown
+            .iter()
+            .flat_map(|entry| entry.batch.transfers.iter());
         let is_pool_valid = verify_transfers(network, verifier, transfers, self.entropy, work);
         let check_entry = |entry: &Entry| {
             let byte_count = entry.batch.transfers.as_bytes().len();
@@ -243,9 +251,7 @@ impl BatchTask {
                     self.entropy,
                     work,
                 );
-            let hashed = is_signed
-                .then(|| HashedBatch::from_batch(&entry.batch))
-                .flatten();
+            let hashed = is_signed.then(|| cache.hash_batch(&entry.batch)).flatten();
             BatchOutcome {
                 id: entry.batch.id,
                 source: entry.source,
