@@ -35,7 +35,7 @@ pub use runtime::{RunOptions, run, run_with_options};
 pub use scenario::{
     BuiltinScenario, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault, FaultKind,
     LinkFault, LoadSettings, MachineSettings, NetworkSettings, ProtocolSettings, Scenario,
-    ScenarioError, list_scenarios,
+    ScenarioError, Sharing, list_scenarios,
 };
 pub use shrink::{Shrunk, shrink};
 pub use sweep::{SweepControl, SweepSummary, get_current_scenario, sweep};

@@ -39,6 +39,10 @@ pub struct Report {
     pub latency_ms: Distribution,
     /// The bank with the highest p99 latency.
     pub worst_bank: Option<BankLatency>,
+    /// The part of `latency_ms` that was submitted in the first two minutes.
+    pub startup_latency_ms: Distribution,
+    /// The part of `latency_ms` that was submitted later.
+    pub steady_latency_ms: Distribution,
     /// From a view's first proposal until each honest validator leaves the view.
     pub view_ms: Distribution,
     /// After stabilization, the longest time between two durable blocks.
@@ -118,6 +122,8 @@ pub struct Counters {
     pub lost_messages: u64,
     pub delayed_messages: u64,
     pub duplicated_messages: u64,
+    /// Messages that lost a packet, and arrived after its retransmission.
+    pub retransmitted_messages: u64,
     /// By fault kind, the number of processes that it struck.
     pub faults: BTreeMap<&'static str, u64>,
     /// Records that were written and not synced when power failed.
@@ -143,6 +149,7 @@ impl Counters {
         self.lost_messages += other.lost_messages;
         self.delayed_messages += other.delayed_messages;
         self.duplicated_messages += other.duplicated_messages;
+        self.retransmitted_messages += other.retransmitted_messages;
         self.unsynced_records += other.unsynced_records;
         self.restarts += other.restarts;
         self.state_losses += other.state_losses;

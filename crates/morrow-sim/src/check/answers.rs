@@ -1,9 +1,9 @@
 //! P7: every final answer about a transfer agrees with the log.
 
 use morrow_client::{Answer, Outcome};
-use morrow_types::{Receipt, Transfer, hash_leaf};
+use morrow_types::{Receipt, Transfer};
 
-use super::log::LogEntry;
+use super::transfer_index::LogEntry;
 use super::{LogChecker, Violations};
 use crate::report::Promise;
 use crate::time::Micros;
@@ -62,18 +62,14 @@ impl LogChecker<'_> {
     }
 
     fn check_receipt(
-        &self,
+        &mut self,
         submitted: &Transfer,
         receipt: &Receipt,
         expects_same_contents: bool,
     ) -> Result<(), String> {
         let (submitted, ordered) = (submitted.to_ref(), receipt.transfer.to_ref());
         let (height, position) = (receipt.certified.header.height, receipt.position);
-        let entry = LogEntry {
-            height,
-            position,
-            leaf: hash_leaf(ordered.as_bytes()),
-        };
+        let entry = LogEntry::new(height, position, ordered);
         let has_same_contents = submitted.get_contents() == ordered.get_contents();
         if self.entries.get(&submitted.compute_key()) != Some(&entry) {
             return Err(format!(
@@ -85,7 +81,9 @@ impl LogChecker<'_> {
                 "a receipt whose contents are the submitted ones: {has_same_contents}"
             ));
         }
-        receipt.verify_path().map_err(|error| error.to_string())
+        receipt
+            .verify_path_with(&mut self.path_hasher)
+            .map_err(|error| error.to_string())
     }
 
     fn check_expiry(&mut self, now: Micros, submitted: &Transfer) -> Result<(), String> {

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use morrow_crypto::Digest;
 use morrow_types::{
-    BlockBody, ClockState, DurableBlock, Height, IdAge, LogHeader, TransferKey, TransferRef,
-    ValidatorIndex, hash_leaf,
+    BlockBody, ClockState, DurableBlock, Height, IdAge, LogHeader, PathHasher, TransferKey,
+    TransferRef, ValidatorIndex,
 };
 
 use super::Violations;
+use super::transfer_index::{LogEntry, TransferIndex};
 use crate::keys::Keys;
 use crate::report::Promise;
 use crate::time::{Micros, to_milliseconds};
@@ -17,14 +17,6 @@ use crate::time::{Micros, to_milliseconds};
 const HEADER_HISTORY: u64 = 4_096;
 /// How long after its id expires a transfer is remembered. It exceeds the age of any retry.
 const TRANSFER_HISTORY_MS: u64 = 600_000;
-
-/// Where a transfer is in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct LogEntry {
-    pub height: Height,
-    pub position: u32,
-    pub leaf: Digest,
-}
 
 struct HeaderRecord {
     header: LogHeader,
@@ -37,9 +29,10 @@ pub(crate) struct LogChecker<'a> {
     pub(super) keys: &'a Keys,
     stabilization: Micros,
     headers: BTreeMap<Height, HeaderRecord>,
-    pub(super) entries: BTreeMap<TransferKey, LogEntry>,
+    pub(super) entries: TransferIndex,
     /// Transfers that were declared expired, with the time of that answer.
     pub(super) expired: BTreeMap<TransferKey, Micros>,
+    pub(super) path_hasher: PathHasher,
     pub finalized_height: Height,
     pub durable_height: Height,
     /// When `durable_height` last rose, or the stabilization time if that is later.
@@ -54,7 +47,8 @@ impl<'a> LogChecker<'a> {
             keys,
             stabilization,
             headers: BTreeMap::new(),
-            entries: BTreeMap::new(),
+            entries: TransferIndex::default(),
+            path_hasher: PathHasher::default(),
             expired: BTreeMap::new(),
             finalized_height: Height(0),
             durable_height: Height(0),
@@ -187,12 +181,8 @@ impl<'a> LogChecker<'a> {
         transfer: TransferRef<'_>,
     ) -> Result<(), (&'static str, String)> {
         let (network, key) = (&self.keys.network, transfer.compute_key());
-        let entry = LogEntry {
-            height: header.height,
-            position,
-            leaf: hash_leaf(transfer.as_bytes()),
-        };
-        let first = *self.entries.entry(key).or_insert(entry);
+        let entry = LogEntry::new(header.height, position, transfer);
+        let first = self.entries.get_or_insert(key, entry);
         if first != entry {
             let cause = format!(
                 "is also at height {}, position {}",
@@ -227,7 +217,7 @@ impl<'a> LogChecker<'a> {
     fn forget_transfers(&mut self, timestamp_ms: u64) {
         let start_ms = self.keys.network.get_window_start_ms(timestamp_ms);
         let second = TransferKey::to_second(start_ms.saturating_sub(TRANSFER_HISTORY_MS));
-        remove_keys_before(&mut self.entries, second);
+        self.entries.remove_keys_before(second);
         remove_keys_before(&mut self.expired, second);
     }
 }

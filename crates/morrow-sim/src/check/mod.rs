@@ -4,6 +4,7 @@ mod answers;
 mod durability;
 mod log;
 mod shares;
+mod transfer_index;
 mod views;
 
 use morrow_core::Event;
@@ -68,7 +69,7 @@ impl<'a> Checkers<'a> {
         let stabilization = scenario.get_stabilization_time();
         Self {
             violations: Violations::default(),
-            views: ViewChecker::new(keys, stabilization, keeps_timeline),
+            views: ViewChecker::new(keys, scenario, keeps_timeline),
             log: LogChecker::new(keys, stabilization),
             shares: ShareChecker::new(keys),
             attributed: ValidatorSet::default(),

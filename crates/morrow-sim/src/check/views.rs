@@ -8,6 +8,7 @@ use morrow_types::{Certificate, Offense, Subject, ValidatorIndex, ValidatorSet, 
 use super::Violations;
 use crate::keys::Keys;
 use crate::report::{Distribution, Promise};
+use crate::scenario::Scenario;
 use crate::time::Micros;
 use crate::trace::{SubjectText, get_certificate_label};
 
@@ -57,6 +58,8 @@ impl ViewRecord {
 pub(crate) struct ViewChecker<'a> {
     keys: &'a Keys,
     stabilization: Micros,
+    /// A retransmission can take longer than Δ, so an honest leader's view may fail.
+    has_packet_loss: bool,
     /// Consecutive views, from `first_view`.
     records: VecDeque<ViewRecord>,
     first_view: View,
@@ -76,10 +79,11 @@ pub(crate) struct ViewChecker<'a> {
 }
 
 impl<'a> ViewChecker<'a> {
-    pub fn new(keys: &'a Keys, stabilization: Micros, keeps_timeline: bool) -> Self {
+    pub fn new(keys: &'a Keys, scenario: &Scenario, keeps_timeline: bool) -> Self {
         Self {
             keys,
-            stabilization,
+            stabilization: scenario.get_stabilization_time(),
+            has_packet_loss: scenario.network.packet_loss_ppm > 0,
             records: VecDeque::new(),
             first_view: View(1),
             timeline: keeps_timeline.then(Vec::new),
@@ -313,7 +317,7 @@ impl<'a> ViewChecker<'a> {
             && !record.has_skipped_finalize_vote();
         if let Some(leader) = record
             .leader
-            .filter(|_| record.has_honest_leader && !is_overtaken)
+            .filter(|_| record.has_honest_leader && !is_overtaken && !self.has_packet_loss)
         {
             let message = format!(
                 "view {view} opened after stabilization with honest leader {leader}, and was not finalized"

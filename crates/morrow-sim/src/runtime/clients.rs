@@ -21,6 +21,8 @@ use crate::workload::Workload;
 
 /// Leaves time for the validators' restart protocol, which precedes the first view.
 const LOAD_START: Micros = 500 * MILLISECOND;
+/// Defences that learn from faults have not converged before this time.
+const STARTUP_END: Micros = 120_000 * MILLISECOND;
 
 type ClientInput = morrow_client::Input;
 type ClientOutput = morrow_client::Output<Submission>;
@@ -71,6 +73,8 @@ pub(super) struct Clients<'a> {
     /// The requests that each process holds, by ticket.
     requests: Vec<BTreeMap<Ticket, Request>>,
     next_ticket: Ticket,
+    /// The latency of the submissions before [`STARTUP_END`], and of the later ones.
+    pub phase_latencies: [Distribution; 2],
 }
 
 impl<'a> Clients<'a> {
@@ -83,6 +87,7 @@ impl<'a> Clients<'a> {
                 .map(|_| BTreeMap::new())
                 .collect(),
             next_ticket: Ticket(0),
+            phase_latencies: Default::default(),
         }
     }
 
@@ -252,6 +257,8 @@ impl World<'_, '_> {
             && matches!(outcome, Outcome::Acknowledged(_))
         {
             self.get_bank(bank).latency.record(now - submitted);
+            self.clients.phase_latencies[usize::from(submitted >= STARTUP_END)]
+                .record(now - submitted);
         }
     }
 
@@ -335,7 +342,7 @@ impl World<'_, '_> {
         let Some(instance) = &self.get_process(process).instance else {
             return;
         };
-        let resolution = instance.storage.reader.resolve(transfer);
+        let resolution = instance.storage.blocks.resolve_transfer(transfer);
         let answer = match self.handle_read_result(process, resolution) {
             Some(Resolution::Receipt(receipt)) => Answer::Receipt(receipt),
             Some(Resolution::Conflict(receipt)) => Answer::Conflict(receipt),

@@ -185,7 +185,7 @@ impl World<'_, '_> {
         let Some(instance) = &self.get_process(process).instance else {
             return;
         };
-        let chunk = instance.storage.reader.read_chunk(height, position);
+        let chunk = instance.storage.blocks.read_chunk(height, position);
         let message = match self.handle_read_result(process, chunk).flatten() {
             Some(chunk) => Message::BlockChunk(chunk.into()),
             None => Message::BlockUnavailable(height),
@@ -275,7 +275,8 @@ impl World<'_, '_> {
         let (mut copy_count, mut example) = (0, None);
         for state in trusted {
             let missing_part = find_missing_part(&state.synced.restored, block).or_else(|| {
-                let disk = reopens_disks.then(|| state.disk.take_durable_snapshot())?;
+                let is_reopened = reopens_disks && state.shared_blocks.is_none();
+                let disk = is_reopened.then(|| state.disk.take_durable_snapshot())?;
                 let options = storage::get_options(self.scenario);
                 match morrow_storage::open(disk, &self.keys.network, state.validator, options) {
                     Ok(opened) => find_missing_part(&opened.restored, block),

@@ -5,6 +5,7 @@ use morrow_storage::Opened;
 use morrow_types::Restored;
 
 use super::World;
+use super::block_store::{BlockStore, SharedView};
 use super::process::Instance;
 use super::storage::{self, Storage};
 use crate::check::SyncedRecords;
@@ -81,13 +82,17 @@ impl World<'_, '_> {
         state.synced = SyncedRecords::new(&restored);
         let machine = self.create_machine(process, restored);
         let state = &mut self.processes[usize::from(process)];
+        let blocks = match &state.shared_blocks {
+            Some(blocks) => BlockStore::Shared(SharedView::new(blocks.clone())),
+            None => BlockStore::Private(data_log.into(), reader),
+        };
         state.instance = Some(Instance {
             machine,
             timer: Micros::MAX,
             has_new_records: false,
             busy_worker_count: 0,
             waiting_jobs: Default::default(),
-            storage: Storage::new(vote_log, data_log, reader),
+            storage: Storage::new(vote_log, blocks),
             has_writeback: false,
         });
         self.running[usize::from(process)] = Some(state.validator);

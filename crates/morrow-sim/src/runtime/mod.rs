@@ -1,18 +1,24 @@
 //! The single-threaded event loop that drives the production validator, storage and client code.
 
+mod block_store;
 mod clients;
 mod cost;
 mod driver;
 mod faults;
+mod hardware;
+mod job_cache;
 mod lifecycle;
 mod network;
+mod packet_loss;
 mod process;
 mod progress;
 mod queue;
 mod storage;
+mod temporary_disk;
 mod work;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use fastrand::Rng;
 use morrow_core::{Input, JobOutput};
@@ -20,7 +26,9 @@ use morrow_storage::MemoryDisk;
 use morrow_types::{Message, ValidatorIndex};
 use slab::Slab;
 
+use self::block_store::SharedBlocks;
 use self::clients::{ClientAction, Clients};
+use self::job_cache::SharedJobCache;
 use self::network::Links;
 use self::process::Process;
 use self::progress::Phase;
@@ -31,7 +39,7 @@ use crate::check::{Checkers, ViewRecord};
 use crate::keys::Keys;
 use crate::random::create_stream;
 use crate::report::{Counters, Report};
-use crate::scenario::{Scenario, ScenarioError};
+use crate::scenario::{Scenario, ScenarioError, Sharing};
 use crate::time::Micros;
 use crate::trace::{Entry, Trace, TraceSink, describe_message};
 
@@ -60,7 +68,7 @@ pub(crate) fn run_world(
 ) -> Result<(Report, Vec<ViewRecord>), ScenarioError> {
     scenario.validate()?;
     let keys = Keys::new(scenario);
-    let mut world = World::new(scenario, &keys, options, keeps_timeline);
+    let mut world = World::new(scenario, &keys, options, keeps_timeline)?;
     world.run_to_end();
     let timeline = world.checkers.views.timeline.take();
     Ok((world.into_report(), timeline.unwrap_or_default()))
@@ -124,6 +132,7 @@ struct World<'a, 'sink> {
     packets: Slab<Packet>,
     /// The results of running jobs, each with the epoch of its process.
     job_outputs: Slab<(u16, JobOutput)>,
+    job_cache: Option<SharedJobCache<'a>>,
     client_actions: Slab<ClientAction>,
     processes: Vec<Process>,
     /// By process, its validator while it runs. A broadcast reads this instead of `processes`.
@@ -139,7 +148,7 @@ struct World<'a, 'sink> {
     traced_violation_count: usize,
     counters: Counters,
     trace: Trace<'sink>,
-    /// Sync times and disk damage.
+    /// Disk damage.
     random: Rng,
 }
 
@@ -149,18 +158,17 @@ impl<'a, 'sink> World<'a, 'sink> {
         keys: &'a Keys,
         options: RunOptions<'sink>,
         keeps_timeline: bool,
-    ) -> Self {
+    ) -> Result<Self, ScenarioError> {
+        let open_blocks =
+            || SharedBlocks::open(&keys.network, scenario.protocol.retention_ms).map(Rc::new);
+        let shared_blocks = scenario.shares_blocks().then(open_blocks).transpose()?;
         let mut clocks = create_stream(scenario.seed, "clocks");
         let error_ms = i64::from(scenario.machine.clock_error_ms);
         let processes = (0..scenario.count_processes() as u16).map(|process| {
-            let validator = ValidatorIndex(scenario.get_validator(process));
-            Process::new(
-                validator,
-                scenario.get_role(process),
-                clocks.i64(-error_ms..=error_ms),
-            )
+            let clock_offset_ms = clocks.i64(-error_ms..=error_ms);
+            Process::new(scenario, process, clock_offset_ms, shared_blocks.clone())
         });
-        Self {
+        Ok(Self {
             scenario,
             keys,
             adversary: Adversary::new(scenario, keys),
@@ -170,6 +178,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             links: Links::new(scenario),
             packets: Slab::new(),
             job_outputs: Slab::new(),
+            job_cache: (scenario.sharing != Some(Sharing::None)).then(|| SharedJobCache::new(keys)),
             client_actions: Slab::new(),
             processes: processes.collect(),
             running: vec![None; scenario.count_processes()],
@@ -182,7 +191,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             counters: Counters::default(),
             trace: Trace::new(options.sink),
             random: create_stream(scenario.seed, "disks"),
-        }
+        })
     }
 
     fn run_to_end(&mut self) {

@@ -1,8 +1,9 @@
-//! Links between processes: propagation delay, egress bandwidth and scheduled faults.
+//! Links between processes: propagation delay, jitter, egress bandwidth and scheduled faults.
 
 use fastrand::Rng;
 use morrow_types::{Channel, Message};
 
+use super::packet_loss::PacketLoss;
 use crate::random::{create_stream, draw_chance};
 use crate::report::Counters;
 use crate::scenario::{Fault, FaultKind, LinkFault, Scenario};
@@ -35,6 +36,7 @@ pub(crate) struct Transmission {
     channel: usize,
     /// The time that one copy occupies the sender's interface.
     transmit_ns: u64,
+    byte_count: u64,
     now: Micros,
 }
 
@@ -43,6 +45,9 @@ pub(crate) struct Links {
     /// One-way delays between sites.
     delays: Vec<Vec<Micros>>,
     jitter_us: u64,
+    delay_spike_ppm: u64,
+    max_delay_spike: Micros,
+    packet_loss: Option<PacketLoss>,
     bandwidth_mbit_s: u64,
     /// When each sender's interface is free, per channel. Control never waits for bulk data.
     egress_free_ns: Vec<[u64; 2]>,
@@ -82,6 +87,9 @@ impl Links {
             endpoints: endpoints.collect(),
             delays: delays.chain([vec![0; site_count + 1]]).collect(),
             jitter_us: network.jitter_us,
+            delay_spike_ppm: network.delay_spike_ppm.into(),
+            max_delay_spike: network.max_delay_spike_ms * MILLISECOND,
+            packet_loss: PacketLoss::new(scenario),
             bandwidth_mbit_s: network.bandwidth_mbit_s,
             egress_free_ns: vec![[0; 2]; process_count],
             last_arrivals: vec![0; 2 * process_count * process_count],
@@ -158,11 +166,13 @@ impl Links {
                 self.selected_rules.push(index);
             }
         }
-        let transmit_ns = (byte_count as u64 + FRAME_BYTES) * 8_000 / self.bandwidth_mbit_s;
+        let byte_count = byte_count as u64 + FRAME_BYTES;
+        let transmit_ns = byte_count * 8_000 / self.bandwidth_mbit_s;
         Transmission {
             from,
             channel,
             transmit_ns,
+            byte_count,
             now,
         }
     }
@@ -183,8 +193,16 @@ impl Links {
         let free_ns = &mut self.egress_free_ns[from][transmission.channel];
         *free_ns += transmission.transmit_ns;
         let departure = *free_ns / 1_000;
-        let jitter = (u64::from(self.random.u32(..)) * self.jitter_us) >> 32;
-        let arrival = departure + self.get_delay(from, to) + jitter;
+        let delay = self.get_delay(from, to);
+        let mut arrival = departure + delay + self.draw_jitter();
+        if let Some(loss) = &mut self.packet_loss
+            && delay > 0
+            && self.endpoints[from].site != self.endpoints[to].site
+        {
+            let recovery_time = loss.draw_recovery_time(transmission.byte_count, 2 * delay);
+            counters.retransmitted_messages += u64::from(recovery_time > 0);
+            arrival += recovery_time;
+        }
         let connection = (2 * from + transmission.channel) * self.endpoints.len() + to;
         let last_arrival = &mut self.last_arrivals[connection];
         *last_arrival = arrival.max(*last_arrival);
@@ -193,6 +211,17 @@ impl Links {
             return deliver(arrival);
         }
         self.apply_rules(arrival, to, counters, &mut deliver);
+    }
+
+    /// The two halves of one draw give the uniform part and decide on a spike.
+    #[inline]
+    fn draw_jitter(&mut self) -> Micros {
+        let bits = self.random.u64(..);
+        let jitter = ((bits >> 32) * self.jitter_us) >> 32;
+        match (u64::from(bits as u32) * 1_000_000) >> 32 < self.delay_spike_ppm {
+            true => jitter + self.random.u64(..=self.max_delay_spike),
+            false => jitter,
+        }
     }
 
     fn apply_rules(

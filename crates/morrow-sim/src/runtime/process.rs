@@ -1,6 +1,7 @@
 //! One simulated validator process, and what outlives its restarts.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use morrow_core::{Job, Machine, Now};
@@ -8,9 +9,11 @@ use morrow_storage::MemoryDisk;
 use morrow_types::{ValidatorIndex, View};
 
 use super::Action;
+use super::block_store::SharedBlocks;
+use super::hardware::Hardware;
 use super::storage::Storage;
 use crate::check::SyncedRecords;
-use crate::scenario::Role;
+use crate::scenario::{Role, Scenario};
 use crate::time::{Micros, to_unix_ms};
 
 /// The state that a stop discards.
@@ -47,6 +50,9 @@ pub(super) struct Process {
     /// A power loss that waits for this process: its fault index and the steps that remain.
     pub armed_cut: Option<(u32, u32)>,
     pub disk: MemoryDisk,
+    /// Holds the blocks in place of `disk`, which then has only the vote log.
+    pub shared_blocks: Option<Rc<SharedBlocks>>,
+    pub hardware: Hardware,
     pub synced: SyncedRecords,
     /// Whether the disk ever lost synced data, after which its attestations prove nothing.
     pub has_lost_state: bool,
@@ -59,9 +65,15 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(validator: ValidatorIndex, role: Role, clock_offset_ms: i64) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        process: u16,
+        clock_offset_ms: i64,
+        shared_blocks: Option<Rc<SharedBlocks>>,
+    ) -> Self {
+        let role = scenario.get_role(process);
         Self {
-            validator,
+            validator: ValidatorIndex(scenario.get_validator(process)),
             role,
             instance: None,
             epoch: 0,
@@ -73,6 +85,8 @@ impl Process {
             extra_sync_time: 0,
             armed_cut: None,
             disk: MemoryDisk::new(),
+            shared_blocks: shared_blocks.filter(|_| !scenario.may_restart(process)),
+            hardware: Hardware::new(scenario, process),
             synced: SyncedRecords::default(),
             has_lost_state: false,
             recover: false,

@@ -38,6 +38,9 @@ impl World<'_, '_> {
     pub(super) fn check_progress(&mut self) {
         self.queue
             .push(self.now + CHECK_INTERVAL, Action::CheckProgress);
+        if let Some(cache) = &mut self.job_cache {
+            cache.evict_entries(self.now);
+        }
         let honest = self
             .processes
             .iter()
@@ -172,6 +175,7 @@ impl World<'_, '_> {
             self.counters.attacks = adversary.get_action_counts();
         }
         let (latency_ms, worst_bank) = self.clients.summarize_latency();
+        let [startup_latency_ms, steady_latency_ms] = self.clients.phase_latencies;
         Report {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
@@ -191,6 +195,8 @@ impl World<'_, '_> {
                 .collect(),
             latency_ms,
             worst_bank,
+            startup_latency_ms,
+            steady_latency_ms,
             max_block_gap_ms: to_milliseconds(checkers.log.max_block_gap),
             max_views_to_finalize: checkers.views.get_max_views_to_finalize(),
             view_ms: checkers.views.view_durations,

@@ -1,9 +1,10 @@
 //! A process's two log writers. Each appends a group of records, waits for one sync, and only then
 //! appends the records that arrived meanwhile, as the node's writer threads do.
 
-use morrow_storage::{BlockReader, DataLog, Options, StorageError, VoteLog};
+use morrow_storage::{Options, StorageError, VoteLog};
 use morrow_types::{DataRecord, LogRecord};
 
+use super::block_store::BlockStore;
 use crate::check::SyncedRecords;
 use crate::scenario::Scenario;
 
@@ -44,17 +45,15 @@ struct Backlog {
 
 pub(super) struct Storage {
     vote_log: VoteLog,
-    data_log: DataLog,
-    pub reader: BlockReader,
+    pub blocks: BlockStore,
     backlogs: [Backlog; 2],
 }
 
 impl Storage {
-    pub fn new(vote_log: VoteLog, data_log: DataLog, reader: BlockReader) -> Self {
+    pub fn new(vote_log: VoteLog, blocks: BlockStore) -> Self {
         Self {
             vote_log,
-            data_log,
-            reader,
+            blocks,
             backlogs: Default::default(),
         }
     }
@@ -80,7 +79,7 @@ impl Storage {
         for record in backlog.waiting.drain(..) {
             match &record {
                 Record::Vote(record) => self.vote_log.append(record)?,
-                Record::Data(record) => self.data_log.append(record)?,
+                Record::Data(record) => self.blocks.append_record(record)?,
             }
             if let Record::Data(DataRecord::Batch(batch)) = &record {
                 byte_count += batch.transfers.as_bytes().len() as u64;
@@ -105,7 +104,14 @@ impl Storage {
                 .vote_log
                 .sync()
                 .and_then(|()| self.vote_log.compact())?,
-            LogKind::Data => self.data_log.sync()?,
+            LogKind::Data => {
+                let appended = self.backlogs[kind as usize].appended.iter();
+                self.blocks
+                    .sync_records(appended.filter_map(|record| match record {
+                        Record::Data(record) => Some(record),
+                        Record::Vote(_) => None,
+                    }))?;
+            }
         }
         for record in self.backlogs[kind as usize].appended.drain(..) {
             match record {

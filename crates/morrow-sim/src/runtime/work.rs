@@ -14,8 +14,6 @@ use crate::scenario::Role;
 use crate::time::{Micros, SECOND};
 use crate::trace::{Entry, SubjectText, get_certificate_label};
 
-/// The sequential write rate of a disk, 280 MB/s.
-const DISK_BYTES_PER_MICROSECOND: u64 = 280;
 /// How long a weakened log leaves its writes in the page cache.
 const WRITEBACK_DELAY: Micros = SECOND;
 
@@ -45,7 +43,10 @@ impl World<'_, '_> {
         };
         instance.busy_worker_count += 1;
         let (priority, auditor) = (job.get_priority(), self.checkers.shares.create_auditor());
-        let output = job.run(&auditor);
+        let output = match &mut self.job_cache {
+            Some(cache) => job.run_with_cache(&auditor, cache),
+            None => job.run(&auditor),
+        };
         if let Some((signer, subject)) = auditor.accepted.into_inner()
             && state.role == Role::Honest
         {
@@ -60,7 +61,9 @@ impl World<'_, '_> {
         // The adversary's machines are arbitrarily fast.
         let cost = match state.role {
             Role::Byzantine => 0,
-            _ => compute_cost(&output.get_work(), self.keys.network.quorum),
+            _ => state
+                .hardware
+                .scale_job_cost(compute_cost(&output.get_work(), self.keys.network.quorum)),
         };
         self.trace
             .record(self.now, Some(process), Entry::Job, cost, || {
@@ -112,13 +115,12 @@ impl World<'_, '_> {
                 Ok(byte_count) => byte_count,
                 Err(error) => return self.handle_storage_error(process, &error),
             };
-            let mean = self.scenario.machine.sync_us;
+            let settings = &self.scenario.machine;
             let duration = match state.role {
                 Role::Byzantine => 0,
-                _ => {
-                    self.random.u64(mean / 2..=mean * 3 / 2)
-                        + byte_count / DISK_BYTES_PER_MICROSECOND
-                }
+                _ => state
+                    .hardware
+                    .draw_sync_time(settings, self.now, byte_count),
             };
             let action = Action::FinishSync {
                 process,

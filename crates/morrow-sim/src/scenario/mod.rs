@@ -20,6 +20,10 @@ use crate::time::{MILLISECOND, Micros};
 pub const DEFAULT_VALIDATOR_COUNT: usize = 150;
 /// The default length of a run.
 pub const DEFAULT_VIEW_COUNT: u64 = 30;
+/// Blocks are shared from this size on, at any rate, because hostile lanes can fill them.
+const MIN_SHARING_VALIDATOR_COUNT: usize = 50;
+/// Blocks are shared from this many transfers per second on.
+const MIN_SHARING_RATE: u64 = 5_000;
 
 /// Which curve the validators run on.
 #[derive(
@@ -45,6 +49,18 @@ pub enum Crypto {
     Bls,
 }
 
+/// What the simulator computes and stores once for all validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Sharing {
+    /// Nothing.
+    None,
+    /// The results of jobs with equal inputs.
+    Jobs,
+    /// Also the stored blocks of the processes that no fault restarts.
+    Blocks,
+}
+
 /// Every input of a run. Equal scenarios yield equal traces.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -59,6 +75,9 @@ pub struct Scenario {
     pub views: u64,
     /// The curve.
     pub crypto: Crypto,
+    /// The default is `Blocks` if the data logs would grow fast, and otherwise `Jobs`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sharing: Option<Sharing>,
     /// The defence that is replaced by a naive design.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weaken: Option<Weakening>,
@@ -108,6 +127,14 @@ pub struct NetworkSettings {
     pub round_trip_ms: Vec<Vec<u64>>,
     /// The limit of a random delay that is added to each message.
     pub jitter_us: u64,
+    /// The messages per million that get a further delay, as from a busy host.
+    pub delay_spike_ppm: u32,
+    /// The limit of that delay.
+    pub max_delay_spike_ms: u64,
+    /// The packets per million that are lost between sites, in each direction, and retransmitted.
+    pub packet_loss_ppm: u32,
+    /// The payload of a full packet.
+    pub packet_bytes: u64,
     /// Each validator's egress rate, per channel.
     pub bandwidth_mbit_s: u64,
     /// Gives the Byzantine validators a presence at every site: their links have no delay.
@@ -125,6 +152,14 @@ pub struct MachineSettings {
     pub worker_count: usize,
     /// The mean time of a small append and its sync.
     pub sync_us: u64,
+    /// The share of machines whose CPU is slower than nominal.
+    pub slow_machine_percent: u8,
+    /// The limit of a slow machine's job times, in percent of the nominal ones.
+    pub max_cpu_time_percent: u64,
+    /// The mean time between two stalls of one disk, or 0 for no stalls.
+    pub disk_stall_interval_ms: u64,
+    /// The limit of a stall, during which no new sync completes.
+    pub max_disk_stall_ms: u64,
     /// The limit of each wall clock's constant error.
     pub clock_error_ms: u32,
 }
@@ -159,6 +194,7 @@ impl Default for Scenario {
             validators: DEFAULT_VALIDATOR_COUNT,
             views: DEFAULT_VIEW_COUNT,
             crypto: Crypto::default(),
+            sharing: None,
             weaken: None,
             behavior: None,
             byzantine: Vec::new(),
@@ -192,6 +228,10 @@ impl Default for NetworkSettings {
         Self {
             round_trip_ms: vec![vec![1, 30, 60], vec![30, 1, 80], vec![60, 80, 1]],
             jitter_us: 1_000,
+            delay_spike_ppm: 10_000,
+            max_delay_spike_ms: 20,
+            packet_loss_ppm: 0,
+            packet_bytes: 1_448,
             bandwidth_mbit_s: 1_000,
             is_adversary_everywhere: false,
             disabled_messages: Vec::new(),
@@ -204,6 +244,10 @@ impl Default for MachineSettings {
         Self {
             worker_count: 3,
             sync_us: 500,
+            slow_machine_percent: 20,
+            max_cpu_time_percent: 200,
+            disk_stall_interval_ms: 10_000,
+            max_disk_stall_ms: 30,
             clock_error_ms: 20,
         }
     }
@@ -276,6 +320,21 @@ impl Scenario {
         validators
             .filter(|index| self.get_role(*index) == Role::Honest)
             .collect()
+    }
+
+    /// Returns whether a fault can make `process` reopen its disk.
+    pub(crate) fn may_restart(&self, process: u16) -> bool {
+        self.faults.iter().any(|fault| {
+            (fault.kind.stops_process() || fault.kind == FaultKind::DiskError {})
+                && fault.validators.contains(&process)
+        })
+    }
+
+    pub(crate) fn shares_blocks(&self) -> bool {
+        let is_large =
+            self.validators >= MIN_SHARING_VALIDATOR_COUNT || self.load.rate >= MIN_SHARING_RATE;
+        self.sharing
+            .map_or(is_large, |sharing| sharing == Sharing::Blocks)
     }
 
     pub(crate) fn get_quorum(&self) -> usize {

@@ -20,6 +20,8 @@ pub enum ScenarioError {
     Syntax(#[from] toml::de::Error),
     #[error(transparent)]
     Protocol(#[from] GenesisError),
+    #[error("cannot create the shared block store in the temporary directory (TMPDIR): {0}")]
+    SharedBlocks(#[from] morrow_storage::StorageError),
     #[error("{name} is {value}, expected {} to {}", .range.start(), .range.end())]
     OutOfRange {
         name: &'static str,
@@ -121,6 +123,35 @@ impl Scenario {
             self.network.bandwidth_mbit_s,
             1..=1_000_000,
         )?;
+        let (network, machine) = (&self.network, &self.machine);
+        check_range(
+            "delay_spike_ppm",
+            network.delay_spike_ppm.into(),
+            0..=1_000_000,
+        )?;
+        check_range("max_delay_spike_ms", network.max_delay_spike_ms, 0..=10_000)?;
+        check_range(
+            "packet_loss_ppm",
+            network.packet_loss_ppm.into(),
+            0..=200_000,
+        )?;
+        check_range("packet_bytes", network.packet_bytes, 576..=65_535)?;
+        check_range(
+            "slow_machine_percent",
+            machine.slow_machine_percent.into(),
+            0..=100,
+        )?;
+        check_range(
+            "max_cpu_time_percent",
+            machine.max_cpu_time_percent,
+            100..=10_000,
+        )?;
+        check_range(
+            "disk_stall_interval_ms",
+            machine.disk_stall_interval_ms,
+            0..=MAX_TIME_MS,
+        )?;
+        check_range("max_disk_stall_ms", machine.max_disk_stall_ms, 0..=60_000)?;
         check_range("worker_count", self.machine.worker_count as u64, 1..=256)?;
         check_range("sync_us", self.machine.sync_us, 0..=10_000_000)?;
         check_range(

@@ -43,6 +43,10 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
     print_row("byzantine", format_indexes(&report.byzantine))?;
     print_row("attributed", format_indexes(&report.attributed))?;
     print_row("latency ms", &report.latency_ms)?;
+    if report.steady_latency_ms.get_percentiles().count > 0 {
+        print_row("first two minutes", &report.startup_latency_ms)?;
+        print_row("after two minutes", &report.steady_latency_ms)?;
+    }
     if let Some(bank) = &report.worst_bank {
         print_row(
             &format!("worst bank ({})", bank.validator),
@@ -62,11 +66,12 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
 
 pub fn print_counters(counters: &Counters) -> anyhow::Result<()> {
     let messages = format!(
-        "{} delivered, {} lost, {} delayed, {} duplicated",
+        "{} delivered, {} lost, {} delayed, {} duplicated, {} retransmitted",
         counters.delivered_messages,
         counters.lost_messages,
         counters.delayed_messages,
         counters.duplicated_messages,
+        counters.retransmitted_messages,
     );
     print_row("messages", messages)?;
     print_row("outcomes", format_counts(&counters.answers))?;

@@ -1,0 +1,61 @@
+//! How long one machine takes for a job or a sync.
+
+use fastrand::Rng;
+
+use crate::random::{create_stream, draw_chance};
+use crate::scenario::{MachineSettings, Scenario};
+use crate::time::{MILLISECOND, Micros};
+
+/// The sequential write rate of a disk, 280 MB/s.
+const DISK_BYTES_PER_MICROSECOND: u64 = 280;
+
+pub(super) struct Hardware {
+    /// The time of a job, in percent of its nominal cost.
+    cpu_time_percent: u64,
+    /// The current or next interval in which the disk completes no sync.
+    disk_stall: std::ops::Range<Micros>,
+    random: Rng,
+}
+
+impl Hardware {
+    pub fn new(scenario: &Scenario, process: u16) -> Self {
+        let mut random = create_stream(scenario.seed, &format!("hardware {process}"));
+        let cpu_time_percent = match draw_chance(&mut random, scenario.machine.slow_machine_percent)
+        {
+            true => random.u64(100..=scenario.machine.max_cpu_time_percent),
+            false => 100,
+        };
+        Self {
+            cpu_time_percent,
+            disk_stall: 0..0,
+            random,
+        }
+    }
+
+    pub fn scale_job_cost(&self, cost: Micros) -> Micros {
+        cost * self.cpu_time_percent / 100
+    }
+
+    /// Returns the duration of a sync of `byte_count` bytes that starts at `now`.
+    pub fn draw_sync_time(
+        &mut self,
+        settings: &MachineSettings,
+        now: Micros,
+        byte_count: u64,
+    ) -> Micros {
+        let interval = settings.disk_stall_interval_ms * MILLISECOND;
+        while interval > 0 && self.disk_stall.end <= now {
+            let start = self.disk_stall.end + self.random.u64(1..=2 * interval);
+            self.disk_stall =
+                start..start + self.random.u64(..=settings.max_disk_stall_ms * MILLISECOND);
+        }
+        let stall_time = match self.disk_stall.contains(&now) {
+            true => self.disk_stall.end - now,
+            false => 0,
+        };
+        let latency = self
+            .random
+            .u64(settings.sync_us / 2..=settings.sync_us * 3 / 2);
+        stall_time + latency + byte_count / DISK_BYTES_PER_MICROSECOND
+    }
+}

@@ -1,0 +1,97 @@
+//! Sharing between validators changes no run, and each part of the hardware model changes latency.
+
+mod common;
+
+use common::{generate, run_without_violation};
+use morrow_sim::{Report, Scenario, Sharing, Weakening, run};
+
+fn run_with_sharing(scenario: &Scenario, sharing: Sharing) -> Report {
+    run(&Scenario {
+        sharing: Some(sharing),
+        ..scenario.clone()
+    })
+    .unwrap()
+}
+
+fn assert_equal_traces(scenario: &Scenario, sharing: Sharing) -> Report {
+    let expected = run_with_sharing(scenario, Sharing::None);
+    let report = run_with_sharing(scenario, sharing);
+    assert_eq!(
+        report.trace_hash,
+        expected.trace_hash,
+        "{}",
+        scenario.to_toml()
+    );
+    report
+}
+
+#[test]
+fn sharing_leaves_the_trace_unchanged() {
+    for seed in 0..60 {
+        let name = ["chaos", "partition", "disk-rollback", "withhold-batches"][seed % 4];
+        assert_equal_traces(&generate(name, seed as u64, 7, 20), Sharing::Blocks);
+    }
+}
+
+#[test]
+fn sharing_leaves_the_trace_of_erasure_coded_batches_unchanged() {
+    let mut scenario = generate("withhold-batches", 1, 16, 6);
+    (
+        scenario.load.rate,
+        scenario.load.burst_size,
+        scenario.load.memo_bytes,
+    ) = (600, 600, 4_000);
+    assert_equal_traces(&scenario, Sharing::Blocks);
+}
+
+#[test]
+fn sharing_does_not_hide_a_fork() {
+    let has_fork = |seed| {
+        let mut scenario = generate("twins", seed, 6, 20);
+        scenario.weaken = Some(Weakening::Quorum2fPlus1);
+        common::has_failed_check(&assert_equal_traces(&scenario, Sharing::Blocks), "fork")
+    };
+    assert!((0..20).any(has_fork));
+}
+
+#[test]
+fn each_source_of_delay_raises_the_latency() {
+    let mut ideal = generate("honest", 1, 4, 30);
+    ideal.load.rate = 200;
+    ideal.machine.max_cpu_time_percent = 1_000;
+    ideal.network.delay_spike_ppm = 0;
+    (
+        ideal.machine.slow_machine_percent,
+        ideal.machine.disk_stall_interval_ms,
+    ) = (0, 0);
+    let measure_view_ms = |scenario: &Scenario| {
+        run_without_violation(scenario)
+            .view_ms
+            .get_percentiles()
+            .p99
+    };
+    let changes: [fn(&mut Scenario); 4] = [
+        |scenario| scenario.network.delay_spike_ppm = 500_000,
+        |scenario| scenario.network.packet_loss_ppm = 10_000,
+        |scenario| scenario.machine.slow_machine_percent = 100,
+        |scenario| scenario.machine.disk_stall_interval_ms = 20,
+    ];
+    for (index, apply_change) in changes.into_iter().enumerate() {
+        let mut scenario = ideal.clone();
+        apply_change(&mut scenario);
+        assert!(
+            measure_view_ms(&scenario) > measure_view_ms(&ideal) + 0.5,
+            "change {index}"
+        );
+    }
+}
+
+#[test]
+fn packet_loss_delays_messages_and_loses_none() {
+    let mut scenario = generate("crashed", 1, 10, 30);
+    scenario.network.packet_loss_ppm = 10_000;
+    let counters = run_without_violation(&scenario).counters;
+    let ppm = counters.retransmitted_messages * 1_000_000 / counters.delivered_messages;
+    assert!((4_000..10_000).contains(&ppm), "{ppm}");
+    assert_eq!(counters.lost_messages, 0);
+}
