@@ -87,6 +87,32 @@ fn each_source_of_delay_raises_the_latency() {
 }
 
 #[test]
+fn load_reaches_rates_above_one_transfer_per_tick() {
+    let mut scenario = generate("honest", 1, 4, 5);
+    scenario.load.rate = 20_000;
+    let report = run_without_violation(&scenario);
+    // The load runs from 0.5 s until the progress check after the fourth block.
+    assert!(
+        (58_000..62_000).contains(&report.counters.submissions),
+        "{}",
+        report.counters.submissions
+    );
+}
+
+#[test]
+fn latency_is_split_at_two_minutes() {
+    let report = run_without_violation(&generate("honest", 1, 4, 180));
+    let [total, startup, steady] = [
+        report.latency_ms,
+        report.startup_latency_ms,
+        report.steady_latency_ms,
+    ]
+    .map(|latency| latency.get_percentiles().count);
+    assert_eq!(startup + steady, total);
+    assert!((430..530).contains(&startup), "{startup}");
+}
+
+#[test]
 fn packet_loss_delays_messages_and_loses_none() {
     let mut scenario = generate("crashed", 1, 10, 30);
     scenario.network.packet_loss_ppm = 10_000;

@@ -73,6 +73,8 @@ pub(super) struct Clients<'a> {
     /// The requests that each process holds, by ticket.
     requests: Vec<BTreeMap<Ticket, Request>>,
     next_ticket: Ticket,
+    /// Not rounded to a tick, which would limit the rate to one burst per tick.
+    next_burst_at: Micros,
     /// The latency of the submissions before [`STARTUP_END`], and of the later ones.
     pub phase_latencies: [Distribution; 2],
 }
@@ -87,6 +89,7 @@ impl<'a> Clients<'a> {
                 .map(|_| BTreeMap::new())
                 .collect(),
             next_ticket: Ticket(0),
+            next_burst_at: LOAD_START,
             phase_latencies: Default::default(),
         }
     }
@@ -130,7 +133,7 @@ impl<'a> Clients<'a> {
 
 impl World<'_, '_> {
     pub(super) fn start_clients(&mut self) {
-        self.schedule_burst(LOAD_START);
+        self.schedule_burst();
     }
 
     pub(super) fn run_client_action(&mut self, key: u32) {
@@ -172,9 +175,10 @@ impl World<'_, '_> {
         }
     }
 
-    fn schedule_burst(&mut self, after: Micros) {
+    fn schedule_burst(&mut self) {
         if let Some(gap) = self.clients.workload.draw_gap() {
-            self.schedule_client_action(after + gap, ClientAction::SubmitBurst);
+            self.clients.next_burst_at += gap;
+            self.schedule_client_action(self.clients.next_burst_at, ClientAction::SubmitBurst);
         }
     }
 
@@ -202,7 +206,7 @@ impl World<'_, '_> {
             );
         }
         self.drain_client_outputs(bank);
-        self.schedule_burst(now);
+        self.schedule_burst();
     }
 
     fn handle_client_input(&mut self, bank: u16, input: ClientInput) {

@@ -12,6 +12,8 @@ use crate::trace::get_message_label;
 
 /// The TCP, TLS and framing overhead of one message.
 const FRAME_BYTES: u64 = 80;
+/// The node pauses this long per validator between polls, and for at most Δ / 32.
+const POLL_INTERVAL_PER_VALIDATOR: Micros = 20;
 
 /// An active partition or link fault.
 struct LinkRule {
@@ -28,6 +30,8 @@ struct LinkRule {
 struct Endpoint {
     site: u8,
     is_colluder: bool,
+    /// Staggers the polls of the processes.
+    poll_offset: Micros,
 }
 
 /// One message that is being sent to one or more processes.
@@ -45,6 +49,7 @@ pub(crate) struct Links {
     /// One-way delays between sites.
     delays: Vec<Vec<Micros>>,
     jitter_us: u64,
+    poll_interval: Micros,
     delay_spike_ppm: u64,
     max_delay_spike: Micros,
     packet_loss: Option<PacketLoss>,
@@ -63,6 +68,12 @@ impl Links {
     pub fn new(scenario: &Scenario) -> Self {
         let network = &scenario.network;
         let process_count = scenario.count_processes();
+        let default_poll_interval = (POLL_INTERVAL_PER_VALIDATOR * scenario.validators as u64)
+            .min(scenario.protocol.delay_bound_ms * MILLISECOND / 32);
+        let poll_interval = network
+            .poll_interval_us
+            .unwrap_or(default_poll_interval)
+            .max(1);
         // One more site, with no delay to any other, is for an adversary that is everywhere.
         let site_count = network.round_trip_ms.len();
         let endpoints = (0..process_count as u16).map(|process| {
@@ -74,6 +85,7 @@ impl Links {
             Endpoint {
                 site: site as u8,
                 is_colluder,
+                poll_offset: poll_interval * u64::from(process) / process_count as u64,
             }
         });
         let to_delays = |row: &Vec<u64>| {
@@ -87,6 +99,7 @@ impl Links {
             endpoints: endpoints.collect(),
             delays: delays.chain([vec![0; site_count + 1]]).collect(),
             jitter_us: network.jitter_us,
+            poll_interval,
             delay_spike_ppm: network.delay_spike_ppm.into(),
             max_delay_spike: network.max_delay_spike_ms * MILLISECOND,
             packet_loss: PacketLoss::new(scenario),
@@ -202,6 +215,14 @@ impl Links {
             let recovery_time = loss.draw_recovery_time(transmission.byte_count, 2 * delay);
             counters.retransmitted_messages += u64::from(recovery_time > 0);
             arrival += recovery_time;
+        }
+        let Endpoint {
+            is_colluder,
+            poll_offset,
+            ..
+        } = self.endpoints[to];
+        if !is_colluder {
+            arrival = (arrival + poll_offset).next_multiple_of(self.poll_interval) - poll_offset;
         }
         let connection = (2 * from + transmission.channel) * self.endpoints.len() + to;
         let last_arrival = &mut self.last_arrivals[connection];

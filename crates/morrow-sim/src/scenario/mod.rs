@@ -133,6 +133,9 @@ pub struct NetworkSettings {
     pub max_delay_spike_ms: u64,
     /// The packets per million that are lost between sites, in each direction, and retransmitted.
     pub packet_loss_ppm: u32,
+    /// The time between two reads of an honest validator's connections. The default is the node's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub poll_interval_us: Option<u64>,
     /// The payload of a full packet.
     pub packet_bytes: u64,
     /// Each validator's egress rate, per channel.
@@ -231,6 +234,7 @@ impl Default for NetworkSettings {
             delay_spike_ppm: 10_000,
             max_delay_spike_ms: 20,
             packet_loss_ppm: 0,
+            poll_interval_us: None,
             packet_bytes: 1_448,
             bandwidth_mbit_s: 1_000,
             is_adversary_everywhere: false,

@@ -135,6 +135,11 @@ impl Scenario {
             network.packet_loss_ppm.into(),
             0..=200_000,
         )?;
+        check_range(
+            "poll_interval_us",
+            network.poll_interval_us.unwrap_or(0),
+            0..=1_000_000,
+        )?;
         check_range("packet_bytes", network.packet_bytes, 576..=65_535)?;
         check_range(
             "slow_machine_percent",
