@@ -179,7 +179,7 @@ impl Driver {
                     position,
                 } => self.block_server.request_chunk(to, height, position),
                 Output::Durable { block, receipts } => {
-                    self.observer.observe_block(now, &block.certified.header);
+                    self.observer.observe_block(now, &block);
                     replies.push(Reply::Block(block, receipts));
                 }
                 Output::Lookup { ticket, .. } => replies.push(Reply::Lookup(ticket)),

@@ -13,6 +13,7 @@
 
 mod activity;
 mod api;
+mod clock_monitor;
 mod config;
 mod driver;
 mod fair_queue;

@@ -66,6 +66,9 @@ define_metrics! {
     client_streams: IntGauge = create_gauge("morrow_client_streams", "Open gRPC calls.");
     client_memory_bytes: IntGauge = create_gauge("morrow_client_memory_bytes", "Memory reserved for gRPC clients.");
     first_height: IntGauge = create_gauge("morrow_first_height", "The lowest stored block. Older ones are pruned or not yet fetched.");
+    clock_offset_seconds: IntGauge = create_gauge("morrow_clock_offset_seconds", "This machine's wall clock minus the network clock.");
+    clock_skewed: IntGauge = create_gauge("morrow_clock_skewed", "1 if this machine's wall clock is further than clock_skew_ms from the network clock.");
+    block_time_lag_seconds: IntGauge = create_gauge("morrow_block_time_lag_seconds", "The network clock minus block time.");
     disk_free_bytes: IntGauge = create_gauge("morrow_disk_free_bytes", "Free space on the data directory's volume.");
     disk_total_bytes: IntGauge = create_gauge("morrow_disk_total_bytes", "Size of the data directory's volume.");
 }

@@ -205,8 +205,8 @@ impl Starter<'_> {
             vote_log,
             data_log,
             block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
-            observer: Observer::new(metrics.clone()),
             activity: ActivityMonitor::new(setup.network.validator_count),
+            observer: Observer::new(metrics.clone(), setup.network),
             snapshot,
             turn_seconds: metrics.turn_seconds.clone(),
         };

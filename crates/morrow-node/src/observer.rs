@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use morrow_core::{Event, Now, Status};
-use morrow_types::{LogHeader, Subject, View};
+use morrow_types::{DurableBlock, Network, Subject, View};
 
+use crate::clock_monitor::ClockMonitor;
 use crate::metrics::Metrics;
 use crate::signals::MIN_PAUSE;
 
@@ -32,6 +33,7 @@ impl Stage {
 
 pub struct Observer {
     metrics: Arc<Metrics>,
+    clock_monitor: ClockMonitor,
     /// The latest stage of each view, and when it ended.
     stages: BTreeMap<View, (Stage, Duration)>,
     is_caught_up: bool,
@@ -39,9 +41,10 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub fn new(metrics: Arc<Metrics>) -> Self {
+    pub fn new(metrics: Arc<Metrics>, network: Network) -> Self {
         Self {
             metrics,
+            clock_monitor: ClockMonitor::new(network),
             stages: BTreeMap::new(),
             is_caught_up: false,
             is_pruning_logged: false,
@@ -87,7 +90,11 @@ impl Observer {
         Ok(())
     }
 
-    pub fn observe_block(&mut self, now: Now, header: &LogHeader) {
+    pub fn observe_block(&mut self, now: Now, block: &DurableBlock) {
+        if self.is_caught_up {
+            (self.clock_monitor).observe_block(&self.metrics, now.unix_ms, block);
+        }
+        let header = &block.certified.header;
         let (height, transfer_count) = (header.height.0, header.transfer_count);
         tracing::debug!(
             height,

@@ -10,10 +10,10 @@ use morrow_storage::{
     BlockReader, Disk, Lookup, MemoryDisk, Opened, Options, ScrubCursor, StorageError,
 };
 use morrow_types::{
-    Batch, BlockBody, BlockPart, Certificate, CertifiedHeader, DataRecord, DurableBlock, Evidence,
-    Finality, HashedBatch, Height, LogHeader, MerkleTree, Network, Parameters, Proposal, Subject,
-    Transfer, TransferFields, TransferId, TransferList, TransferRef, ValidatorIndex, View, Vote,
-    hash_lane_indexes, hash_leaf,
+    Batch, BlockBody, BlockPart, Certificate, CertifiedHeader, ClockState, DataRecord,
+    DurableBlock, Evidence, Finality, HashedBatch, Height, LogHeader, MerkleTree, Network,
+    Parameters, Proposal, Subject, Transfer, TransferFields, TransferId, TransferList, TransferRef,
+    ValidatorIndex, View, Vote, hash_lane_indexes, hash_leaf,
 };
 
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -129,6 +129,7 @@ pub struct Chain {
     /// Signs real certificates, if set.
     pub dealing: Option<Dealing>,
     lane_indexes: Vec<u64>,
+    clock: ClockState,
     serial: u64,
 }
 
@@ -140,6 +141,7 @@ impl Chain {
             unordered: Vec::new(),
             now_ms: START_MS,
             lane_indexes: vec![0; network.validator_count],
+            clock: ClockState::default(),
             serial: 0,
             dealing: None,
         }
@@ -167,6 +169,18 @@ impl Chain {
         let body = build_body(&std::mem::take(&mut self.unordered));
         let previous = self.blocks.last().map(|block| block.certified.header);
         let height = previous.map_or(1, |header| header.height.0 + 1);
+        let last_created_ms = body.iter().map(|t| t.get_id().get_created_ms()).max();
+        let (network, clock) = (&self.network, &mut self.clock);
+        // Block time is given, so this only expires ranges.
+        clock.advance(network, self.now_ms - 1, self.now_ms, |_| 0);
+        clock.early_ranges.record_block(
+            network,
+            Height(height),
+            self.now_ms,
+            last_created_ms.unwrap_or(0),
+        );
+        let mut lane_indexes = self.lane_indexes.clone();
+        clock.encode(&mut lane_indexes);
         let header = LogHeader {
             height: Height(height),
             view: View(height),
@@ -177,7 +191,7 @@ impl Chain {
             transfer_count: body.keys.len() as u32,
             transfer_bytes: body.iter().map(|t| t.as_bytes().len() as u64).sum(),
             transfers_root: body.tree.get_root(),
-            lanes_digest: hash_lane_indexes(&self.lane_indexes),
+            lanes_digest: hash_lane_indexes(&lane_indexes),
         };
         let block = Arc::new(DurableBlock {
             certified: CertifiedHeader {
@@ -191,7 +205,7 @@ impl Chain {
                     )
                 }),
             },
-            lane_indexes: self.lane_indexes.clone(),
+            lane_indexes,
             body,
             finality: Some(Finality {
                 proposal: create_proposal(height),

@@ -170,3 +170,73 @@ fn blocks_that_a_wiped_validator_will_never_fetch_are_pruned_at_once() {
     assert_eq!(lookup, Lookup::Pruned);
     assert_eq!(opened.reader.get_missing(), []);
 }
+
+#[test]
+fn a_jump_of_block_time_prunes_nothing_until_blocks_fill_the_period() {
+    let mut opened = open_disk(&create_disk(), create_options(1_000_000)).unwrap();
+    let mut chain = Chain::new(create_network());
+    write_records(&mut opened, &chain.add_blocks(20, 1, 10_000));
+    chain.now_ms += 365 * 86_400_000;
+    write_records(&mut opened, &chain.add_blocks(80, 1, 10_000));
+    assert_eq!(opened.reader.get_first_height(), Height(1));
+    write_records(&mut opened, &chain.add_blocks(10, 1, 10_000));
+    assert_eq!(opened.reader.get_first_height(), Height(9));
+}
+
+#[test]
+fn a_block_with_an_early_id_outlives_retention_until_the_id_expires() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, create_options(0)).unwrap();
+    let mut chain = Chain::new(create_network());
+    let early = create_transfer(START_MS + 4_000_000, u64::MAX, 0);
+    // The second batch moves the block into a later segment than its first batch.
+    let batches = [
+        chain.add_transfers(0, std::slice::from_ref(&early)),
+        chain.add_batch(1, 100, 0),
+    ];
+    write_records(&mut opened, &batches);
+    for height in 1..=400 {
+        write_records(&mut opened, &chain.add_blocks(1, 20, 10_000));
+        assert!(disk.get_used_bytes() < 200_000);
+        if height % 100 == 0 {
+            drop(opened);
+            if height == 200 {
+                disk.remove_file("manifest").unwrap();
+            }
+            opened = open_disk(&disk, create_options(0)).unwrap();
+            assert!(opened.reader.get_first_height() > Height(height - 10));
+            assert_eq!(opened.restored.missing, []);
+            assert_eq!(
+                opened.restored.window.last().unwrap().keys,
+                [early.to_ref().compute_key()]
+            );
+            check_block(&opened.reader, chain.get_block(1)).unwrap();
+        }
+    }
+    let pruned = chain.get_block(2).body.get(0).unwrap().to_transfer();
+    assert_eq!(opened.reader.resolve(&pruned).unwrap(), Resolution::Pruned);
+    write_records(&mut opened, &chain.add_blocks(5, 20, 10_000));
+    assert_eq!(opened.reader.resolve(&early).unwrap(), Resolution::Pruned);
+    assert!(
+        !disk
+            .list_files()
+            .unwrap()
+            .contains(&"data-0000000000.log".into())
+    );
+}
+
+#[test]
+fn an_early_id_is_not_expired_while_its_block_is_missing() {
+    let mut opened = open_disk(&create_disk(), create_small_options()).unwrap();
+    let mut chain = Chain::new(create_network());
+    let early = create_transfer(START_MS + 200_000, u64::MAX, 0);
+    chain.add_transfers(0, std::slice::from_ref(&early));
+    chain.add_block(10_000);
+    write_records(&mut opened, &chain.add_blocks(30, 1, 10_000));
+    assert_eq!(
+        find_transfer(&opened.reader, early.to_ref()).unwrap(),
+        Lookup::Incomplete
+    );
+    write_records(&mut opened, &[chain.fetch_block(1)]);
+    check_block(&opened.reader, chain.get_block(1)).unwrap();
+}

@@ -1,1 +1,149 @@
 //! Validators whose wall clocks are wrong.
+
+use std::ops::Range;
+use std::os::unix::fs::symlink;
+
+use morrow_client::{Outcome, get_unix_ms};
+use morrow_crypto::SigningKey;
+use morrow_types::{Receipt, Transfer};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::disk_shim::compile_shim;
+use crate::support::{TestNetwork, VALIDATOR_COUNT, create_fields, wait_until};
+
+const HOUR_SECONDS: i64 = 3600;
+const ALL: Range<usize> = 0..VALIDATOR_COUNT;
+const LAG: &str = "morrow_block_time_lag_seconds";
+
+struct ClockNetwork {
+    network: TestNetwork,
+    shim_directory: TempDir,
+}
+
+impl ClockNetwork {
+    async fn start() -> Self {
+        let network = TestNetwork::initialize(&[]);
+        for index in ALL {
+            network.edit_config(index, |config| config.retention_hours = "720".parse().ok());
+        }
+        let mut clocks = Self {
+            network,
+            shim_directory: compile_shim("clock_shim.c"),
+        };
+        clocks.start_validators();
+        clocks.network.submit_transfers(1, 0).await;
+        clocks
+    }
+
+    fn start_validators(&mut self) {
+        for index in ALL {
+            let mut command = self.network.create_validator_command(index);
+            command.env("LD_PRELOAD", self.shim_directory.path().join("shim.so"));
+            command.env("CLOCK_LINK", self.network.get_path(index, "clock"));
+            self.network.spawn(index, command);
+        }
+        ALL.for_each(|index| self.network.wait_until_ready(index));
+    }
+
+    fn restart_with_error(&mut self, error_seconds: i64) {
+        for index in ALL {
+            self.network.stop_validator(index, Signal::KILL);
+        }
+        self.set_error(ALL, error_seconds);
+        self.start_validators();
+    }
+
+    fn set_error(&self, indexes: Range<usize>, error_seconds: i64) {
+        for index in indexes {
+            let link = self.network.get_path(index, "clock.new");
+            symlink(error_seconds.to_string(), &link).unwrap();
+            std::fs::rename(&link, link.with_extension("")).unwrap();
+        }
+    }
+
+    fn wait_for_metric(&self, index: usize, series: &str, expected: Range<i64>) {
+        wait_until(&format!("{series} is in {expected:?}"), || {
+            (expected.start as f64..expected.end as f64)
+                .contains(&self.network.get_metric(index, series))
+        });
+    }
+
+    fn wait_for_log(&self, index: usize, text: &str) {
+        wait_until(&format!("the log has `{text}`"), || {
+            self.network.read_log(index).contains(text)
+        });
+    }
+
+    async fn get_receipt(&self, transfer: Transfer) -> Receipt {
+        match self.network.create_client().submit(transfer).await {
+            Outcome::Acknowledged(receipt) => receipt,
+            other => panic!("expected a receipt, got {other:?}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_a_year_ahead_expire_and_prune_nothing() {
+    let mut clocks = ClockNetwork::start().await;
+    let year_seconds = 365 * 24 * HOUR_SECONDS;
+    clocks.wait_for_metric(0, "morrow_durable_height", 3..i64::MAX);
+    clocks.set_error(ALL, year_seconds);
+    for _ in 0..3 {
+        clocks.network.submit_transfers(1, 0).await;
+    }
+    clocks.wait_for_metric(0, LAG, year_seconds - 200..year_seconds + 200);
+    clocks.wait_for_log(0, "the network clock stepped forward");
+
+    // A start applies retention.
+    clocks.restart_with_error(0);
+    clocks.network.submit_transfers(1, 0).await;
+    for index in ALL {
+        assert_eq!(clocks.network.read_blocks(index, 1).lines().count(), 1);
+    }
+    clocks.wait_for_metric(0, LAG, 0..1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_three_days_later_is_safe_whether_or_not_the_clocks_are_right() {
+    let mut clocks = ClockNetwork::start().await;
+    clocks.restart_with_error(72 * HOUR_SECONDS);
+    let key = SigningKey::from_seed([8; 32]);
+    let fields = create_fields(&key, get_unix_ms() + 72_000 * HOUR_SECONDS as u64, 0);
+    let transfer = fields.sign(&clocks.network.get_network(), &key).unwrap();
+    let receipt = clocks.get_receipt(transfer.clone()).await;
+
+    clocks.restart_with_error(0);
+    clocks.network.submit_transfers(1, 0).await;
+    assert_eq!(clocks.get_receipt(transfer).await, receipt);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_behind_are_reported_and_payments_resume() {
+    let clocks = ClockNetwork::start().await;
+    clocks.set_error(ALL, -8 * HOUR_SECONDS);
+    clocks.wait_for_metric(0, LAG, -9 * HOUR_SECONDS..-7 * HOUR_SECONDS);
+    clocks.wait_for_log(0, "the network clock is behind block time");
+    clocks.set_error(ALL, 0);
+    clocks.network.submit_transfers(1, 0).await;
+    clocks.wait_for_log(0, "block time agrees with the network clock");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_wrong_clock_is_reported_by_its_validator() {
+    let clocks = ClockNetwork::start().await;
+    for (index, error_seconds) in [(1, HOUR_SECONDS), (2, -HOUR_SECONDS)] {
+        clocks.set_error(index..index + 1, error_seconds);
+        clocks.wait_for_metric(
+            index,
+            "morrow_clock_offset_seconds",
+            error_seconds - 60..error_seconds + 60,
+        );
+        clocks.wait_for_metric(index, "morrow_clock_skewed", 1..2);
+        clocks.wait_for_log(index, "this machine's clock disagrees");
+        clocks.wait_for_metric(0, "morrow_clock_skewed", 0..1);
+        assert_eq!(clocks.network.get_metric(0, LAG), 0.0);
+        clocks.set_error(ALL, 0);
+        clocks.wait_for_metric(index, "morrow_clock_skewed", 0..1);
+    }
+}

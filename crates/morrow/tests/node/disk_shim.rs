@@ -9,17 +9,23 @@ use tempfile::TempDir;
 
 use crate::support::wait_until;
 
+/// Compiles the C file `name`, and returns the directory that holds the result as `shim.so`.
+pub fn compile_shim(name: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let source = format!("{}/tests/node/{name}", env!("CARGO_MANIFEST_DIR"));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &source, "-o", "shim.so"]);
+    assert!(compiler.current_dir(&directory).status().unwrap().success());
+    directory
+}
+
 pub struct DiskShim {
     directory: TempDir,
 }
 
 impl DiskShim {
     pub fn compile() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/disk_shim.c");
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", source, "-o", "shim.so"]);
-        assert!(compiler.current_dir(&directory).status().unwrap().success());
+        let directory = compile_shim("disk_shim.c");
         Self { directory }
     }
 
