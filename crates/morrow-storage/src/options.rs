@@ -7,8 +7,8 @@ const DEFAULT_STOP_FREE_BYTES: u64 = 256 << 20;
 /// Storage settings. They may change between runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// Prunes blocks that are this much older than the highest block, but never the duplicate
-    /// window. `None` keeps everything.
+    /// Prunes blocks that are this much older than the highest block, by both their timestamps and
+    /// their heights, but never the duplicate window. `None` keeps everything.
     pub retention_ms: Option<u64>,
     /// The free space below which the level is `Low`. `None` is 10% of the volume.
     pub warn_free_bytes: Option<u64>,
