@@ -47,6 +47,8 @@ Counting blocks needs neither.
   no restarted validator could then have completed its window. A range now grows only inside the duplicate window.
 - Stopping retention at the first block with an early id looked sufficient. One id from a year ahead would have stopped it for
   a year and filled every disk, so storage keeps just those blocks' files.
+- After the loss of its manifest, storage began at the kept segment and spent its 8 deletions per manifest on numbers that were
+  already gone. The test's bound on disk use caught it. I first took that for the size of the kept segments.
 - Block time stood still during the 32 blocks that set the network clock back. With a 20 s lifetime that exceeded the
   budget, so every correction began a new lag. Three scripted tests failed, and block time now makes up for those blocks.
 - Requiring an id of the new time could wait for ever, because a client can take id times from block time. Hence the day.

@@ -137,13 +137,14 @@ fn read_segment_start(store: &Store, segment: u32) -> Result<Option<SegmentStart
 
 fn find_first_needed_segment(store: &Store, first: u32, current: u32) -> Result<u32> {
     let first_height = store.get_catalog().first_height;
-    let limit = first.saturating_add(MAX_DELETED_SEGMENTS);
+    let mut limit = first.saturating_add(MAX_DELETED_SEGMENTS);
     let mut needed = first;
     for segment in first..=current {
         match read_segment_start(store, segment)? {
             Some(start) if start.height.0 >= first_height || needed >= limit => break,
             Some(start) => needed = needed.max(start.oldest_referenced_segment),
-            None => {}
+            // Without a manifest, `first` is a pinned segment, and deleted ones follow it.
+            None => limit = limit.saturating_add(1),
         }
     }
     Ok(needed.min(limit))
