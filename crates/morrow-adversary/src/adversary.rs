@@ -1,4 +1,4 @@
-//! The machine that places a behavior between an honest validator and its driver.
+//! The machine that places the behaviors between an honest validator and its driver.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,9 +7,12 @@ use morrow_core::{Config, Event, Input, Machine, Now, Output, Status, Timing, Va
 use morrow_crypto::{Forger, Verifier};
 use morrow_types::{Message, Restored, ValidatorSet};
 
-use crate::Coalition;
-use crate::behaviors::Strategy;
+use crate::behaviors::Attack;
+use crate::deadlines::derive_wrapped_timing;
 use crate::member::Member;
+use crate::reports::relay_report;
+use crate::scheduler::Scheduler;
+use crate::{Coalition, Parameter, SignMessage};
 
 /// Everything that one hostile validator starts with.
 pub struct MemberSetup {
@@ -23,23 +26,24 @@ pub struct MemberSetup {
     pub verifier: Arc<dyn Verifier>,
     /// The timings of the honest validators, at which the attacks aim.
     pub timing: Timing,
+    /// Signs the transfers of the member's own account.
+    pub sign_message: SignMessage,
 }
 
 /// Returns a hostile validator that resumes from `restored`.
 pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
-    // Its proposal then marks the honest pace time. The attack disturbs its own count of late
-    // blocks, so it follows a shorter interval only through the honest validators' `Ready`.
-    let timing = Timing {
-        batch_wait: 0,
-        strict_interval: 0,
-        ..setup.timing
-    };
+    let timing = derive_wrapped_timing(setup.timing);
     let validator =
         Validator::new(setup.config, setup.forger.clone(), restored, now).with_timing(timing);
+    let mut member = Member::new(setup, now);
     let mut adversary = Adversary {
         validator,
-        strategy: setup.coalition.behavior.create_strategy(),
-        member: Member::new(setup, now),
+        observes_tips: member
+            .coalition
+            .strategy
+            .reads_parameter(Parameter::ExtraCutAge),
+        scheduler: Scheduler::new(&mut member),
+        member,
     };
     adversary.exchange_messages();
     Box::new(adversary)
@@ -47,17 +51,21 @@ pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box
 
 struct Adversary {
     validator: Validator,
-    strategy: Box<dyn Strategy>,
+    scheduler: Scheduler,
     member: Member,
+    /// Only a stale cut needs the observed tips, which cost as much as the validator's own count.
+    observes_tips: bool,
 }
 
 impl Adversary {
-    /// Passes the validator's outputs to the strategy and the strategy's inputs to the validator,
+    /// Passes the validator's outputs to the scheduler and the scheduler's inputs to the validator,
     /// until neither has any.
     fn exchange_messages(&mut self) {
         loop {
             while let Some(output) = self.validator.poll_output() {
-                self.route_output(output);
+                if let Some(output) = self.member.account.remove_answers(output) {
+                    self.route_output(output);
+                }
             }
             let Some(input) = self.member.inputs.pop_front() else {
                 return;
@@ -67,13 +75,13 @@ impl Adversary {
     }
 
     fn route_output(&mut self, output: Output) {
-        let (strategy, member) = (&mut self.strategy, &mut self.member);
+        let (scheduler, member) = (&mut self.scheduler, &mut self.member);
         match output {
             Output::Send { to, message } => {
-                strategy.intercept_send(member, ValidatorSet::from_iter([to]), message);
+                scheduler.intercept_send(member, ValidatorSet::from_iter([to]), message);
             }
             Output::Broadcast(message) => {
-                strategy.intercept_send(member, member.coalition.everyone, message);
+                scheduler.intercept_send(member, member.coalition.everyone, message);
             }
             Output::Event(event) => {
                 if let Event::EnteredView {
@@ -83,12 +91,17 @@ impl Adversary {
                 } = event
                 {
                     (member.view, member.leader, member.is_guarded) = (view, leader, is_guarded);
+                    member.hostile_leader_count = match member.is_colluder(leader) {
+                        true => member.hostile_leader_count + 1,
+                        false => 0,
+                    };
                 }
-                strategy.observe_event(member, &event);
+                scheduler.observe_event(member, &event);
                 member.outputs.push_back(Output::Event(event));
             }
             Output::Durable { ref block, .. } => {
-                strategy.observe_block(member, block);
+                member.tips.remove_ordered(&block.lane_indexes);
+                scheduler.observe_block(member, block);
                 member.outputs.push_back(output);
             }
             output => member.outputs.push_back(output),
@@ -98,7 +111,7 @@ impl Adversary {
 
 impl Machine for Adversary {
     fn handle(&mut self, now: Now, mut input: Input) {
-        let (strategy, member) = (&mut self.strategy, &mut self.member);
+        let (scheduler, member) = (&mut self.scheduler, &mut self.member);
         member.now = now;
         let is_passed = match &mut input {
             Input::Message { from, message } => {
@@ -106,16 +119,21 @@ impl Machine for Adversary {
                 if let Message::RestartAnswer(answer) = message {
                     Arc::make_mut(answer).vote = None;
                 }
-                strategy.intercept_receive(member, *from, message)
+                let is_passed = !relay_report(member, *from, message)
+                    && scheduler.intercept_receive(member, *from, message);
+                if is_passed && self.observes_tips && !member.is_colluder(*from) {
+                    member
+                        .tips
+                        .observe_message(&member.network, now.monotonic, *from, message);
+                }
+                is_passed
             }
             Input::Tick => {
                 member.send_due_messages();
-                if strategy.get_deadline() <= now.monotonic {
-                    strategy.handle_deadline(member);
-                }
+                scheduler.handle_deadline(member);
                 self.validator.get_deadline() <= now.monotonic
             }
-            Input::Submit(_) => strategy.takes_submissions(),
+            Input::Submit(_) => scheduler.takes_submissions(),
             _ => true,
         };
         if is_passed {
@@ -132,7 +150,7 @@ impl Machine for Adversary {
         self.validator
             .get_deadline()
             .min(self.member.get_next_send_time())
-            .min(self.strategy.get_deadline())
+            .min(self.scheduler.get_deadline())
     }
 
     fn get_status(&self, now: Now) -> Status {

@@ -5,13 +5,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use morrow_types::{Network, ValidatorIndex, ValidatorSet};
 
-use crate::Behavior;
+use crate::Strategy;
 
 type Counts = BTreeMap<&'static str, u64>;
 
 /// The colluding validators. The simulator has one for all of them, and a process has its own.
 pub struct Coalition {
-    pub(crate) behavior: Behavior,
+    pub(crate) strategy: Strategy,
     pub(crate) members: ValidatorSet,
     /// Combines the members' private votes.
     pub(crate) coordinator: ValidatorIndex,
@@ -21,8 +21,8 @@ pub struct Coalition {
 }
 
 impl Coalition {
-    /// Ignores `members` that are not in `network`.
-    pub fn new(network: &Network, behavior: Behavior, members: &[ValidatorIndex]) -> Self {
+    /// Ignores `members` that are not in `network`. `strategy` must be valid.
+    pub fn new(network: &Network, strategy: Strategy, members: &[ValidatorIndex]) -> Self {
         let select = |is_member: bool| {
             let validators = network.iter_validators();
             validators
@@ -30,7 +30,7 @@ impl Coalition {
                 .collect()
         };
         Self {
-            behavior,
+            strategy,
             members: select(true),
             coordinator: members.iter().copied().min().unwrap_or_default(),
             honest: select(false),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Batch, BatchId, DurableBlock, Fragment, HashedBatch, MerkleTree, Message, Transfer,
+    Batch, BatchId, DurableBlock, Fragment, HashedBatch, MerkleTree, Message, Proposal, Transfer,
     TransferList, ValidatorIndex, hash_leaf,
 };
 
@@ -64,6 +64,20 @@ impl HostileLane {
         self.create_chain(member, [transfers]).remove(0)
     }
 
+    /// Returns a shard at `index` of a next batch that does not exist. It has the lowest threshold,
+    /// which charges the fewest bytes to the lane.
+    pub fn forge_next_fragment(
+        &self,
+        member: &mut Member,
+        index: ValidatorIndex,
+        byte_count: usize,
+    ) -> Message {
+        let mut fragment = create_fragment(member, member.index, index, byte_count);
+        fragment.batch_index = self.ordered_index + 1;
+        fragment.threshold = member.network.get_honest_threshold() as u16;
+        Message::Fragment(Arc::new(fragment))
+    }
+
     /// Returns the id of a batch that nobody holds.
     pub fn get_missing_tip(&self, member: &Member, digest: Digest) -> BatchId {
         BatchId {
@@ -72,6 +86,22 @@ impl HostileLane {
             digest,
         }
     }
+}
+
+/// Returns the lane whose new data `message` disperses.
+pub(crate) fn get_data_lane(message: &Message) -> Option<ValidatorIndex> {
+    match message {
+        Message::Batch(batch) => Some(batch.id.lane),
+        Message::Fragment(fragment) => Some(fragment.lane),
+        _ => None,
+    }
+}
+
+/// Makes `tip` the entry of its lane in the proposal's cut.
+pub(crate) fn insert_tip(proposal: &mut Arc<Proposal>, tip: BatchId) {
+    let cut = &mut Arc::make_mut(proposal).cut;
+    cut.retain(|other| other.lane != tip.lane);
+    cut.insert(cut.partition_point(|other| other.lane < tip.lane), tip);
 }
 
 /// Changes the amount of the first transfer, which invalidates its signature.
@@ -92,13 +122,22 @@ pub(crate) fn forge_fragment(
     index: ValidatorIndex,
     byte_count: usize,
 ) -> Message {
+    Message::Fragment(Arc::new(create_fragment(member, lane, index, byte_count)))
+}
+
+fn create_fragment(
+    member: &mut Member,
+    lane: ValidatorIndex,
+    index: ValidatorIndex,
+    byte_count: usize,
+) -> Fragment {
     let (network, data) = (
         member.network,
         member.draw_digest().0.repeat(byte_count / 32),
     );
     let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
     let threshold = (member.random).usize(network.get_honest_threshold()..=network.quorum);
-    Message::Fragment(Arc::new(Fragment {
+    Fragment {
         lane,
         batch_index: u64::MAX,
         root: tree.get_root(),
@@ -106,5 +145,5 @@ pub(crate) fn forge_fragment(
         index,
         path: tree.get_path(index.as_usize()),
         data,
-    }))
+    }
 }

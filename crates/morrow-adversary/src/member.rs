@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use morrow_core::{Input, Now, Output, Timing, elect_committee};
+use morrow_core::{Input, Now, Output, elect_committee};
 use morrow_crypto::{Digest, Forger, Verifier, hash_parts};
 use morrow_types::{
-    Certificate, Message, Network, Subject, ValidatorIndex, ValidatorSet, View, Vote,
+    Certificate, Message, Network, Subject, Transfer, ValidatorIndex, ValidatorSet, View, Vote,
 };
 
-use crate::{Coalition, MemberSetup};
+use crate::account::Account;
+use crate::deadlines::Deadlines;
+use crate::observers::TipObserver;
+use crate::{Coalition, MemberSetup, Parameter};
 
 /// The limit on delayed messages. Beyond it, the latest one is dropped.
 const MAX_DELAYED_MESSAGES: usize = 4_096;
@@ -19,7 +22,8 @@ const MAX_DELAYED_MESSAGES: usize = 4_096;
 pub(crate) struct Member {
     pub network: Network,
     pub index: ValidatorIndex,
-    pub timing: Timing,
+    pub deadlines: Deadlines,
+    pub account: Account,
     pub coalition: Arc<Coalition>,
     pub forger: Arc<dyn Forger>,
     pub verifier: Arc<dyn Verifier>,
@@ -28,6 +32,11 @@ pub(crate) struct Member {
     pub view: View,
     pub leader: ValidatorIndex,
     pub is_guarded: bool,
+    /// The number of consecutive hostile leaders, up to the current view.
+    pub hostile_leader_count: u32,
+    pub tips: TipObserver,
+    /// The validators that get no message, whichever behavior sends it.
+    pub excluded_recipients: ValidatorSet,
     /// Private to this member.
     pub random: Rng,
     /// For the wrapped validator.
@@ -44,7 +53,8 @@ impl Member {
         Self {
             network: setup.config.network,
             index: setup.config.index,
-            timing: setup.timing,
+            deadlines: Deadlines::new(&setup.timing),
+            account: Account::new(&setup.config.seed, setup.sign_message),
             coalition: setup.coalition,
             forger: setup.forger,
             verifier: setup.verifier,
@@ -52,6 +62,9 @@ impl Member {
             view: View(0),
             leader: ValidatorIndex(0),
             is_guarded: false,
+            hostile_leader_count: 0,
+            tips: TipObserver::default(),
+            excluded_recipients: ValidatorSet::default(),
             random: create_random(&[b"member", &setup.config.seed]),
             inputs: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -66,8 +79,25 @@ impl Member {
 
     /// Returns whether a colluder leads the view that `certificate` opens, if it opens one.
     pub fn is_colluder_elected(&self, certificate: &Certificate) -> Option<bool> {
+        Some(self.is_colluder(self.find_next_leader(certificate)?))
+    }
+
+    /// Returns the leader of the view that `certificate` opens, if it opens one.
+    pub fn find_next_leader(&self, certificate: &Certificate) -> Option<ValidatorIndex> {
         let seed = certificate.signature.seed?;
-        Some(self.is_colluder(elect_committee(&seed, self.network.validator_count, 1)[0]))
+        Some(elect_committee(&seed, self.network.validator_count, 1)[0])
+    }
+
+    pub fn get_parameter(&self, parameter: Parameter) -> u32 {
+        self.coalition.strategy.get_parameter(parameter)
+    }
+
+    pub fn get_count(&self, parameter: Parameter) -> usize {
+        self.get_parameter(parameter) as usize
+    }
+
+    pub fn get_duration(&self, parameter: Parameter) -> Duration {
+        self.get_delay(self.get_parameter(parameter))
     }
 
     pub fn count_action(&self, action: &'static str) {
@@ -94,6 +124,23 @@ impl Member {
         self.create_shared_random("honest", number)
             .shuffle(&mut honest);
         honest.into_iter().take(count).collect()
+    }
+
+    /// Like [`Self::draw_honest`], for `percent` of the honest validators and at least one.
+    pub fn draw_honest_share(&self, number: u64, percent: Parameter) -> ValidatorSet {
+        let count = self.coalition.honest.len() * self.get_count(percent) / 100;
+        self.draw_honest(number, count.max(1))
+    }
+
+    /// Returns the honest validators that must take every member to be inactive.
+    pub fn draw_muted(&self) -> ValidatorSet {
+        self.draw_honest(0, self.get_count(Parameter::MutedCount))
+    }
+
+    /// Returns the member whose lane attacks in `view`.
+    pub fn draw_lane_owner(&self, view: View) -> ValidatorIndex {
+        let members: Vec<_> = self.coalition.members.iter().collect();
+        self.draw_shared("lane", view.0, &members)
     }
 
     /// Picks one of `choices`, the same at every member.
@@ -139,13 +186,20 @@ impl Member {
         Vote { subject, shares }
     }
 
+    pub fn sign_transfer(&mut self, memo_bytes: usize) -> Option<Transfer> {
+        self.account
+            .sign_transfer(&self.network, self.now.unix_ms, memo_bytes)
+    }
+
     pub fn send_to(&mut self, to: ValidatorIndex, message: Message) {
-        self.outputs.push_back(Output::Send { to, message });
+        if !self.excluded_recipients.contains(to) {
+            self.outputs.push_back(Output::Send { to, message });
+        }
     }
 
     pub fn send(&mut self, recipients: ValidatorSet, message: Message) {
-        if recipients.len() == self.network.validator_count {
-            return self.broadcast(message);
+        if recipients.len() == self.network.validator_count && self.excluded_recipients.is_empty() {
+            return self.outputs.push_back(Output::Broadcast(message));
         }
         let index = self.index;
         for to in recipients.iter().filter(|to| *to != index) {
@@ -154,7 +208,7 @@ impl Member {
     }
 
     pub fn broadcast(&mut self, message: Message) {
-        self.outputs.push_back(Output::Broadcast(message));
+        self.send(self.coalition.everyone, message);
     }
 
     /// Sends `message` to the colluders among `recipients`.

@@ -3,12 +3,15 @@
 //! They assume that the adversary's own links are fast. An honest validator sees the same messages
 //! later, so an attack that aims at an estimated deadline arrives just before the real one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet, View};
+use morrow_types::{BatchId, DurableBlock, Message, Network, ValidatorIndex, ValidatorSet, View};
 
+use crate::Parameter;
 use crate::member::Member;
+use crate::reports::read_report;
 
 /// How many of the latest round trips give the delay.
 const ROUND_TRIP_COUNT: usize = 12;
@@ -39,6 +42,11 @@ impl TimeoutObserver {
         }
     }
 
+    /// Call when the end of a guard starts the timeout of `view` anew.
+    pub fn set_start(&mut self, view: View, time: Duration) {
+        self.started = (view, time);
+    }
+
     /// Returns when the timeout of `view` started, if it is the latest one that has.
     pub fn get_start(&self, view: View) -> Option<Duration> {
         (self.started.0 == view).then_some(self.started.1)
@@ -61,17 +69,20 @@ struct Reports {
 }
 
 impl TipObserver {
-    pub fn observe_message(&mut self, member: &Member, from: ValidatorIndex, message: &Message) {
-        let Message::Report(ids) = message else {
-            return;
-        };
-        let now = member.now.monotonic;
-        for id in ids.iter().filter(|_| !member.is_colluder(from)) {
+    /// Takes a message of the honest validator `from`.
+    pub fn observe_message(
+        &mut self,
+        network: &Network,
+        now: Duration,
+        from: ValidatorIndex,
+        message: &Message,
+    ) {
+        for id in read_report(message).unwrap_or_default() {
             let reports = self.tips.entry(*id).or_default();
-            if reports.reporters.len() < member.network.quorum && reports.reporters.insert(from) {
+            if reports.reporters.len() < network.quorum && reports.reporters.insert(from) {
                 reports.added_at = now;
             }
-            if now <= reports.added_at + member.get_delay(300) {
+            if now <= reports.added_at + network.get_delay(300) {
                 reports.broadcast_at = now;
             }
         }
@@ -85,13 +96,38 @@ impl TipObserver {
 
     /// Returns the smallest cut that restarts the pace.
     pub fn build_overdue_cut(&self, member: &Member) -> Vec<BatchId> {
-        let overdue_age = member.get_delay(member.timing.overdue_age);
+        let overdue_age = member.get_delay(member.deadlines.overdue_age)
+            + member.get_duration(Parameter::ExtraCutAge);
         let time = member.now.monotonic.saturating_sub(overdue_age);
         let available = self.tips.iter().filter(|(_, reports)| {
             reports.reporters.len() >= member.network.quorum && reports.broadcast_at <= time
         });
         let highest: BTreeMap<_, _> = available.map(|(id, _)| (id.lane, *id)).collect();
         highest.into_values().collect()
+    }
+}
+
+/// Finds the busiest lanes. It reads only durable blocks, so the members agree on them.
+#[derive(Default)]
+pub(crate) struct TrafficObserver {
+    transfer_counts: BTreeMap<ValidatorIndex, usize>,
+}
+
+impl TrafficObserver {
+    pub fn observe_block(&mut self, block: &DurableBlock) {
+        for part in &block.body.parts {
+            if let Some(id) = part.batch {
+                *self.transfer_counts.entry(id.lane).or_default() += part.range.len();
+            }
+        }
+    }
+
+    /// Returns the honest lanes that have had a transfer ordered, the busiest first.
+    pub fn rank_honest_lanes(&self, member: &Member) -> Vec<ValidatorIndex> {
+        let lanes = self.transfer_counts.keys().copied();
+        let mut lanes: Vec<_> = lanes.filter(|lane| !member.is_colluder(*lane)).collect();
+        lanes.sort_by_key(|lane| Reverse(self.transfer_counts[lane]));
+        lanes
     }
 }
 

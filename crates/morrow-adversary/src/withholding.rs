@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use morrow_types::{Height, Message, Progress, Subject, ValidatorIndex, ValidatorSet, View};
 
+use crate::behaviors::Attack;
 use crate::member::{Member, subtract_set};
 
 /// The wrapped validator broadcasts at least once per heartbeat period, and a validator counts as
@@ -58,14 +59,48 @@ impl Withholding {
         }
     }
 
-    /// Every member mutes the same one.
-    pub fn mute_one_validator(&mut self, member: &Member) {
+    /// Every member mutes the same ones.
+    pub fn mute_validators(&mut self, member: &Member) {
         if self.muted.is_empty() {
-            self.muted = member.draw_honest(0, 1);
+            self.muted = member.draw_muted();
         }
     }
 
     pub fn exclude_muted(&self, recipients: ValidatorSet) -> ValidatorSet {
         subtract_set(recipients, self.muted)
+    }
+
+    /// Returns a minimal quorum that has no muted validator.
+    pub fn draw_voters(&self, member: &Member, view: View) -> ValidatorSet {
+        let quorum = self.exclude_muted(member.draw_minimal_quorum(view));
+        let others = subtract_set(self.exclude_muted(member.coalition.honest), quorum);
+        let missing_count = member.network.quorum.saturating_sub(quorum.len());
+        quorum
+            .iter()
+            .chain(others.iter().take(missing_count))
+            .collect()
+    }
+}
+
+/// `withhold-votes`: the members propose as the protocol says, and withhold everything else.
+impl Attack for Withholding {
+    fn intercept_receive(
+        &mut self,
+        member: &mut Member,
+        from: ValidatorIndex,
+        message: &Message,
+    ) -> bool {
+        Self::is_passed(member, from, message)
+    }
+
+    fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        match message {
+            Message::Propose { .. } | Message::Repropose { .. } => member.send(to, message),
+            _ => self.filter_send(member, to, message),
+        }
+    }
+
+    fn takes_submissions(&self) -> bool {
+        false
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use morrow_adversary::{Behavior, Coalition, MemberSetup, create_adversary};
+use morrow_adversary::{
+    Behavior, Coalition, MemberSetup, Parameter, Phase, Strategy, create_adversary,
+};
 use morrow_core::{Config, Machine, Now, Timing};
 use morrow_types::{Restored, ValidatorIndex};
 
@@ -16,6 +18,39 @@ pub(crate) fn list_behaviors() -> Vec<(&'static str, &'static str)> {
     Behavior::ALL.iter().map(describe).collect()
 }
 
+/// The number of views for which a simulated `saturate-lanes` sends, and for which it then pauses.
+const SATURATION_VIEW_COUNTS: (u32, u32) = (3, 61);
+const SATURATION_START_VIEW: u64 = 4;
+const SATURATION_KIB_PER_LANE: u32 = 1_024;
+
+/// Returns the strategy of `behavior` for `member_count` members. Simulated disks are in memory, so
+/// `saturate-lanes` runs in bursts, with a window that is proportional to `member_count`.
+pub(crate) fn create_strategy(behavior: Behavior, member_count: usize) -> Strategy {
+    let mut strategy = Strategy::from(behavior);
+    if behavior == Behavior::SaturateLanes {
+        let mut pause = Phase::default();
+        (strategy.phases[0].view_count, pause.view_count) = SATURATION_VIEW_COUNTS;
+        strategy.phases.push(pause);
+        strategy.start_view = SATURATION_START_VIEW;
+        let window = Parameter::SaturationWindowKib;
+        let kib = SATURATION_KIB_PER_LANE * member_count as u32;
+        strategy
+            .parameters
+            .insert(window, kib.min(window.get_default()));
+    }
+    strategy
+}
+
+impl Scenario {
+    /// Returns `strategy`, or else the strategy that `behavior` names.
+    pub fn get_strategy(&self) -> Option<Strategy> {
+        self.strategy.clone().or_else(|| {
+            let behavior = self.behavior.as_ref()?.parse().ok()?;
+            Some(create_strategy(behavior, self.byzantine.len()))
+        })
+    }
+}
+
 /// One coalition of all Byzantine validators.
 pub(crate) struct Adversary {
     coalition: Arc<Coalition>,
@@ -25,9 +60,9 @@ pub(crate) struct Adversary {
 impl Adversary {
     /// `scenario` must be valid.
     pub fn new(scenario: &Scenario, keys: &Keys) -> Option<Self> {
-        let behavior = scenario.behavior.as_ref()?.parse().ok()?;
+        let strategy = scenario.get_strategy()?;
         let members = scenario.byzantine.iter().copied().map(ValidatorIndex);
-        let coalition = Coalition::new(&keys.network, behavior, &members.collect::<Vec<_>>());
+        let coalition = Coalition::new(&keys.network, strategy, &members.collect::<Vec<_>>());
         Some(Self {
             coalition: Arc::new(coalition),
             timing: scenario.timing.unwrap_or_default(),
@@ -47,6 +82,7 @@ impl Adversary {
             forger: keys.signers[config.index.as_usize()].clone(),
             verifier: keys.verifier.clone(),
             timing: self.timing,
+            sign_message: keys.sign_message,
         };
         create_adversary(setup, restored, now)
     }

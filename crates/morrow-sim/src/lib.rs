@@ -19,6 +19,7 @@ mod replay;
 mod report;
 mod runtime;
 mod scenario;
+mod search;
 mod shrink;
 mod sweep;
 mod time;
@@ -35,8 +36,9 @@ pub use runtime::{RunOptions, run, run_with_options};
 pub use scenario::{
     BuiltinScenario, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault, FaultKind,
     LinkFault, LoadSettings, MachineSettings, NetworkSettings, ProtocolSettings, Scenario,
-    ScenarioError, Sharing, list_scenarios,
+    ScenarioError, Sharing, list_scenarios, list_sweep_scenarios,
 };
+pub use search::{Evaluation, SearchOptions, list_search_behaviors, search_strategies};
 pub use shrink::{Shrunk, shrink};
 pub use sweep::{SweepControl, SweepSummary, get_current_scenario, sweep};
 pub use trace::{Detail, TraceSink};

@@ -105,7 +105,9 @@ impl Search {
                 ..Default::default()
             };
         });
-        self.try_change(|scenario| (scenario.behavior, scenario.byzantine) = (None, Vec::new()));
+        self.try_change(|scenario| {
+            (scenario.behavior, scenario.strategy, scenario.byzantine) = (None, None, Vec::new());
+        });
         self.remove_elements(|scenario| &mut scenario.byzantine);
         self.remove_elements(|scenario| &mut scenario.crashed);
         self.try_change(|scenario| scenario.twins.clear());

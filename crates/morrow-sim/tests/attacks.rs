@@ -85,12 +85,37 @@ const ACTIONS: &[(&str, &[&str])] = &[
         ],
     ),
     ("mixed", &["changed-behavior"]),
+    ("withhold-votes", &["withheld-vote", "withheld-report"]),
+    ("fork-reports", &["empty-fork", "reported-forks"]),
+    ("scarce-all-lanes", &["scarce-batch", "scarce-cut"]),
+    ("echo-amplification", &["amplified-shard"]),
+    ("saturate-lanes", &["saturating-submission"]),
+    ("stale-candidate", &["silent-leader", "stale-candidate"]),
+    (
+        "withhold-finalization",
+        &["notarization-at-timeout", "guard-ending-finalization"],
+    ),
+    (
+        "deadline-cut",
+        &["notarization-at-timeout", "finalization-at-deadline"],
+    ),
+    (
+        "frame-leaders",
+        &[
+            "early-nullify",
+            "batch-hidden-from-leader",
+            "certificate-hidden-from-leader",
+        ],
+    ),
 ];
 
 #[test]
 fn every_action_happens_and_breaks_no_promise() {
     for (behavior, actions) in ACTIONS {
-        let views = if *behavior == "split-vote" { 400 } else { 60 };
+        let views = match *behavior {
+            "split-vote" | "stale-candidate" | "withhold-finalization" => 400,
+            _ => 60,
+        };
         let summary = sweep_without_violation(4, |seed| generate(behavior, seed, 7, views));
         let counts = summary.counters.attacks;
         for action in *actions {

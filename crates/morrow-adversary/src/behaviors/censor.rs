@@ -6,17 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::Event;
-use morrow_types::{DurableBlock, Message, Proposal, ValidatorIndex, ValidatorSet};
+use morrow_types::{Message, Proposal, ValidatorIndex, ValidatorSet};
 
-use super::Strategy;
+use super::Attack;
+use crate::Parameter;
 use crate::member::Member;
-use crate::observers::{TimeoutObserver, TipObserver};
+use crate::observers::TimeoutObserver;
 use crate::withholding::Withholding;
-
-/// How long before the timeout a late proposal leaves, in percent of Δ, so that it still finalizes.
-const LATE_MARGIN: u32 = 60;
-/// How long before the pace time an early proposal leaves, in percent of Δ.
-const EARLY_LEAD: u32 = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Tactic {
@@ -51,11 +47,8 @@ pub(super) struct Censor {
     tactics: &'static [Tactic],
     withholding: Withholding,
     timeout: TimeoutObserver,
-    tips: TipObserver,
     /// By lane.
     transfer_counts: BTreeMap<ValidatorIndex, usize>,
-    /// The number of consecutive hostile leaders, up to the current view.
-    hostile_leader_count: u32,
     /// A proposal that waits for the end of the timeout.
     late_proposal: Option<Proposal>,
     deadline: Duration,
@@ -67,9 +60,7 @@ impl Censor {
             tactics,
             withholding: Withholding::default(),
             timeout: TimeoutObserver::default(),
-            tips: TipObserver::default(),
             transfer_counts: BTreeMap::new(),
-            hostile_leader_count: 0,
             late_proposal: None,
             deadline: Duration::MAX,
         }
@@ -94,7 +85,7 @@ impl Censor {
             Tactic::Stall if member.is_guarded => {
                 (action, recipients) = ("stalled-rank", member.draw_minimal_quorum(member.view));
             }
-            Tactic::Stall if self.hostile_leader_count > 1 => {
+            Tactic::Stall if member.hostile_leader_count > 1 => {
                 return member.count_action("silent-leader");
             }
             Tactic::Late if !member.is_guarded => {
@@ -109,7 +100,7 @@ impl Censor {
     }
 
     fn make_stale(&self, member: &Member, proposal: &mut Proposal) {
-        proposal.cut = self.tips.build_overdue_cut(member);
+        proposal.cut = member.tips.build_overdue_cut(member);
         let latest_ms = member.now.unix_ms + member.network.parameters.clock_skew_ms / 2;
         let (pace_ms, _) = member.get_next_pace_time();
         if pace_ms <= latest_ms {
@@ -121,13 +112,14 @@ impl Censor {
         if self.late_proposal.is_some()
             && let Some(started_at) = self.timeout.get_start(member.view)
         {
-            let delay = member.timing.view_timeout.saturating_sub(LATE_MARGIN);
+            let margin = member.get_parameter(Parameter::LateProposalMargin);
+            let delay = member.deadlines.view_timeout.saturating_sub(margin);
             self.deadline = started_at + member.get_delay(delay);
         }
     }
 }
 
-impl Strategy for Censor {
+impl Attack for Censor {
     fn takes_submissions(&self) -> bool {
         false
     }
@@ -141,7 +133,6 @@ impl Strategy for Censor {
         if let Message::Batch(batch) = message {
             *self.transfer_counts.entry(from).or_default() += batch.transfers.len();
         }
-        self.tips.observe_message(member, from, message);
         self.timeout.observe_message(member, from, message);
         self.schedule_late_proposal(member);
         Withholding::is_passed(member, from, message)
@@ -160,25 +151,17 @@ impl Strategy for Censor {
         let Event::EnteredView { leader, .. } = *event else {
             return;
         };
-        self.hostile_leader_count = match member.is_colluder(leader) {
-            true => self.hostile_leader_count + 1,
-            false => 0,
-        };
         self.timeout.update_start(member);
         (self.late_proposal, self.deadline) = (None, Duration::MAX);
         if leader == member.index {
             let interval = Duration::from_millis(member.network.parameters.block_interval_ms);
             let lead = match self.draw_tactic(member) {
-                Tactic::Early => member.get_delay(EARLY_LEAD),
+                Tactic::Early => member.get_duration(Parameter::EarlyProposalLead),
                 Tactic::Stall => interval / 12,
                 _ => return,
             };
             self.deadline = member.get_next_pace_time().1.saturating_sub(lead);
         }
-    }
-
-    fn observe_block(&mut self, _: &mut Member, block: &DurableBlock) {
-        self.tips.remove_ordered(&block.lane_indexes);
     }
 
     fn get_deadline(&self) -> Duration {

@@ -7,23 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Event, LATE_BLOCK_DELAY};
-use morrow_types::{
-    Certificate, DurableBlock, Message, Proposal, Subject, ValidatorIndex, ValidatorSet, View,
-};
+use morrow_core::Event;
+use morrow_types::{Certificate, Message, Proposal, Subject, ValidatorIndex, ValidatorSet, View};
 
-use super::Strategy;
+use super::Attack;
+use crate::Parameter;
 use crate::combiner::Combiner;
 use crate::member::Member;
-use crate::observers::{DelayObserver, TimeoutObserver, TipObserver};
+use crate::observers::{DelayObserver, TimeoutObserver};
 use crate::withholding::Withholding;
-
-/// What each step leaves for signature checks and jitter, in percent of Δ.
-const STEP_MARGIN: u32 = 8;
-/// How long past the pace time a proposal can leave without any batch counting as delayed.
-const UNNOTICED_DELAY: u32 = 80;
-/// From this many consecutive hostile leaders, a stall is worth a strict period.
-const STALL_LEADER_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Tactic {
@@ -38,10 +30,7 @@ pub(super) struct CensorDeadline {
     withholding: Withholding,
     combiner: Combiner,
     timeout: TimeoutObserver,
-    tips: TipObserver,
     delay: DelayObserver,
-    /// The number of consecutive hostile leaders, up to the current view.
-    hostile_leader_count: u32,
     /// The latest view with an honest leader.
     honest_view: View,
     /// Whether that view had a quorum of `Ready`. The members then wait for the strict timings to end.
@@ -60,9 +49,7 @@ impl CensorDeadline {
             withholding: Withholding::default(),
             combiner: Combiner::default(),
             timeout: TimeoutObserver::default(),
-            tips: TipObserver::default(),
             delay: DelayObserver::default(),
-            hostile_leader_count: 0,
             honest_view: View(0),
             is_strict: false,
             proposed_view: View(0),
@@ -73,14 +60,14 @@ impl CensorDeadline {
 
     /// Returns how long a message can wait so that `step_count` message delays end within `limit`.
     fn get_wait(&self, member: &Member, limit: u32, step_count: u32) -> Duration {
-        let step = self.delay.get_delay() + member.get_delay(STEP_MARGIN);
+        let step = self.delay.get_delay() + member.get_duration(Parameter::StepMargin);
         member.get_delay(limit).saturating_sub(step * step_count)
     }
 
-    fn is_stalling(&self, hostile_leader_count: u32) -> bool {
+    fn is_stalling(&self, member: &Member, hostile_leader_count: u32) -> bool {
         self.tactic == Tactic::Intermittent
             && !self.is_strict
-            && hostile_leader_count >= STALL_LEADER_COUNT
+            && hostile_leader_count >= member.get_parameter(Parameter::StallLeaderCount)
     }
 
     fn send_to_audience(&self, member: &mut Member, time: Duration, message: Message) {
@@ -94,13 +81,15 @@ impl CensorDeadline {
             let recipients = member.draw_minimal_quorum(member.view);
             let recipients = self.withholding.exclude_muted(recipients);
             member.send(recipients, Message::Propose { rank, proposal });
-        } else if self.is_stalling(self.hostile_leader_count) {
+        } else if self.is_stalling(member, member.hostile_leader_count) {
             member.count_action("silent-leader");
         } else {
             let wait = match self.tactic {
                 _ if self.is_strict => Duration::ZERO,
-                Tactic::Sustained => self.get_wait(member, LATE_BLOCK_DELAY, 3),
-                Tactic::Intermittent => self.get_wait(member, UNNOTICED_DELAY, 1),
+                Tactic::Sustained => self.get_wait(member, member.deadlines.late_block, 3),
+                Tactic::Intermittent => {
+                    self.get_wait(member, member.get_parameter(Parameter::UnnoticedDelay), 1)
+                }
             };
             let time = member.now.monotonic + wait;
             self.held_proposal = Some((time, Arc::unwrap_or_clone(proposal)));
@@ -111,13 +100,15 @@ impl CensorDeadline {
     fn plan_release(&mut self, member: &Member, notarization: &Certificate) -> Duration {
         let now = member.now.monotonic;
         let is_next_hostile = member.is_colluder_elected(notarization) == Some(true);
-        if is_next_hostile && self.is_stalling(self.hostile_leader_count + 1) {
+        if is_next_hostile && self.is_stalling(member, member.hostile_leader_count + 1) {
             self.finalization_at = None;
-            return now + self.get_wait(member, LATE_BLOCK_DELAY - UNNOTICED_DELAY, 3);
+            let elapsed = member.get_parameter(Parameter::UnnoticedDelay);
+            let limit = member.deadlines.late_block.saturating_sub(elapsed);
+            return now + self.get_wait(member, limit, 3);
         }
         self.finalization_at = Some(match self.tactic {
             Tactic::Sustained if !self.is_strict => {
-                now + self.get_wait(member, member.timing.finalization_wait, 2)
+                now + self.get_wait(member, member.deadlines.finalization_wait, 2)
             }
             _ => now,
         });
@@ -138,7 +129,7 @@ impl CensorDeadline {
     }
 }
 
-impl Strategy for CensorDeadline {
+impl Attack for CensorDeadline {
     fn takes_submissions(&self) -> bool {
         false
     }
@@ -160,14 +151,13 @@ impl Strategy for CensorDeadline {
             }
             _ => {}
         }
-        self.tips.observe_message(member, from, message);
         self.timeout.observe_message(member, from, message);
         self.delay.observe_message(member, message);
         Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
-        self.withholding.mute_one_validator(member);
+        self.withholding.mute_validators(member);
         match message {
             Message::Propose { rank, proposal } => self.hold_proposal(member, rank, proposal),
             _ => self.withholding.filter_send(member, to, message),
@@ -181,20 +171,14 @@ impl Strategy for CensorDeadline {
         if self.honest_view.plus(1) == view {
             self.is_strict = self.timeout.get_start(self.honest_view).is_some();
         }
-        if member.is_colluder(leader) {
-            self.hostile_leader_count += 1;
-        } else {
-            (self.hostile_leader_count, self.honest_view) = (0, view);
+        if !member.is_colluder(leader) {
+            self.honest_view = view;
         }
         self.timeout.update_start(member);
         self.held_proposal = None;
-        self.withholding.mute_one_validator(member);
+        self.withholding.mute_validators(member);
         let honest = self.withholding.exclude_muted(member.coalition.honest);
         DelayObserver::send_probe(member, honest);
-    }
-
-    fn observe_block(&mut self, _: &mut Member, block: &DurableBlock) {
-        self.tips.remove_ordered(&block.lane_indexes);
     }
 
     fn get_deadline(&self) -> Duration {
@@ -205,7 +189,7 @@ impl Strategy for CensorDeadline {
         let Some((_, mut proposal)) = self.held_proposal.take() else {
             return;
         };
-        proposal.cut = self.tips.build_overdue_cut(member);
+        proposal.cut = member.tips.build_overdue_cut(member);
         // A timestamp at the start of an interval moves the next pace time later too.
         let parameters = member.network.parameters;
         let latest_ms = member.now.unix_ms + parameters.clock_skew_ms * 9 / 10;

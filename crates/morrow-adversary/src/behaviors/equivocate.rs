@@ -6,7 +6,7 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_types::{Message, Proposal, Subject, ValidatorIndex, ValidatorSet, View};
 
-use super::Strategy;
+use super::Attack;
 use crate::member::{Member, subtract_set};
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ fn draw_second_half(member: &Member, view: View) -> ValidatorSet {
     member.draw_honest(view.0, member.coalition.honest.len() / 2)
 }
 
-impl Strategy for Equivocate {
+impl Attack for Equivocate {
     fn intercept_receive(
         &mut self,
         member: &mut Member,

@@ -9,10 +9,11 @@ use morrow_types::{
     ValidatorSet, View,
 };
 
-use super::Strategy;
+use super::Attack;
 use crate::false_answers::FalseAnswers;
 use crate::lane::{HostileLane, forge_fragment};
 use crate::member::Member;
+use crate::reports::create_report;
 
 /// The time between bursts, in percent of Δ.
 const BURST_PERIOD: u32 = 200;
@@ -68,7 +69,7 @@ impl Flood {
                 ancestor_count: u8::MAX,
             },
             10 => Message::RestartQuery { nonce: [rank; 16] },
-            11 => Message::Report((0..TIPS_PER_REPORT).map(|_| draw_tip(member)).collect()),
+            11 => create_report((0..TIPS_PER_REPORT).map(|_| draw_tip(member))),
             12 => {
                 let lane = draw_lane(member);
                 forge_fragment(member, lane, member.index, FRAGMENT_BYTES)
@@ -111,7 +112,7 @@ fn draw_tip(member: &mut Member) -> BatchId {
     }
 }
 
-impl Strategy for Flood {
+impl Attack for Flood {
     fn intercept_receive(
         &mut self,
         member: &mut Member,

@@ -7,12 +7,12 @@ use morrow_core::Event;
 use morrow_crypto::{CombinedSignature, ThresholdSignature};
 use morrow_types::{Certificate, Height, Message, Subject, View};
 
-use super::Strategy;
+use super::Attack;
 use crate::member::Member;
 
 pub(super) struct ForgeCertificate;
 
-impl Strategy for ForgeCertificate {
+impl Attack for ForgeCertificate {
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
         if let Event::Certified(real) = event
             && let Some(view) = real.subject.get_view()

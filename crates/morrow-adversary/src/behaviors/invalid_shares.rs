@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use morrow_types::{Message, ValidatorSet};
 
-use super::Strategy;
+use super::Attack;
 use crate::member::Member;
 
 pub(super) struct InvalidShares;
 
-impl Strategy for InvalidShares {
+impl Attack for InvalidShares {
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, mut message: Message) {
         if let Message::Vote(vote) = &mut message {
             let statement = vote.subject.to_vote_statement(&member.network);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use morrow_core::Event;
 use morrow_types::{DurableBlock, Message, ValidatorIndex, ValidatorSet};
 
-use super::{Behavior, Strategy};
+use super::{Attack, Behavior};
 use crate::member::Member;
 
 /// Long enough for a muted validator to take the members to be inactive.
@@ -14,25 +14,27 @@ const PHASE_VIEW_COUNT: u64 = 8;
 
 struct Honest;
 
-impl Strategy for Honest {}
+impl Attack for Honest {}
 
 pub(super) struct Mixed {
     phase: u64,
-    strategy: Box<dyn Strategy>,
+    attack: Box<dyn Attack>,
 }
 
 impl Default for Mixed {
     fn default() -> Self {
         Self {
             phase: 0,
-            strategy: Box::new(Honest),
+            attack: Box::new(Honest),
         }
     }
 }
 
 fn draw_behavior(member: &mut Member, phase: u64) -> Option<Behavior> {
     // A silent member's validator would never enter the next phase.
-    let is_usable = |behavior: &Behavior| !matches!(behavior, Behavior::Mixed | Behavior::Silent);
+    let is_usable = |behavior: &Behavior| {
+        behavior.is_drawable() && !matches!(behavior, Behavior::Mixed | Behavior::Silent)
+    };
     let behaviors: Vec<_> = Behavior::ALL.iter().copied().filter(is_usable).collect();
     let mut random = member.create_shared_random("mixed", phase);
     match random.u8(..8) {
@@ -42,9 +44,9 @@ fn draw_behavior(member: &mut Member, phase: u64) -> Option<Behavior> {
     }
 }
 
-impl Strategy for Mixed {
+impl Attack for Mixed {
     fn takes_submissions(&self) -> bool {
-        self.strategy.takes_submissions()
+        self.attack.takes_submissions()
     }
 
     fn intercept_receive(
@@ -53,11 +55,11 @@ impl Strategy for Mixed {
         from: ValidatorIndex,
         message: &Message,
     ) -> bool {
-        self.strategy.intercept_receive(member, from, message)
+        self.attack.intercept_receive(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
-        self.strategy.intercept_send(member, to, message);
+        self.attack.intercept_send(member, to, message);
     }
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
@@ -65,20 +67,20 @@ impl Strategy for Mixed {
         if std::mem::replace(&mut self.phase, phase) != phase {
             member.count_action("changed-behavior");
             let behavior = draw_behavior(member, phase);
-            self.strategy = behavior.map_or(Box::new(Honest), Behavior::create_strategy);
+            self.attack = behavior.map_or(Box::new(Honest), Behavior::create_attack);
         }
-        self.strategy.observe_event(member, event);
+        self.attack.observe_event(member, event);
     }
 
     fn observe_block(&mut self, member: &mut Member, block: &DurableBlock) {
-        self.strategy.observe_block(member, block);
+        self.attack.observe_block(member, block);
     }
 
     fn get_deadline(&self) -> Duration {
-        self.strategy.get_deadline()
+        self.attack.get_deadline()
     }
 
     fn handle_deadline(&mut self, member: &mut Member) {
-        self.strategy.handle_deadline(member);
+        self.attack.handle_deadline(member);
     }
 }

@@ -2,15 +2,21 @@
 
 mod censor;
 mod censor_deadline;
+mod echo_amplification;
 mod equivocate;
 mod flood;
 mod forge_certificate;
+mod fork_reports;
+mod frame_leaders;
 mod invalid_shares;
+mod late_certificates;
 mod mixed;
 mod offset_seed;
 mod offset_shares;
 mod overtake;
 mod replay_transfers;
+mod saturate_lanes;
+mod scarce_all_lanes;
 mod silent;
 mod split_guard;
 mod split_vote;
@@ -20,13 +26,16 @@ use std::time::Duration;
 
 use morrow_core::Event;
 use morrow_types::{DurableBlock, Message, ValidatorIndex, ValidatorSet};
+use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, IntoStaticStr, VariantArray, VariantNames};
 
 use self::censor::Censor;
 use self::censor_deadline::CensorDeadline;
+use self::late_certificates::LateCertificates;
 use self::split_vote::SplitVote;
 use self::withhold_batches::WithholdBatches;
 use crate::member::Member;
+use crate::withholding::Withholding;
 
 /// What the members of a coalition do.
 ///
@@ -38,12 +47,17 @@ use crate::member::Member;
     Debug,
     PartialEq,
     Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
     Display,
     EnumString,
     IntoStaticStr,
     VariantArray,
     VariantNames,
 )]
+#[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 #[allow(missing_docs)]
 pub enum Behavior {
@@ -75,6 +89,15 @@ pub enum Behavior {
     WithholdLeader,
     CensorDeadline,
     CensorIntermittent,
+    WithholdVotes,
+    ForkReports,
+    ScarceAllLanes,
+    EchoAmplification,
+    SaturateLanes,
+    StaleCandidate,
+    WithholdFinalization,
+    DeadlineCut,
+    FrameLeaders,
 }
 
 impl Behavior {
@@ -82,6 +105,15 @@ impl Behavior {
     pub const ALL: &[Self] = <Self as VariantArray>::VARIANTS;
     /// The name of every behavior.
     pub const NAMES: &[&str] = <Self as VariantNames>::VARIANTS;
+
+    /// The behaviors that break a promise. Sweeps, searches and random draws leave them out.
+    pub const KNOWN_FAILURES: &[Self] = &[Self::ForkReports, Self::EchoAmplification];
+
+    /// Returns whether a random mix may include the behavior. `SaturateLanes` sends more data than
+    /// a simulation can store.
+    pub fn is_drawable(self) -> bool {
+        self != Self::SaturateLanes && !Self::KNOWN_FAILURES.contains(&self)
+    }
 
     /// Returns the value of `--behavior`.
     pub fn get_name(self) -> &'static str {
@@ -119,6 +151,15 @@ impl Behavior {
             Self::CensorIntermittent => {
                 "censor-deadline: unnoticed, until three leaders in a row stall"
             }
+            Self::WithholdVotes => "f validators propose blocks, and send no vote or report",
+            Self::ForkReports => "f lanes make one validator report thousands of empty forks",
+            Self::ScarceAllLanes => "one block orders 400 KiB of f lanes that one validator holds",
+            Self::EchoAmplification => "f lanes make the busiest validator echo forged shards",
+            Self::SaturateLanes => "f lanes carry valid transfers at full speed",
+            Self::StaleCandidate => "honest committee members must repeat an empty block",
+            Self::WithholdFinalization => "an old finalization ends the guard at an honest rank",
+            Self::DeadlineCut => "f validators finalize the oldest cut at the view's deadlines",
+            Self::FrameLeaders => "f validators make honest leaders look slow and censoring",
             Self::WithholdLeader => "withhold-batches: data that only the next leader receives",
             Self::WithholdPartial => "withhold-batches: long chains that a minimal quorum holds",
             Self::WithholdLarge => "withhold-batches: 2 MB that one honest validator holds",
@@ -139,12 +180,30 @@ impl Behavior {
                 | Equivocate
                 | ReplayTransfers
                 | Flood
+                | ForkReports
+                | EchoAmplification
+                | SaturateLanes
         )
     }
 
-    pub(crate) fn create_strategy(self) -> Box<dyn Strategy> {
+    pub(crate) fn create_attack(self) -> Box<dyn Attack> {
         match self {
             Self::Silent => Box::new(silent::Silent),
+            Self::WithholdVotes => Box::<Withholding>::default(),
+            Self::ForkReports => Box::<fork_reports::ForkReports>::default(),
+            Self::ScarceAllLanes => Box::<scarce_all_lanes::ScarceAllLanes>::default(),
+            Self::EchoAmplification => Box::<echo_amplification::EchoAmplification>::default(),
+            Self::SaturateLanes => Box::<saturate_lanes::SaturateLanes>::default(),
+            Self::StaleCandidate => Box::new(LateCertificates::new(
+                late_certificates::Tactic::StaleCandidate,
+            )),
+            Self::WithholdFinalization => Box::new(LateCertificates::new(
+                late_certificates::Tactic::WithholdFinalization,
+            )),
+            Self::DeadlineCut => Box::new(LateCertificates::new(
+                late_certificates::Tactic::DeadlineCut,
+            )),
+            Self::FrameLeaders => Box::<frame_leaders::FrameLeaders>::default(),
             Self::InvalidShares => Box::new(invalid_shares::InvalidShares),
             Self::OffsetShares => Box::new(offset_shares::OffsetShares),
             Self::OffsetSeed => Box::<offset_seed::OffsetSeed>::default(),
@@ -192,7 +251,7 @@ impl Behavior {
 }
 
 /// The hooks of one member's behavior. The defaults act as an honest validator.
-pub(crate) trait Strategy: Send {
+pub(crate) trait Attack: Send {
     /// Sees a peer's message, and returns whether the wrapped validator gets it.
     fn intercept_receive(&mut self, _: &mut Member, _from: ValidatorIndex, _: &Message) -> bool {
         true
@@ -203,6 +262,11 @@ pub(crate) trait Strategy: Send {
         member.send(to, message);
     }
 
+    /// Returns whether a message of the wrapped validator must leave, whatever other behaviors run.
+    fn requires_message(&self, _: &Member, _: &Message) -> bool {
+        false
+    }
+
     /// Returns whether clients' transfers reach the wrapped validator. If not, they get no answer.
     fn takes_submissions(&self) -> bool {
         true
@@ -210,6 +274,7 @@ pub(crate) trait Strategy: Send {
 
     fn observe_event(&mut self, _: &mut Member, _: &Event) {}
 
+    /// Is called while the behavior is inactive too, so it must send nothing.
     fn observe_block(&mut self, _: &mut Member, _: &DurableBlock) {}
 
     /// Returns when [`Self::handle_deadline`] is next called.

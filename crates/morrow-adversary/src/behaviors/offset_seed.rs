@@ -11,7 +11,7 @@ use morrow_core::{Input, elect_committee};
 use morrow_crypto::CombinedSignature;
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, Vote};
 
-use super::Strategy;
+use super::Attack;
 use crate::combiner::Combiner;
 use crate::member::Member;
 
@@ -33,7 +33,7 @@ impl OffsetSeed {
     }
 }
 
-impl Strategy for OffsetSeed {
+impl Attack for OffsetSeed {
     fn intercept_receive(
         &mut self,
         member: &mut Member,

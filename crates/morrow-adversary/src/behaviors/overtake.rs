@@ -10,7 +10,7 @@ use std::sync::Arc;
 use morrow_core::Event;
 use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet, get_fault_count};
 
-use super::Strategy;
+use super::Attack;
 use crate::combiner::Combiner;
 use crate::member::{Member, subtract_set};
 use crate::withholding::Withholding;
@@ -36,7 +36,7 @@ fn select_fast_validators(member: &Member) -> ValidatorSet {
     )
 }
 
-impl Strategy for Overtake {
+impl Attack for Overtake {
     fn takes_submissions(&self) -> bool {
         false
     }

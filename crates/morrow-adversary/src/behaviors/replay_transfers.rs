@@ -3,7 +3,7 @@
 
 use morrow_types::{DurableBlock, Message, TransferList, ValidatorIndex, View};
 
-use super::Strategy;
+use super::Attack;
 use crate::lane::{HostileLane, alter_amount};
 use crate::member::Member;
 
@@ -19,7 +19,7 @@ pub(super) struct ReplayTransfers {
     view: View,
 }
 
-impl Strategy for ReplayTransfers {
+impl Attack for ReplayTransfers {
     /// The copy races the original into the same block.
     fn intercept_receive(
         &mut self,

@@ -2,12 +2,12 @@
 
 use morrow_types::{Message, ValidatorIndex, ValidatorSet};
 
-use super::Strategy;
+use super::Attack;
 use crate::member::Member;
 
 pub(super) struct Silent;
 
-impl Strategy for Silent {
+impl Attack for Silent {
     fn takes_submissions(&self) -> bool {
         false
     }

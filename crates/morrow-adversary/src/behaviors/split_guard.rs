@@ -16,6 +16,7 @@ use std::time::Duration;
 use morrow_core::{Event, GUARD_AGE, scale_timeout};
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, View};
 
+use crate::Parameter;
 use crate::member::{Member, subtract_set};
 
 /// Beyond this age the five-view bound is broken, and a late finalization would hide that.
@@ -140,8 +141,8 @@ impl GuardAttack {
         {
             let age = rank.0.0.saturating_sub(self.finalized_view.0);
             let deadline = match member.random.u8(..3) {
-                0 => member.timing.guard_close_timeout,
-                _ => member.timing.guard_vote_window,
+                0 => member.deadlines.guard_close_timeout,
+                _ => member.deadlines.guard_vote_window,
             };
             let window = scale_timeout(deadline, age, rank.1);
             let margin = member.random.u32(3..8);
@@ -179,7 +180,8 @@ impl GuardAttack {
             certificate.subject.get_view() > Some(self.finalized_view)
         };
         if let Some(finalization) = self.finalization.take().filter(is_withheld) {
-            let delay = member.random.u32(..400);
+            let max_delay = member.get_parameter(Parameter::LateFinalizationDelay);
+            let delay = member.random.u32(..max_delay);
             let time = member.now.monotonic + member.get_delay(delay);
             let count = member.random.usize(1..=member.coalition.honest.len());
             let recipients = subtract_set(member.draw_honest(member.view.0, count), self.muted);

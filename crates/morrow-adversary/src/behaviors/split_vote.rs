@@ -11,8 +11,9 @@ use std::time::Duration;
 use morrow_core::Event;
 use morrow_types::{Certificate, Message, Proposal, Subject, ValidatorIndex, ValidatorSet, View};
 
-use super::Strategy;
+use super::Attack;
 use super::split_guard::GuardAttack;
+use crate::Parameter;
 use crate::combiner::Combiner;
 use crate::member::{Member, subtract_set};
 use crate::observers::TimeoutObserver;
@@ -79,21 +80,6 @@ impl SplitVote {
         member.draw_shared("split-vote", view.0, self.tactics)
     }
 
-    fn draw_voters(&self, member: &Member, view: View) -> ValidatorSet {
-        let quorum = self
-            .withholding
-            .exclude_muted(member.draw_minimal_quorum(view));
-        let others = subtract_set(
-            self.withholding.exclude_muted(member.coalition.honest),
-            quorum,
-        );
-        let missing_count = member.network.quorum.saturating_sub(quorum.len());
-        quorum
-            .iter()
-            .chain(others.iter().take(missing_count))
-            .collect()
-    }
-
     fn send_proposal(&mut self, member: &mut Member, rank: u8, proposal: Arc<Proposal>) {
         let view = proposal.view;
         self.proposal = Some(proposal.clone());
@@ -108,7 +94,7 @@ impl SplitVote {
             }
             _ => {
                 member.count_action("proposal-to-minimal-quorum");
-                member.send(self.draw_voters(member, view), message);
+                member.send(self.withholding.draw_voters(member, view), message);
             }
         }
     }
@@ -160,9 +146,10 @@ impl SplitVote {
         }
         let audience = self.withholding.exclude_muted(member.coalition.everyone);
         if let Some(message) = held.proposal.take() {
-            let lead = member.random.u32(..40);
+            let max_lead = member.get_parameter(Parameter::BoundaryProposalLead);
+            let lead = member.random.u32(..max_lead);
             let lead = member.get_delay(lead);
-            let timeout_at = started_at + member.get_delay(member.timing.view_timeout);
+            let timeout_at = started_at + member.get_delay(member.deadlines.view_timeout);
             member.count_action("proposal-at-timeout");
             member.send_at(timeout_at.saturating_sub(lead), audience, message);
         }
@@ -170,15 +157,17 @@ impl SplitVote {
             && let Some(notarization) = held.notarization.take()
         {
             // Any later, and validators take the block to be late and do not wait for it.
-            let strict_at = started_at + member.get_delay(member.timing.strict_finalization_wait);
-            let time = strict_at.min(held.proposed_at + member.get_delay(280));
+            let strict_at =
+                started_at + member.get_delay(member.deadlines.strict_finalization_wait);
+            let time =
+                strict_at.min(held.proposed_at + member.get_duration(Parameter::UnfinalizedDelay));
             member.count_action("unfinalized-block");
             member.send_at(time, audience, Message::Certificate(notarization));
         }
     }
 }
 
-impl Strategy for SplitVote {
+impl Attack for SplitVote {
     fn takes_submissions(&self) -> bool {
         false
     }
@@ -213,7 +202,7 @@ impl Strategy for SplitVote {
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
-        self.withholding.mute_one_validator(member);
+        self.withholding.mute_validators(member);
         self.guard_attack.muted = self.withholding.muted;
         match message {
             Message::Propose { rank, proposal } => self.send_proposal(member, rank, proposal),

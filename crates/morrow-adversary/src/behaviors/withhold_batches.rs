@@ -11,24 +11,20 @@ use morrow_types::{
     ValidatorIndex, ValidatorSet, hash_leaf,
 };
 
-use super::Strategy;
+use super::Attack;
+use crate::Parameter;
 use crate::false_answers::FalseAnswers;
-use crate::lane::{HostileLane, alter_amount, forge_fragment};
+use crate::lane::{HostileLane, alter_amount, forge_fragment, insert_tip};
 use crate::member::{Member, subtract_set};
+use crate::reports::{create_report, read_report};
 use crate::withholding::Withholding;
 
-/// Just below what a validator accepts of a lane before a quorum reports it. Each batch names only
-/// its parent, so a naive fetch takes one round trip for each.
-const CHAIN_LENGTH: usize = 60;
 /// With this many transfers in each batch, a chain is near the 2 MiB that a lane may have pending.
 const LARGE_BATCH_TRANSFERS: usize = 180;
 /// Of each 64 views, those that can have such a chain. A simulation keeps n copies of it in memory.
 const LARGE_VIEWS: Range<u64> = 8..12;
-/// How long before the pace time a chain is sent, in percent of Δ: just in time for the leader.
-const CHAIN_LEAD: u32 = 70;
-/// How long a leader waits for the reports of its scarce chain, in percent of Δ.
-const REPORT_WAIT: u32 = 10;
-const LARGE_REPORT_WAIT: u32 = 120;
+/// How much longer a leader waits for the reports of such a chain, in percent of Δ.
+const LARGE_REPORT_WAIT: u32 = 110;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Tactic {
@@ -119,7 +115,11 @@ impl WithholdBatches {
         let tip = match self.draw_tactic(member) {
             Tactic::Scarce | Tactic::Large => {
                 member.count_action("scarce-chain");
-                self.send_chain(member, member.draw_honest(member.view.0, 1), CHAIN_LENGTH)
+                self.send_chain(
+                    member,
+                    member.draw_honest(member.view.0, 1),
+                    member.get_count(Parameter::ChainLength),
+                )
             }
             Tactic::Missing => {
                 let digest = member.draw_digest();
@@ -130,16 +130,11 @@ impl WithholdBatches {
             }
             _ => return member.broadcast(Message::Propose { rank, proposal }),
         };
-        let cut = &mut Arc::make_mut(&mut proposal).cut;
-        cut.retain(|other| other.lane != tip.lane);
-        cut.insert(cut.partition_point(|other| other.lane < tip.lane), tip);
-        let is_large = self.is_large(member);
-        let time = member.now.monotonic
-            + member.get_delay(if is_large {
-                LARGE_REPORT_WAIT
-            } else {
-                REPORT_WAIT
-            });
+        insert_tip(&mut proposal, tip);
+        let mut time = member.now.monotonic + member.get_duration(Parameter::ReportWait);
+        if self.is_large(member) {
+            time += member.get_delay(LARGE_REPORT_WAIT);
+        }
         member.send_at(
             time,
             member.coalition.everyone,
@@ -151,7 +146,7 @@ impl WithholdBatches {
 /// Each member that gets this report repeats it.
 fn report_falsely(member: &mut Member, tip: BatchId) {
     member.count_action("false-report");
-    member.broadcast(Message::Report([tip].into()));
+    member.broadcast(create_report([tip]));
 }
 
 /// Half of the shards come from each of two batches, so a validator decodes either or neither.
@@ -198,7 +193,7 @@ fn send_fragment(member: &mut Member, fragment: Fragment) {
     }
 }
 
-impl Strategy for WithholdBatches {
+impl Attack for WithholdBatches {
     fn takes_submissions(&self) -> bool {
         false
     }
@@ -209,7 +204,7 @@ impl Strategy for WithholdBatches {
         from: ValidatorIndex,
         message: &Message,
     ) -> bool {
-        if let Message::Report(ids) = message
+        if let Some(ids) = read_report(message)
             && member.is_colluder(from)
         {
             if ids.iter().all(|id| id.lane == from) {
@@ -232,14 +227,11 @@ impl Strategy for WithholdBatches {
     }
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
-        if let Event::EnteredView { view, .. } = event {
-            let members: Vec<_> = member.coalition.members.iter().collect();
-            if member.draw_shared("lane", view.0, &members) == member.index {
-                self.deadline = member
-                    .get_next_pace_time()
-                    .1
-                    .saturating_sub(member.get_delay(CHAIN_LEAD));
-            }
+        if let Event::EnteredView { view, .. } = *event
+            && member.draw_lane_owner(view) == member.index
+        {
+            let (_, pace_time) = member.get_next_pace_time();
+            self.deadline = pace_time.saturating_sub(member.get_duration(Parameter::ChainLead));
         }
     }
 
@@ -259,7 +251,7 @@ impl Strategy for WithholdBatches {
         match self.draw_tactic(member) {
             Tactic::Partial => {
                 member.count_action("partial-chain");
-                self.send_chain(member, quorum, CHAIN_LENGTH);
+                self.send_chain(member, quorum, member.get_count(Parameter::ChainLength));
             }
             Tactic::Fork => {
                 member.count_action("forked-lane");

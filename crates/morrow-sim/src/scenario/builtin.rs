@@ -68,6 +68,18 @@ pub fn list_scenarios() -> Vec<BuiltinScenario> {
         .collect()
 }
 
+/// Returns the named scenarios that are expected to keep every promise.
+pub fn list_sweep_scenarios() -> Vec<BuiltinScenario> {
+    let mut scenarios = list_scenarios();
+    scenarios.retain(|entry| {
+        !entry
+            .name
+            .parse()
+            .is_ok_and(|behavior| Behavior::KNOWN_FAILURES.contains(&behavior))
+    });
+    scenarios
+}
+
 impl Scenario {
     /// Builds the scenario that `name` denotes for this seed and size.
     pub fn generate(
@@ -192,7 +204,10 @@ fn assign_chaos_roles(builder: &mut ScheduleBuilder) -> Vec<u16> {
     let fault_count = builder.get_fault_count();
     let count = [fault_count, builder.random.usize(..=fault_count)][builder.random.usize(..2)];
     let roles = draw_subset(&mut builder.random, &[0, 0, 0, 1, 2, 3, 3], 2);
-    let behaviors = list_behaviors();
+    let behaviors: Vec<_> = Behavior::ALL
+        .iter()
+        .filter(|behavior| behavior.is_drawable())
+        .collect();
     let mut victims = Vec::new();
     for validator in builder.draw_honest(count) {
         match roles[builder.random.usize(..2)] {
@@ -204,7 +219,7 @@ fn assign_chaos_roles(builder: &mut ScheduleBuilder) -> Vec<u16> {
     }
     if !builder.scenario.byzantine.is_empty() {
         let behavior = builder.random.choice(behaviors);
-        builder.scenario.behavior = behavior.map(|(name, _)| name.to_owned());
+        builder.scenario.behavior = behavior.map(Behavior::to_string);
     }
     victims
 }

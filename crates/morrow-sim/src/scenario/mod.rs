@@ -5,11 +5,12 @@ mod fault;
 mod schedule;
 mod validate;
 
+use morrow_adversary::Strategy;
 use morrow_core::Timing;
 use morrow_types::{Parameters, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
-pub use builtin::{BuiltinScenario, list_scenarios};
+pub use builtin::{BuiltinScenario, list_scenarios, list_sweep_scenarios};
 pub use fault::{Fault, FaultKind, LinkFault};
 pub use validate::ScenarioError;
 
@@ -84,6 +85,9 @@ pub struct Scenario {
     /// What the `byzantine` validators do.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub behavior: Option<String>,
+    /// What they do, in place of a named `behavior`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub strategy: Option<Strategy>,
     /// The validators that the adversary runs.
     pub byzantine: Vec<u16>,
     /// The validators whose key is used by two processes.
@@ -200,6 +204,7 @@ impl Default for Scenario {
             sharing: None,
             weaken: None,
             behavior: None,
+            strategy: None,
             byzantine: Vec::new(),
             twins: Vec::new(),
             crashed: Vec::new(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use morrow_adversary::{Strategy, StrategyError};
 use morrow_types::{GenesisError, MAX_MEMO_BYTES, MAX_VALIDATORS, MIN_VALIDATORS};
 
 use super::{Fault, FaultKind, Scenario};
@@ -38,6 +39,12 @@ pub enum ScenarioError {
     RepeatedValidator(u16),
     #[error("behavior and byzantine must be set together")]
     IncompleteAdversary,
+    #[error("strategy requires byzantine to be set, and behavior to be unset")]
+    MisplacedStrategy,
+    #[error("byzantine is empty, expected the validators whose strategies are searched")]
+    NoAdversary,
+    #[error(transparent)]
+    Strategy(#[from] StrategyError),
     #[error("faults[{index}]: {cause}")]
     InvalidFault {
         index: usize,
@@ -95,7 +102,11 @@ impl Scenario {
             faulty.len() as u64,
             count_range,
         )?;
-        if self.behavior.is_none() != self.byzantine.is_empty() {
+        if self.strategy.is_some() && (self.behavior.is_some() || self.byzantine.is_empty()) {
+            return Err(ScenarioError::MisplacedStrategy);
+        }
+        self.strategy.iter().try_for_each(Strategy::validate)?;
+        if self.strategy.is_none() && self.behavior.is_none() != self.byzantine.is_empty() {
             return Err(ScenarioError::IncompleteAdversary);
         }
         let behaviors = crate::adversary::list_behaviors();

@@ -1,13 +1,15 @@
 //! `morrow attack`.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use morrow_adversary::{Behavior, Coalition, MemberSetup, create_adversary};
+use morrow_adversary::{Behavior, Coalition, MemberSetup, Strategy, create_adversary};
 use morrow_core::Timing;
+use morrow_crypto::SigningKey;
 use morrow_node::Setup;
-use morrow_types::ValidatorIndex;
+use morrow_types::{ValidatorIndex, read_text_file};
 
 use crate::network::process::NodeArguments;
 use crate::output::UsageError;
@@ -17,12 +19,36 @@ use crate::output::UsageError;
 pub struct Arguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// What the colluders do
-    #[arg(long, value_name = "NAME", value_parser = create_behavior_parser())]
-    behavior: Behavior,
+    #[command(flatten)]
+    source: StrategySource,
     /// The indexes of all hostile validators, including this one
     #[arg(long, value_name = "I,J,...", value_delimiter = ',', required = true)]
     colluders: Vec<u16>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct StrategySource {
+    /// What the colluders do
+    #[arg(long, value_name = "NAME", value_parser = create_behavior_parser())]
+    behavior: Option<Behavior>,
+    /// A TOML file with a `strategy` table, such as the output of `sim search`
+    #[arg(long, value_name = "FILE")]
+    strategy: Option<PathBuf>,
+}
+
+impl StrategySource {
+    fn load_strategy(&self) -> Result<Strategy> {
+        let Some(path) = &self.strategy else {
+            return Ok(self
+                .behavior
+                .expect("clap requires one of the group")
+                .into());
+        };
+        Strategy::from_toml(&read_text_file(path)?).map_err(|error| {
+            UsageError(format!("strategy file {}: {error}", path.display())).into()
+        })
+    }
 }
 
 pub fn create_behavior_parser() -> impl TypedValueParser<Value = Behavior> {
@@ -34,6 +60,7 @@ pub fn create_behavior_parser() -> impl TypedValueParser<Value = Behavior> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let strategy = arguments.source.load_strategy()?;
     let setup = arguments.node.load_setup()?;
     let colluders: Vec<_> = arguments
         .colluders
@@ -41,18 +68,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .map(ValidatorIndex)
         .collect();
     check_colluders(&setup, &colluders)?;
+    tracing::warn!(?strategy, "this validator is hostile");
     let member = MemberSetup {
         config: setup.create_core_config(false),
-        coalition: Arc::new(Coalition::new(
-            &setup.network,
-            arguments.behavior,
-            &colluders,
-        )),
+        coalition: Arc::new(Coalition::new(&setup.network, strategy, &colluders)),
         forger: setup.signer.clone(),
         verifier: setup.verifier.clone(),
         timing: Timing::default(),
+        sign_message: SigningKey::sign,
     };
-    tracing::warn!(behavior = %arguments.behavior, "this validator is hostile");
     (arguments.node).run_machine(&setup, |restored, now| {
         create_adversary(member, restored, now)
     })

@@ -2,6 +2,8 @@
 
 mod api;
 mod api_limits;
+#[cfg(feature = "simulation")]
+mod attacks;
 mod bad_input;
 mod client_connections;
 mod client_support;

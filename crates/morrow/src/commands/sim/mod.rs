@@ -4,6 +4,7 @@ mod list;
 mod replay;
 mod report;
 mod run;
+mod search;
 mod selection;
 mod shrink;
 mod summary;
@@ -21,6 +22,7 @@ enum Command {
     List(list::Arguments),
     Run(run::Arguments),
     Sweep(sweep::Arguments),
+    Search(search::Arguments),
     Replay(replay::Arguments),
     Shrink(shrink::Arguments),
     Report(report::Arguments),
@@ -31,6 +33,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::List(arguments) => list::run(&arguments),
         Command::Run(arguments) => run::run(&arguments),
         Command::Sweep(arguments) => sweep::run(&arguments),
+        Command::Search(arguments) => search::run(&arguments),
         Command::Replay(arguments) => replay::run(&arguments),
         Command::Shrink(arguments) => shrink::run(&arguments),
         Command::Report(arguments) => report::run(&arguments),

@@ -5,7 +5,8 @@ use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use morrow_sim::{
-    Report, Scenario, SweepControl, SweepSummary, Violation, get_current_scenario, list_scenarios,
+    Report, Scenario, SweepControl, SweepSummary, Violation, get_current_scenario,
+    list_sweep_scenarios,
 };
 use serde::Serialize;
 
@@ -169,7 +170,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
 
 fn load_sources(arguments: &[String]) -> anyhow::Result<Vec<Source>> {
     if arguments.is_empty() {
-        return list_scenarios()
+        return list_sweep_scenarios()
             .iter()
             .map(|scenario| Source::load(scenario.name))
             .collect();
@@ -221,6 +222,6 @@ fn print_summary(output: &SweepOutput) -> anyhow::Result<()> {
 }
 
 /// A closed standard error must not end the sweep.
-fn print_progress(text: &str) {
+pub fn print_progress(text: &str) {
     let _ = writeln!(io::stderr(), "{text}");
 }

@@ -1,0 +1,197 @@
+//! The numbers that the behaviors read: timings, sizes and targets.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use strum::{Display, VariantArray};
+
+use crate::Behavior;
+
+const MAX_MEMO: u32 = morrow_types::MAX_MEMO_BYTES as u32;
+
+/// A number that a [`Strategy`](crate::Strategy) can set. Durations are in percent of Δ.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Display,
+    VariantArray,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Parameter {
+    /// The number of honest validators that an attack on finalizations sends nothing to.
+    MutedCount,
+    /// How much older than overdue a batch must be for a stale cut to order it.
+    ExtraCutAge,
+    /// How long before the view timeout a late proposal leaves.
+    LateProposalMargin,
+    /// How long before the pace time an early proposal leaves.
+    EarlyProposalLead,
+    /// What each message delay leaves for signature checks and jitter.
+    StepMargin,
+    /// How long past the pace time a proposal leaves that must not count as late.
+    UnnoticedDelay,
+    /// The number of consecutive hostile leaders from which they stall.
+    StallLeaderCount,
+    /// The limit of the random time between a proposal and the view timeout that it aims at.
+    BoundaryProposalLead,
+    /// The longest time from a proposal to the release of its notarization.
+    UnfinalizedDelay,
+    /// The limit of the random time from an honest leader's view to a withheld finalization.
+    LateFinalizationDelay,
+    /// When a notarization arrives, in percent of the view timeout.
+    NotarizationTimePercent,
+    /// When a finalization arrives, in percent of its deadline.
+    FinalizationTimePercent,
+    /// When a stale candidate arrives, in percent of the rank's close timeout.
+    CandidateTimePercent,
+    /// From an honest committee member's proposal to the finalization that ends the guard.
+    GuardReleaseDelay,
+    /// The number of batches in a withheld chain.
+    ChainLength,
+    /// How long before the pace time a withheld chain is sent.
+    ChainLead,
+    /// How long a leader waits for the false reports of the tips that it proposes.
+    ReportWait,
+    /// The number of honest validators that each get their own forks of a lane.
+    ForkHolderCount,
+    /// The number of forks of a lane that each of those gets.
+    ForkCount,
+    /// The time between a lane's rounds of forks.
+    ForkPeriod,
+    /// The size of each hostile lane's scarce batch, in KiB.
+    ScarceBatchKib,
+    /// The share of the honest validators that hold a scarce batch. At least one does.
+    ScarceHolderPercent,
+    /// The number of views between a lane's scarce batches.
+    ScarceViewPeriod,
+    /// The time between a lane's forged shards.
+    ShardPeriod,
+    /// The number of honest validators that get those shards.
+    ShardTargetCount,
+    /// The traffic rank of the first of them. Rank 0 has the busiest lane.
+    ShardTargetRank,
+    /// The coalition's submitted transfers that have no receipt yet, in KiB.
+    SaturationWindowKib,
+    /// The memo length of those transfers. Long memos use bandwidth, and short ones CPU time.
+    SaturationMemoBytes,
+    /// The share of the honest validators that get the messages that frame a leader.
+    FramingTargetPercent,
+    /// How long before the pace time the batch that frames a leader is sent.
+    FramingLead,
+}
+
+struct Definition {
+    default: u32,
+    range: RangeInclusive<u32>,
+    readers: &'static [Behavior],
+}
+
+impl Parameter {
+    /// Every parameter.
+    pub const ALL: &[Self] = Self::VARIANTS;
+
+    /// Returns the value that the named behaviors use.
+    pub fn get_default(self) -> u32 {
+        self.get_definition().default
+    }
+
+    /// Returns the values that a strategy may set.
+    pub fn get_range(self) -> RangeInclusive<u32> {
+        self.get_definition().range
+    }
+
+    /// Returns whether the parameter can change what `behavior` does.
+    pub fn is_read_by(self, behavior: Behavior) -> bool {
+        behavior == Behavior::Mixed || self.get_definition().readers.contains(&behavior)
+    }
+
+    fn get_definition(self) -> Definition {
+        use Behavior::*;
+        const SPLIT_VOTE: &[Behavior] = &[SplitVote, SplitVoteGuard, SplitVoteUnfinalized];
+        const CHAINS: &[Behavior] = &[
+            WithholdBatches,
+            WithholdPartial,
+            WithholdScarce,
+            WithholdLarge,
+        ];
+        const SCARCE_TIPS: &[Behavior] = &[
+            WithholdBatches,
+            WithholdScarce,
+            WithholdLarge,
+            ScarceAllLanes,
+        ];
+        const LATE_CERTIFICATES: &[Behavior] = &[WithholdFinalization, DeadlineCut];
+        const STALE_CUTS: &[Behavior] = &[
+            Censor,
+            CensorStale,
+            CensorLate,
+            CensorEarly,
+            CensorStall,
+            CensorDeadline,
+            CensorIntermittent,
+            DeadlineCut,
+        ];
+        const MUTING: &[Behavior] = &[
+            SplitVote,
+            SplitVoteGuard,
+            SplitVoteSilent,
+            SplitVoteUnfinalized,
+            CensorDeadline,
+            CensorIntermittent,
+            StaleCandidate,
+            WithholdFinalization,
+            DeadlineCut,
+        ];
+        let (default, range, readers): (_, _, &[Behavior]) = match self {
+            Self::MutedCount => (1, 0..=100, MUTING),
+            Self::ExtraCutAge => (0, 0..=500, STALE_CUTS),
+            Self::LateProposalMargin => (60, 0..=300, &[Censor, CensorLate]),
+            Self::EarlyProposalLead => (300, 0..=1_000, &[Censor, CensorEarly]),
+            Self::StepMargin => (8, 0..=100, &[CensorDeadline, CensorIntermittent]),
+            Self::UnnoticedDelay => (80, 0..=300, &[CensorIntermittent]),
+            Self::StallLeaderCount => (3, 1..=5, &[CensorIntermittent]),
+            Self::BoundaryProposalLead => (40, 1..=300, &[SplitVote, SplitVoteGuard]),
+            Self::UnfinalizedDelay => (280, 0..=600, SPLIT_VOTE),
+            Self::LateFinalizationDelay => (400, 1..=1_000, SPLIT_VOTE),
+            Self::NotarizationTimePercent => (97, 0..=150, LATE_CERTIFICATES),
+            Self::FinalizationTimePercent => (97, 0..=300, &[DeadlineCut]),
+            Self::CandidateTimePercent => (100, 0..=150, &[StaleCandidate]),
+            Self::GuardReleaseDelay => (25, 0..=200, &[WithholdFinalization]),
+            // Just below what a validator accepts of a lane before a quorum reports it.
+            Self::ChainLength => (60, 1..=64, CHAINS),
+            Self::ChainLead => (
+                70,
+                0..=1_000,
+                &[WithholdBatches, WithholdPartial, WithholdLeader],
+            ),
+            Self::ReportWait => (10, 0..=300, SCARCE_TIPS),
+            Self::ForkHolderCount => (16, 1..=32, &[ForkReports]),
+            Self::ForkCount => (64, 1..=64, &[ForkReports]),
+            Self::ForkPeriod => (30_000, 3_000..=60_000, &[ForkReports]),
+            Self::ScarceBatchKib => (400, 0..=512, &[ScarceAllLanes]),
+            Self::ScarceHolderPercent => (0, 0..=100, &[ScarceAllLanes]),
+            Self::ScarceViewPeriod => (64, 1..=256, &[ScarceAllLanes]),
+            Self::ShardPeriod => (140, 50..=1_000, &[EchoAmplification]),
+            Self::ShardTargetCount => (1, 1..=16, &[EchoAmplification]),
+            Self::ShardTargetRank => (0, 0..=200, &[EchoAmplification]),
+            // More than a link of 1 Gbit/s carries in the second that a receipt takes.
+            Self::SaturationWindowKib => (128 << 10, 1..=256 << 10, &[SaturateLanes]),
+            Self::SaturationMemoBytes => (MAX_MEMO, 0..=MAX_MEMO, &[SaturateLanes]),
+            Self::FramingLead => (820, 0..=1_000, &[FrameLeaders]),
+            Self::FramingTargetPercent => (100, 0..=100, &[FrameLeaders]),
+        };
+        Definition {
+            default,
+            range,
+            readers,
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Builds and reads reports. No other module depends on their layout.
+
+use morrow_crypto::Digest;
+use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet};
+
+use crate::member::Member;
+
+/// With one more entry per validator, a report still fits in a control message.
+const MAX_REPORTED_IDS: usize = 1_024;
+
+pub(crate) fn create_report(ids: impl IntoIterator<Item = BatchId>) -> Message {
+    Message::Report(ids.into_iter().collect())
+}
+
+/// Returns the batches that `message` reports, or `None` if it is not a report.
+pub(crate) fn read_report(message: &Message) -> Option<&[BatchId]> {
+    match message {
+        Message::Report(ids) => Some(ids),
+        _ => None,
+    }
+}
+
+/// Has every member report `ids` to `recipients`, whether or not it holds those batches.
+///
+/// Separate processes share only the peer protocol, so the request to the colluders is a report too.
+/// Its leading entries have index 0, which no batch has, and their lanes are the recipients.
+pub(crate) fn report_jointly(member: &mut Member, ids: &[BatchId], recipients: ValidatorSet) {
+    for ids in ids
+        .chunks(MAX_REPORTED_IDS)
+        .filter(|_| !recipients.is_empty())
+    {
+        let header = recipients.iter().map(|lane| BatchId {
+            lane,
+            index: 0,
+            digest: Digest::ZERO,
+        });
+        let request = create_report(header.chain(ids.iter().copied()));
+        member.send(member.coalition.members, request);
+        member.send(recipients, create_report(ids.iter().copied()));
+    }
+}
+
+/// Returns whether `message` is a colluder's request from [`report_jointly`], and if so obeys it.
+pub(crate) fn relay_report(member: &mut Member, from: ValidatorIndex, message: &Message) -> bool {
+    let Some(entries) = read_report(message).filter(|_| member.is_colluder(from)) else {
+        return false;
+    };
+    let (header, ids) = entries.split_at(
+        entries
+            .iter()
+            .take_while(|id| id.index == 0 && id.digest == Digest::ZERO)
+            .count(),
+    );
+    let lanes = header.iter().map(|id| id.lane);
+    let recipients: ValidatorSet = lanes
+        .filter(|lane| member.network.contains(*lane))
+        .collect();
+    if !recipients.is_empty() {
+        member.send(recipients, create_report(ids.iter().copied()));
+    }
+    !recipients.is_empty()
+}
