@@ -5,6 +5,7 @@
 //! runs the same code. Without the default feature `transport`, only those are built.
 
 mod chain;
+mod expiry;
 mod outcome;
 mod receipt_file;
 mod receipt_verifier;
@@ -20,6 +21,6 @@ pub use receipt_verifier::ReceiptVerifier;
 pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
-    Client, ClientConfig, ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot,
-    get_unix_ms,
+    AttemptRecord, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower, Lookup,
+    Snapshot, get_first_status, get_unix_ms,
 };

@@ -6,6 +6,7 @@ use morrow_api::{Answer, BusyReason, Inclusion};
 use morrow_types::{CertifiedHeader, Receipt, ValidatorIndex};
 
 use super::Submitter;
+use crate::expiry::ExpiryRule;
 use crate::{Outcome, UnknownCause};
 
 /// In units of Δ.
@@ -120,11 +121,9 @@ impl<C> Submitter<C> {
         };
         pending.expired_by.insert(from);
         let claim_count = pending.expired_by.len();
-        let missing_count = self
-            .network
-            .get_honest_threshold()
-            .saturating_sub(claim_count);
-        if missing_count == 0 || self.config.trusted == Some(from) {
+        let rule = ExpiryRule::new(&self.network, self.config.trusted);
+        let missing_count = rule.count_missing_claims(&pending.expired_by);
+        if missing_count == 0 {
             return self.finish(tag, Outcome::Expired);
         }
         if claim_count == self.config.validators.len() {

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use morrow_api::HEARTBEAT_INTERVAL;
+use morrow_crypto::hash_parts;
 use morrow_types::{Network, TransferRef, ValidatorIndex};
 
 /// Which validators to use, whom to trust and how long to wait.
 #[derive(Clone, Debug)]
 pub struct SubmitterConfig {
-    /// The validators that the driver can reach, each once.
+    /// The validators that the driver can reach, each once, in the order of failover.
     pub validators: Vec<ValidatorIndex>,
     /// A validator whose `expired` is believed alone. If it lies, the bank may pay twice.
     pub trusted: Option<ValidatorIndex>,
@@ -38,5 +39,13 @@ impl SubmitterConfig {
             silence_timeout: 3 * HEARTBEAT_INTERVAL + 2 * delay_bound,
             is_validly_signed: |transfer, network| transfer.verify(network).is_ok(),
         }
+    }
+
+    /// Gives `validators` the order that `seed` determines. Each client needs its own secret seed,
+    /// or hostile validators could be adjacent in the order, and first for every client.
+    pub fn shuffle_validators(&mut self, seed: u64) {
+        let compute_rank =
+            |index: &ValidatorIndex| hash_parts(&[&seed.to_le_bytes(), &index.0.to_le_bytes()]).0;
+        self.validators.sort_by_cached_key(compute_rank);
     }
 }

@@ -258,6 +258,11 @@ impl<C> Submitter<C> {
         self.pending.len()
     }
 
+    /// Returns the tag that the next submission will have.
+    pub fn get_next_tag(&self) -> u64 {
+        self.next_tag
+    }
+
     /// Returns the counters.
     pub fn get_statistics(&self) -> Statistics {
         self.statistics

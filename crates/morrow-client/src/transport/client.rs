@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::driver::{Command, Completion, Driver};
 use super::lookup::LookupClient;
-use super::{ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot};
+use super::{AttemptRecord, ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot};
 use crate::{Outcome, SubmitterConfig, UnknownCause};
 
 /// The settings of a [`Client`].
@@ -43,7 +43,7 @@ impl Default for ClientConfig {
 pub(super) struct Shared {
     pub network: Network,
     pub verifier: Arc<dyn CertificateVerifier>,
-    /// The preferred validator is first.
+    /// The preferred validator, then the others in random order.
     pub connectors: Vec<(ValidatorIndex, Connector)>,
     pub submitter_config: SubmitterConfig,
     capacity: Arc<Semaphore>,
@@ -75,16 +75,21 @@ impl Client {
             connectors.insert(node.index, Connector::new(&node.url, node.tls.as_ref())?);
         }
         let preferred = config.preferred.unwrap_or(nodes.nodes[0].index);
-        let mut connectors: Vec<_> = connectors.into_iter().collect();
-        let position = connectors.iter().position(|(index, _)| *index == preferred);
-        connectors.rotate_left(position.ok_or(ClientError::UnknownValidator(preferred))?);
+        if !connectors.contains_key(&preferred) {
+            return Err(ClientError::UnknownValidator(preferred));
+        }
         let defaults = SubmitterConfig::new(&network);
-        let submitter_config = SubmitterConfig {
-            validators: connectors.iter().map(|(index, _)| *index).collect(),
+        let mut submitter_config = SubmitterConfig {
+            validators: connectors.keys().copied().collect(),
             trusted: config.is_preferred_trusted.then_some(preferred),
             timeout: config.timeout.unwrap_or(defaults.timeout),
             ..defaults
         };
+        submitter_config.shuffle_validators(rand::random());
+        let order = std::iter::once(&preferred).chain(&submitter_config.validators);
+        let connectors = order
+            .filter_map(|index| connectors.remove_entry(index))
+            .collect();
         let shared = Shared {
             network,
             verifier,
@@ -127,9 +132,23 @@ impl Client {
         preferred: Option<ValidatorIndex>,
         callback: impl FnOnce(Outcome) + Send + 'static,
     ) {
+        let callback = |outcome, _| callback(outcome);
+        self.start_traced_submission(transfer, preferred, false, callback)
+            .await;
+    }
+
+    /// Like [`Self::start_submission`]. If `is_traced`, `callback` also gets every attempt.
+    pub async fn start_traced_submission(
+        &self,
+        transfer: Transfer,
+        preferred: Option<ValidatorIndex>,
+        is_traced: bool,
+        callback: impl FnOnce(Outcome, Vec<AttemptRecord>) + Send + 'static,
+    ) {
         let permit = self.shared.capacity.clone().acquire_owned().await;
         let completion = Completion {
             callback: Box::new(callback),
+            is_traced,
             _permit: permit.expect("the semaphore is never closed"),
         };
         let preferred = preferred.unwrap_or(self.shared.connectors[0].0);

@@ -1,15 +1,20 @@
 //! Opens gRPC channels to one validator.
 
 use std::net::IpAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, proto};
 use morrow_types::read_text_file;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
-use super::{ClientError, await_response, describe_error};
+use super::hedge::run_hedged;
+use super::resolver::Resolver;
+use super::{CALL_TIMEOUT, ClientError, await_response, describe_error};
 
 /// For TCP, and again for the TLS handshake. tonic keeps a socket until these end, even after the
 /// call and its channel were dropped.
@@ -20,12 +25,15 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_FRAME_BYTES: u32 = 128 * 1024;
 /// Above the bandwidth-delay product of 1 Gbit/s and 80 ms. It also bounds unread data.
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
+/// Any access by other users, and more than reading by the group. Kubernetes mounts keys as 0440.
+const FORBIDDEN_KEY_MODE: u32 = 0o037;
 
 /// The address of one validator's API, with its credentials loaded.
 #[derive(Clone, Debug)]
 pub struct Connector {
     url: String,
     endpoint: Endpoint,
+    resolver: Resolver,
 }
 
 impl Connector {
@@ -38,7 +46,8 @@ impl Connector {
         };
         let endpoint = Endpoint::from_shared(url.trim().to_owned())
             .map_err(|error| refuse(&describe_error(&error)))?
-            .connect_timeout(CONNECT_TIMEOUT)
+            // With a custom connector, this covers the name resolution too.
+            .connect_timeout(CALL_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_INTERVAL)
             .keep_alive_while_idle(true)
@@ -64,6 +73,7 @@ impl Connector {
         Ok(Self {
             url: url.to_owned(),
             endpoint,
+            resolver: Resolver::default(),
         })
     }
 
@@ -74,7 +84,13 @@ impl Connector {
 
     /// Returns a client with a connection of its own, which its first call opens.
     pub fn open_channel(&self) -> ValidatorClient<Channel> {
-        ValidatorClient::new(self.endpoint.connect_lazy())
+        let resolver = self.resolver.clone();
+        let resolve = move |name: Name| resolver.clone().resolve_host(name.as_str().to_owned());
+        let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(resolve));
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        ValidatorClient::new(self.endpoint.connect_with_connector_lazy(tcp))
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
@@ -91,6 +107,27 @@ impl Connector {
     }
 }
 
+/// Returns the status of the first of `connectors` that answers, and logs the failures before it.
+/// The first one has a head start of 2 s. Panics if `connectors` is empty.
+pub async fn get_first_status(
+    connectors: &[Connector],
+) -> Result<proto::GetStatusResponse, ClientError> {
+    let request = |connector: Connector| async move { connector.get_status().await };
+    let calls = connectors.iter().cloned().map(request).collect();
+    let mut errors = Vec::new();
+    let result = run_hedged(calls, |_, error| errors.push(error)).await;
+    let result = result.ok_or_else(|| errors.pop().expect("connectors is not empty"));
+    for error in errors {
+        tracing::warn!("{error}");
+    }
+    let (index, status) = result?;
+    if index > 0 {
+        let (first_url, url) = (&connectors[0].url, &connectors[index].url);
+        tracing::warn!("{first_url} gave no status; this is the status of {url}");
+    }
+    Ok(status)
+}
+
 fn is_loopback(host: &str) -> bool {
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
@@ -102,6 +139,7 @@ fn load_tls_config(credentials: &ClientCredentials) -> Result<ClientTlsConfig, C
         read_pem_file(&credentials.certificate, "CERTIFICATE")?,
         read_pem_file(&credentials.private_key, "PRIVATE KEY")?,
     );
+    check_key_mode(&credentials.private_key)?;
     let config = ClientTlsConfig::new()
         .ca_certificate(Certificate::from_pem(authority))
         .identity(identity)
@@ -110,6 +148,20 @@ fn load_tls_config(credentials: &ClientCredentials) -> Result<ClientTlsConfig, C
         Some(name) => config.domain_name(name),
         None => config,
     })
+}
+
+fn check_key_mode(path: &Path) -> Result<(), ClientError> {
+    match path
+        .metadata()
+        .map(|metadata| metadata.permissions().mode())
+    {
+        Ok(mode) if mode & FORBIDDEN_KEY_MODE != 0 => Err(ClientError::ExposedPrivateKey {
+            path: path.to_owned(),
+            mode: mode & 0o777,
+        }),
+        // Reading the file reports any other failure.
+        _ => Ok(()),
+    }
 }
 
 /// tonic accepts an authority file without a certificate, and then blames every validator.

@@ -8,8 +8,9 @@ use morrow_types::{Transfer, ValidatorIndex, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::attempt_log::{AttemptLog, AttemptRecord};
 use super::get_unix_ms;
-use super::stream::{RequestSender, StreamEvent, SubmitStream};
+use super::stream::{IDLE_TIMEOUT, RequestSender, StreamEvent, SubmitStream};
 use crate::{Client, Input, Outcome, Output, Statistics, Submitter};
 
 /// Decoded responses that await the driver. When it is full, flow control stops the validators.
@@ -18,6 +19,8 @@ const MAX_QUEUED_EVENTS: usize = 64;
 const COMMAND_BATCH_SIZE: usize = 4096;
 /// An upper bound on the protobuf bytes around one transfer.
 const SUBMISSION_OVERHEAD_BYTES: usize = 24;
+/// A stream without a result is reopened after this many attempt timeouts.
+const PROGRESS_TIMEOUT_FACTOR: u32 = 8;
 
 /// The state of a client's submissions and streams.
 #[derive(Clone, Debug, Default)]
@@ -34,7 +37,8 @@ pub struct Snapshot {
 
 /// The receiver of one outcome, and the submission's share of the client's limit.
 pub struct Completion {
-    pub callback: Box<dyn FnOnce(Outcome) + Send>,
+    pub callback: Box<dyn FnOnce(Outcome, Vec<AttemptRecord>) + Send>,
+    pub is_traced: bool,
     pub _permit: OwnedSemaphorePermit,
 }
 
@@ -81,7 +85,8 @@ impl Outbox {
 }
 
 pub struct Driver {
-    submitter: Submitter<Completion>,
+    submitter: Submitter<(u64, Completion)>,
+    attempt_log: AttemptLog,
     started_at: Instant,
     outboxes: BTreeMap<ValidatorIndex, Outbox>,
     failures: BTreeMap<ValidatorIndex, String>,
@@ -93,11 +98,13 @@ impl Driver {
     pub fn spawn(client: &Client) -> mpsc::UnboundedSender<Command> {
         let shared = &client.shared;
         let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let progress_timeout = PROGRESS_TIMEOUT_FACTOR * shared.submitter_config.attempt_timeout;
         let outboxes = shared.connectors.iter().map(|(validator, connector)| {
             let stream = SubmitStream {
                 connector: connector.clone(),
                 validator: *validator,
                 network_id: shared.network.id,
+                progress_timeout: progress_timeout.max(IDLE_TIMEOUT),
                 events: event_sender.clone(),
             };
             let outbox = Outbox {
@@ -116,6 +123,7 @@ impl Driver {
                 config,
                 Duration::ZERO,
             ),
+            attempt_log: AttemptLog::default(),
             started_at: Instant::now(),
             outboxes: outboxes.collect(),
             failures: BTreeMap::new(),
@@ -163,8 +171,12 @@ impl Driver {
                 preferred,
                 completion,
             } => {
+                let tag = self.submitter.get_next_tag();
+                if completion.is_traced {
+                    self.attempt_log.start_trace(tag);
+                }
                 self.submitter
-                    .submit(now, unix_ms, transfer, preferred, completion);
+                    .submit(now, unix_ms, transfer, preferred, (tag, completion));
             }
             Command::GetSnapshot(reply) => {
                 // The caller may have stopped waiting.
@@ -184,6 +196,7 @@ impl Driver {
 
     fn handle_event(&mut self, event: StreamEvent) {
         let now = self.started_at.elapsed();
+        let instant = (self.started_at + now).into_std();
         match event {
             StreamEvent::Inputs(inputs) => {
                 for input in inputs {
@@ -193,6 +206,7 @@ impl Driver {
                             .entry(from)
                             .and_modify(|outbox| outbox.is_ready = is_ready);
                     }
+                    self.attempt_log.record_input(instant, &input);
                     self.submitter.handle(now, input);
                 }
             }
@@ -203,6 +217,7 @@ impl Driver {
             } => {
                 if !self.failures.contains_key(&validator) {
                     tracing::debug!(%validator, reason, "submit stream closed");
+                    self.attempt_log.record_disconnection(instant, validator);
                 }
                 self.failures.insert(validator, reason);
                 if let Some(outbox) = self.outboxes.get_mut(&validator) {
@@ -215,16 +230,21 @@ impl Driver {
 
     fn drain_outputs(&mut self) {
         let now = self.started_at.elapsed();
+        let instant = (self.started_at + now).into_std();
         let mut recipients = ValidatorSet::default();
         while let Some(output) = self.submitter.poll_output(now) {
             match output {
                 Output::Send { to, tag, transfer } => {
                     recipients.insert(to);
+                    self.attempt_log.record_send(instant, tag, to);
                     self.outboxes
                         .entry(to)
                         .and_modify(|outbox| outbox.push(tag, &transfer));
                 }
-                Output::Done { context, outcome } => (context.callback)(outcome),
+                Output::Done {
+                    context: (tag, completion),
+                    outcome,
+                } => (completion.callback)(outcome, self.attempt_log.finish_trace(tag)),
             }
         }
         for validator in recipients.iter() {

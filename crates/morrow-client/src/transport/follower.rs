@@ -1,5 +1,6 @@
 //! Follows the log, switching validator when one fails, stalls or lies.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use morrow_types::{BlockChunk, Height, Network};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, Streaming};
 
-use super::{ClientError, Connector, describe_error, get_unix_ms};
+use super::hedge::run_hedged;
+use super::lag_probe::LagProbe;
+use super::{ClientError, Connector, describe_error};
 use crate::{ChainVerifier, VerifiedBlock};
 
 /// The pause after every validator has failed in turn.
@@ -61,10 +64,46 @@ impl From<Status> for Failure {
     }
 }
 
+/// The failures since the latest block.
+#[derive(Default)]
+struct FailureHistory {
+    stall_count: usize,
+    error_count: usize,
+    /// The URLs that have failed since the latest stall or pause.
+    failed_in_round: BTreeSet<String>,
+    /// The URLs that have refused the block.
+    refused_by: BTreeSet<String>,
+    /// The URL and the reason of the latest failure other than a stall.
+    last_error: (String, String),
+    unavailable_since: Option<Instant>,
+}
+
+impl FailureHistory {
+    fn record_failure(&mut self, connectors: &[Connector], index: usize, failure: Failure) {
+        let url = connectors[index].get_url().to_owned();
+        if matches!(failure, Failure::Refused(_)) {
+            self.refused_by.insert(url.clone());
+        }
+        let (Failure::Unavailable(reason) | Failure::Refused(reason)) = failure else {
+            tracing::debug!(url, "block stream stalled");
+            (self.stall_count, self.unavailable_since) = (self.stall_count + 1, None);
+            self.failed_in_round.clear();
+            return;
+        };
+        self.error_count += 1;
+        self.failed_in_round.insert(url.clone());
+        if self.error_count <= connectors.len() {
+            tracing::warn!(url, reason, "block stream failed");
+        }
+        self.unavailable_since.get_or_insert_with(Instant::now);
+        self.last_error = (url, reason);
+    }
+}
+
 /// Yields each block once, in order and verified.
 pub struct Follower {
+    /// The validator in use, then the others in the order of their turns.
     connectors: Vec<Connector>,
-    position: usize,
     config: FollowConfig,
     chain: ChainVerifier,
     stream: Option<Streaming<proto::BlockChunk>>,
@@ -72,6 +111,10 @@ pub struct Follower {
     /// The time spent waiting on this stream that its blocks' timestamps do not account for. A
     /// timeout per block would let a validator fall behind without limit, a little at a time.
     lag: Duration,
+    /// The same with half of each timestamp advance. Old blocks must arrive at twice the live rate,
+    /// or the follower would never catch up.
+    catch_up_lag: Duration,
+    lag_probe: LagProbe,
     previous_timestamp_ms: Option<u64>,
 }
 
@@ -85,15 +128,17 @@ impl Follower {
     ) -> Self {
         assert!(!connectors.is_empty(), "a follower needs a validator");
         let parameters = network.parameters;
+        let stall_timeout = Duration::from_millis(
+            2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms,
+        );
         Self {
             connectors,
-            position: 0,
+            lag_probe: LagProbe::new(network, verifier.clone(), stall_timeout),
             config,
             chain: ChainVerifier::new(network, verifier, config.from_height.max(Height(1))),
             stream: None,
-            stall_timeout: Duration::from_millis(
-                2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms,
-            ),
+            stall_timeout,
+            catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
         }
@@ -111,75 +156,79 @@ impl Follower {
             return Ok(None);
         }
         let validator_count = self.connectors.len();
-        let (mut failure_count, mut stall_count, mut refusal_count) = (0, 0, 0);
-        let mut unavailable_since = None;
+        let mut failures = FailureHistory::default();
         loop {
-            let exponent = (stall_count / validator_count).min(MAX_STALL_EXPONENT);
-            let failure = match self
-                .receive_block(self.stall_timeout * (1 << exponent))
-                .await
-            {
-                Ok(block) => return Ok(Some(block)),
-                Err(failure) => failure,
-            };
-            let url = self.connectors[self.position].get_url().to_owned();
-            self.switch_validator();
-            refusal_count = if matches!(failure, Failure::Refused(_)) {
-                refusal_count + 1
+            if self.stream.is_none() {
+                self.stream = self.open_stream(&mut failures).await;
             } else {
-                0
+                let exponent = (failures.stall_count / validator_count).min(MAX_STALL_EXPONENT);
+                match self
+                    .receive_block(self.stall_timeout * (1 << exponent))
+                    .await
+                {
+                    Ok(block) => return Ok(Some(block)),
+                    Err(failure) => failures.record_failure(&self.connectors, 0, failure),
+                }
+                self.switch_validator();
+            }
+            let contains_all = |urls: &BTreeSet<String>| {
+                self.connectors.iter().all(|it| urls.contains(it.get_url()))
             };
-            let (Failure::Unavailable(reason) | Failure::Refused(reason)) = failure else {
-                tracing::debug!(url, %height, "block stream stalled");
-                (stall_count, unavailable_since) = (stall_count + 1, None);
-                continue;
-            };
-            failure_count += 1;
-            let unavailable_for = unavailable_since.get_or_insert_with(Instant::now).elapsed();
-            let has_tried_all = failure_count % validator_count == 0;
-            if refusal_count == validator_count
-                || (has_tried_all && unavailable_for >= self.config.unavailable_timeout)
-            {
+            let has_tried_all = contains_all(&failures.failed_in_round);
+            let has_timed_out = (failures.unavailable_since)
+                .is_some_and(|since| since.elapsed() >= self.config.unavailable_timeout);
+            if contains_all(&failures.refused_by) || (has_tried_all && has_timed_out) {
+                let (url, reason) = failures.last_error;
                 return Err(ClientError::BlockUnavailable {
                     height,
                     url,
                     reason,
                 });
             }
-            if failure_count <= validator_count {
-                tracing::warn!(url, %height, reason, "block stream failed");
-            }
             if has_tried_all {
+                failures.failed_in_round.clear();
                 sleep(RETRY_DELAY).await;
             }
         }
     }
 
     fn switch_validator(&mut self) {
-        self.position = (self.position + 1) % self.connectors.len();
-        (self.stream, self.lag) = (None, Duration::ZERO);
+        self.connectors.rotate_left(1);
+        (self.stream, self.lag, self.catch_up_lag) = (None, Duration::ZERO, Duration::ZERO);
         self.chain.discard_partial_block();
     }
 
-    async fn open_stream(&self) -> Result<Streaming<proto::BlockChunk>, Failure> {
+    /// Moves the first validator that offers a stream to the front. Those that it overtook keep
+    /// their turns, so that answering first cannot starve them.
+    async fn open_stream(
+        &mut self,
+        failures: &mut FailureHistory,
+    ) -> Option<Streaming<proto::BlockChunk>> {
         let request = proto::StreamBlocksRequest {
             from_height: self.chain.get_next_height().0,
             to_height: self.config.to_height.map(|height| height.0),
         };
-        let mut channel = self.connectors[self.position].open_channel();
-        let response = timeout(OPEN_TIMEOUT, channel.stream_blocks(request)).await;
-        let response = response
-            .map_err(|_| Failure::Unavailable(format!("no response within {OPEN_TIMEOUT:?}")))?;
-        Ok(response?.into_inner())
+        let open = |connector: Connector| async move {
+            let mut channel = connector.open_channel();
+            let response = timeout(OPEN_TIMEOUT, channel.stream_blocks(request)).await;
+            let response = response.map_err(|_| {
+                Failure::Unavailable(format!("no response within {OPEN_TIMEOUT:?}"))
+            })?;
+            Ok(response?.into_inner())
+        };
+        let calls = self.connectors.iter().cloned().map(open).collect();
+        let record = |index, failure| failures.record_failure(&self.connectors, index, failure);
+        let (index, stream) = run_hedged(calls, record).await?;
+        self.connectors[..=index].rotate_right(1);
+        Some(stream)
     }
 
     async fn receive_block(&mut self, stall_timeout: Duration) -> Result<VerifiedBlock, Failure> {
+        if self.lag_probe.poll_is_behind(self.chain.get_next_height()) {
+            return Err(Failure::Stalled);
+        }
         loop {
-            let Some(stream) = &mut self.stream else {
-                let stream = self.open_stream().await?;
-                self.stream = Some(stream);
-                continue;
-            };
+            let stream = self.stream.as_mut().ok_or(Failure::Stalled)?;
             let remaining = stall_timeout
                 .checked_sub(self.lag)
                 .ok_or(Failure::Stalled)?;
@@ -188,6 +237,7 @@ impl Follower {
                 .await
                 .map_err(|_| Failure::Stalled)??;
             self.lag += started_at.elapsed();
+            self.catch_up_lag += started_at.elapsed();
             let message = message
                 .ok_or_else(|| Failure::Unavailable("the validator ended the stream".to_owned()))?;
             let chunk = BlockChunk::try_from(message)
@@ -203,17 +253,18 @@ impl Follower {
         }
     }
 
-    /// Old blocks must arrive at twice the live rate, or the follower would never catch up.
     fn credit_block(&mut self, timestamp_ms: u64) {
         let previous_ms = self
             .previous_timestamp_ms
             .replace(timestamp_ms)
             .unwrap_or(0);
         let advance = Duration::from_millis(timestamp_ms.saturating_sub(previous_ms));
-        let is_old =
-            Duration::from_millis(get_unix_ms().saturating_sub(timestamp_ms)) > self.stall_timeout;
-        self.lag = self
-            .lag
-            .saturating_sub(if is_old { advance / 2 } else { advance });
+        self.lag = self.lag.saturating_sub(advance);
+        self.catch_up_lag = self.catch_up_lag.saturating_sub(advance / 2);
+        if self.catch_up_lag > self.stall_timeout {
+            self.catch_up_lag = Duration::ZERO;
+            self.lag_probe
+                .start_probe(&self.connectors[1..], self.chain.get_next_height());
+        }
     }
 }

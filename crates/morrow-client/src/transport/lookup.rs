@@ -1,18 +1,19 @@
 //! Looks up a receipt by sender and id, believing no single validator's denial.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{Answer, proto};
 use morrow_crypto::{Digest, PublicKey};
-use morrow_types::{Receipt, TransferId, ValidatorIndex};
+use morrow_types::{Receipt, TransferId, ValidatorIndex, ValidatorSet};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::client::Shared;
-use super::{ClientError, await_response, check_identity};
+use super::{ClientError, Connector, await_response, check_identity};
+use crate::expiry::ExpiryRule;
 use crate::{ReceiptVerifier, UnknownCause};
 
 /// The result of a lookup.
@@ -30,17 +31,19 @@ pub enum Lookup {
     Unknown(UnknownCause),
 }
 
+/// One validator, and the connection that its lookups share.
 struct Target {
     index: ValidatorIndex,
-    url: String,
-    channel: ValidatorClient<Channel>,
+    network_id: Digest,
+    connector: Connector,
+    /// The connection, and the number of connections before it.
+    channel: Mutex<(ValidatorClient<Channel>, u64)>,
 }
 
 pub struct LookupClient {
-    network_id: Digest,
-    targets: Vec<Target>,
+    targets: Vec<Arc<Target>>,
     verifier: Mutex<ReceiptVerifier>,
-    trusted: Option<ValidatorIndex>,
+    expiry_rule: ExpiryRule,
     honest_threshold: usize,
     /// The time without an answer after which more validators are asked.
     hedge_delay: Duration,
@@ -49,7 +52,7 @@ pub struct LookupClient {
 /// The answers so far, other than a valid receipt.
 #[derive(Default)]
 struct Tally {
-    expired_count: usize,
+    expired_by: ValidatorSet,
     not_yet_known_count: usize,
     cause: Option<UnknownCause>,
     error: Option<ClientError>,
@@ -57,19 +60,21 @@ struct Tally {
 
 impl LookupClient {
     pub fn new(shared: &Shared) -> Self {
-        let targets = shared.connectors.iter().map(|(index, connector)| Target {
-            index: *index,
-            url: connector.get_url().to_owned(),
-            channel: connector.open_channel(),
+        let targets = shared.connectors.iter().map(|(index, connector)| {
+            Arc::new(Target {
+                index: *index,
+                network_id: shared.network.id,
+                connector: connector.clone(),
+                channel: Mutex::new((connector.open_channel(), 0)),
+            })
         });
         Self {
-            network_id: shared.network.id,
             targets: targets.collect(),
             verifier: Mutex::new(ReceiptVerifier::new(
                 shared.network,
                 shared.verifier.clone(),
             )),
-            trusted: shared.submitter_config.trusted,
+            expiry_rule: ExpiryRule::new(&shared.network, shared.submitter_config.trusted),
             honest_threshold: shared.network.get_honest_threshold(),
             hedge_delay: 3 * Duration::from_millis(shared.network.parameters.delay_bound_ms),
         }
@@ -89,9 +94,15 @@ impl LookupClient {
                 .by_ref()
                 .take(concurrency.saturating_sub(calls.len()))
             {
-                let identity = (self.network_id, target.index);
-                let call = request_receipt(target.channel.clone(), request.clone(), identity);
-                calls.spawn(async move { (position, call.await) });
+                // The call outlives a lookup that another validator ends, or a dead connection
+                // would never reach its timeout and be replaced.
+                let call = tokio::spawn(target.clone().request_answer(request.clone()));
+                calls.spawn(async move {
+                    (
+                        position,
+                        call.await.unwrap_or_else(|error| Err(error.to_string())),
+                    )
+                });
             }
             let (position, answer) = match timeout(self.hedge_delay, calls.join_next()).await {
                 Ok(Some(Ok(result))) => result,
@@ -104,23 +115,22 @@ impl LookupClient {
             let target = &self.targets[position];
             match answer.and_then(|answer| self.check_answer(answer, sender, id)) {
                 Ok(Answer::Receipt(receipt)) => return Ok(Lookup::Found(receipt)),
-                Ok(Answer::Expired) if self.trusted == Some(target.index) => {
-                    return Ok(Lookup::Expired);
+                Ok(Answer::Expired) => {
+                    tally.expired_by.insert(target.index);
                 }
-                Ok(Answer::Expired) => tally.expired_count += 1,
                 Ok(Answer::Busy(reason)) => tally.cause = Some(UnknownCause::Busy(reason)),
                 Ok(Answer::Pruned) => tally.cause = Some(UnknownCause::Pruned),
                 Ok(_) => tally.not_yet_known_count += 1,
                 Err(reason) => {
                     tally.error = Some(ClientError::Request {
-                        url: target.url.clone(),
+                        url: target.connector.get_url().to_owned(),
                         reason,
                     })
                 }
             }
             concurrency = self.count_missing_denials(&tally);
             if concurrency == 0 {
-                let is_expired = tally.expired_count >= self.honest_threshold;
+                let is_expired = self.expiry_rule.count_missing_claims(&tally.expired_by) == 0;
                 return Ok(if is_expired {
                     Lookup::Expired
                 } else {
@@ -132,7 +142,8 @@ impl LookupClient {
 
     fn count_missing_denials(&self, tally: &Tally) -> usize {
         self.honest_threshold
-            .saturating_sub(tally.expired_count.max(tally.not_yet_known_count))
+            .saturating_sub(tally.not_yet_known_count)
+            .min(self.expiry_rule.count_missing_claims(&tally.expired_by))
     }
 
     fn check_answer(
@@ -169,9 +180,9 @@ impl Tally {
                 not_yet_known_count: 1..,
                 ..
             } => Ok(Lookup::NotYetKnown),
-            Self {
-                expired_count: 1.., ..
-            } => Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry)),
+            Self { expired_by, .. } if !expired_by.is_empty() => {
+                Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry))
+            }
             Self {
                 cause: None,
                 error: Some(error),
@@ -179,6 +190,30 @@ impl Tally {
             } => Err(error),
             Self { cause, .. } => Ok(Lookup::Unknown(cause.unwrap_or(UnknownCause::NoAnswer))),
         }
+    }
+}
+
+impl Target {
+    /// A failure replaces the connection, and the call is repeated once on the new one.
+    async fn request_answer(
+        self: Arc<Self>,
+        request: proto::GetReceiptRequest,
+    ) -> Result<Answer, String> {
+        let identity = (self.network_id, self.index);
+        let (channel, generation) = self.get_channel(0);
+        match request_receipt(channel, request.clone(), identity).await {
+            Ok(answer) => Ok(answer),
+            Err(_) => request_receipt(self.get_channel(generation + 1).0, request, identity).await,
+        }
+    }
+
+    /// Calls that fail together ask for the same `min_generation`, and share one new connection.
+    fn get_channel(&self, min_generation: u64) -> (ValidatorClient<Channel>, u64) {
+        let mut current = self.channel.lock().unwrap_or_else(PoisonError::into_inner);
+        if current.1 < min_generation {
+            *current = (self.connector.open_channel(), min_generation);
+        }
+        current.clone()
     }
 }
 

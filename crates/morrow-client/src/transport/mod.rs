@@ -1,18 +1,23 @@
 //! The asynchronous gRPC client.
 
+mod attempt_log;
 mod client;
 mod connector;
 mod driver;
 mod follower;
+mod hedge;
+mod lag_probe;
 mod lookup;
+mod resolver;
 mod stream;
 
 use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+pub use attempt_log::AttemptRecord;
 pub use client::{Client, ClientConfig};
-pub use connector::Connector;
+pub use connector::{Connector, get_first_status};
 pub use driver::Snapshot;
 pub use follower::{FollowConfig, Follower};
 pub use lookup::Lookup;
@@ -36,6 +41,8 @@ pub enum ClientError {
     Credentials(#[from] FileError),
     #[error("{} has no PEM section {label}", path.display())]
     MissingPemSection { path: PathBuf, label: &'static str },
+    #[error("{0} holds a private key but has mode {mode:o}; run `chmod 600 {0}`", path.display())]
+    ExposedPrivateKey { path: PathBuf, mode: u32 },
     #[error("request to {url} failed: {reason}")]
     Request { url: String, reason: String },
     #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]

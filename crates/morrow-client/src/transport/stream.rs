@@ -21,7 +21,7 @@ use crate::Input;
 /// Messages that await a validator's flow control. Further ones are dropped and time out.
 const MAX_QUEUED_REQUESTS: usize = 4096;
 /// A stream without any message for this long is reopened on a new connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
 
@@ -44,6 +44,9 @@ pub struct SubmitStream {
     pub connector: Connector,
     pub validator: ValidatorIndex,
     pub network_id: Digest,
+    /// How long a ready validator may hold submissions without any result. Heartbeats test only
+    /// the direction toward the client, and only the validator's API task.
+    pub progress_timeout: Duration,
     pub events: mpsc::Sender<StreamEvent>,
 }
 
@@ -103,12 +106,18 @@ impl SubmitStream {
         };
         let call = channel.submit_stream(requests);
         let mut responses = timeout(IDLE_TIMEOUT, call).await??.into_inner();
-        let mut is_identified = false;
+        let (mut is_identified, mut is_ready, mut progress_at) = (false, false, Instant::now());
         loop {
+            // A stalled network makes validators unready, and a new stream would not help.
+            if (is_identified && !is_ready) || unanswered_count.load(Ordering::SeqCst) == 0 {
+                progress_at = Instant::now();
+            } else if progress_at.elapsed() > self.progress_timeout {
+                return Err(format!("no result within {:?}", self.progress_timeout).into());
+            }
             let message = timeout(IDLE_TIMEOUT, responses.message()).await??;
             let inputs = match message.ok_or("the validator ended the stream")?.response {
                 Some(Response::Heartbeat(heartbeat)) => {
-                    is_identified = true;
+                    (is_identified, is_ready) = (true, heartbeat.is_ready);
                     vec![self.decode_heartbeat(&heartbeat)?]
                 }
                 _ if !is_identified => {
@@ -116,6 +125,7 @@ impl SubmitStream {
                 }
                 Some(Response::Receipts(receipts)) => {
                     count_results(receipts.entries.len())?;
+                    progress_at = Instant::now();
                     let (certified, inclusions) = decode_block_receipts(receipts)?;
                     vec![Input::Receipts {
                         from: self.validator,
@@ -125,6 +135,7 @@ impl SubmitStream {
                 }
                 Some(Response::Results(results)) => {
                     count_results(results.results.len())?;
+                    progress_at = Instant::now();
                     self.decode_results(results)?
                 }
                 // A kind of message from a newer version.

@@ -1,5 +1,7 @@
 //! URLs, and connections that carry nothing.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ fn write_credentials(directory: &Path) -> ClientCredentials {
     let (certificate, private_key) = (directory.join("client.pem"), directory.join("client.key"));
     std::fs::write(&certificate, identity.cert.pem()).unwrap();
     std::fs::write(&private_key, identity.signing_key.serialize_pem()).unwrap();
+    std::fs::set_permissions(&private_key, Permissions::from_mode(0o600)).unwrap();
     ClientCredentials {
         ca_certificate: certificate.clone(),
         certificate,
@@ -59,6 +62,26 @@ fn authority_file_needs_a_certificate() {
             .contains("client.key has no PEM section CERTIFICATE"),
         "{error}"
     );
+}
+
+#[test]
+fn private_key_that_other_users_can_access_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let credentials = write_credentials(directory.path());
+    let load_with_mode = |mode| {
+        std::fs::set_permissions(&credentials.private_key, Permissions::from_mode(mode)).unwrap();
+        Connector::new("https://localhost:7001", Some(&credentials))
+    };
+    for mode in [0o400, 0o440, 0o640] {
+        load_with_mode(mode).unwrap();
+    }
+    for mode in [0o644, 0o604, 0o660] {
+        let message = load_with_mode(mode).unwrap_err().to_string();
+        assert!(
+            message.contains(&format!("mode {mode:o}; run `chmod 600")),
+            "{message}"
+        );
+    }
 }
 
 /// A submit stream reconnects for ever, so a socket that outlives its call exhausts the descriptors.

@@ -199,7 +199,7 @@ async fn follower_switches_away_from_each_faulty_validator() {
         to_height: Some(Height(BLOCK_COUNT)),
         ..FollowConfig::new(Height(1))
     };
-    let mut follower = mock.create_client(ClientConfig::default()).follow(config);
+    let mut follower = mock.create_follower(config);
     let mut transfers = Vec::new();
     let follow = async {
         while let Some(block) = follower.next_block().await.unwrap() {
@@ -252,7 +252,7 @@ async fn follower_fails_once_every_validator_refuses() {
         unavailable_timeout: Duration::MAX,
         ..FollowConfig::new(Height(1))
     };
-    let mut follower = mock.create_client(ClientConfig::default()).follow(config);
+    let mut follower = mock.create_follower(config);
     let error = timeout(TEST_TIMEOUT, follower.next_block())
         .await
         .unwrap()

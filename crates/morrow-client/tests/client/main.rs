@@ -2,6 +2,7 @@
 
 mod answers;
 mod chain;
+mod connections;
 mod connector;
 mod failover;
 mod grpc;

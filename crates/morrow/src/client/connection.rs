@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList};
-use morrow_client::{Client, ClientConfig, Connector};
+use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, proto};
+use morrow_client::{Client, ClientConfig, Connector, get_first_status};
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
 use morrow_types::{Genesis, Network, ValidatorIndex};
@@ -81,6 +81,17 @@ impl NodeArguments {
                 .map_err(|error| UsageError(format!("{:#}", anyhow::Error::new(error))).into())
         };
         self.node.iter().map(connect).collect()
+    }
+
+    /// Returns the status of the first validator that answers. `--validator` asks that one alone,
+    /// because another's status would pass for its own.
+    #[expect(dead_code)]
+    pub async fn get_status(&self) -> Result<proto::GetStatusResponse> {
+        let mut connectors = self.get_connectors()?;
+        if self.validator.is_some() {
+            connectors.truncate(1);
+        }
+        Ok(get_first_status(&connectors).await?)
     }
 
     fn get_credentials(&self) -> Option<ClientCredentials> {

@@ -7,7 +7,7 @@ use morrow_api::proto::validator_server::{Validator, ValidatorServer};
 use morrow_api::{
     Answer, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Node, NodeList, encode_results, proto,
 };
-use morrow_client::{Client, ClientConfig, get_unix_ms};
+use morrow_client::{Client, ClientConfig, Connector, FollowConfig, Follower, get_unix_ms};
 use morrow_types::{
     BlockChunk, IdAge, Network, Parameters, Transfer, TransferId, TransferKey, ValidatorIndex,
 };
@@ -53,7 +53,7 @@ struct MockValidator {
 pub struct MockNetwork {
     pub network: Network,
     pub log: Arc<Mutex<TestLog>>,
-    nodes: NodeList,
+    pub nodes: NodeList,
 }
 
 impl MockNetwork {
@@ -90,6 +90,14 @@ impl MockNetwork {
             log,
             nodes: NodeList::new(nodes),
         }
+    }
+
+    /// Follows the log from the validators in index order.
+    pub fn create_follower(&self, config: FollowConfig) -> Follower {
+        let verifier = self.log.lock().unwrap().verifier.clone();
+        let connect = |node: &Node| Connector::new(&node.url, None).unwrap();
+        let connectors = self.nodes.nodes.iter().map(connect).collect();
+        Follower::new(self.network, verifier, connectors, config)
     }
 
     pub fn create_client(&self, config: ClientConfig) -> Client {

@@ -2,6 +2,7 @@
 
 pub mod mock;
 pub mod model;
+pub mod proxy;
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -1,0 +1,106 @@
+//! Connections that stay open and make no progress, and wrong clocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_client::{ClientConfig, FollowConfig, Follower, Lookup, Outcome, get_unix_ms};
+use morrow_types::Height;
+use tokio::time::{sleep, timeout};
+
+use crate::support::mock::Behavior::{self, *};
+use crate::support::mock::MockNetwork;
+use crate::support::proxy::Proxy;
+use crate::support::{create_fields, sign_transfer};
+
+const HOUR_MS: u64 = 3_600_000;
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The client knows only validator 0, and reaches it through a proxy.
+async fn start_behind_proxy(behavior: Behavior) -> (MockNetwork, Arc<Proxy>) {
+    let mut mock = MockNetwork::start(&[behavior; 4]).await;
+    mock.nodes.nodes.truncate(1);
+    let proxy = Proxy::insert_before(&mut mock.nodes.nodes[0]).await;
+    (mock, proxy)
+}
+
+async fn read_height(follower: &mut Follower) -> u64 {
+    let block = timeout(TEST_TIMEOUT, follower.next_block()).await.unwrap();
+    block.unwrap().unwrap().get_header().height.0
+}
+
+#[tokio::test]
+async fn submit_stream_replaces_a_forgotten_connection() {
+    let (mock, proxy) = start_behind_proxy(Honest).await;
+    let client = mock.create_client(ClientConfig::default());
+    for number in 0..2 {
+        let outcome = client
+            .submit(sign_transfer(&mock.network, get_unix_ms(), number))
+            .await;
+        assert!(matches!(outcome, Outcome::Acknowledged(_)), "{outcome:?}");
+        proxy.forget_connections();
+    }
+}
+
+#[tokio::test]
+async fn submit_stream_with_heartbeats_and_no_results_is_replaced() {
+    let (mock, proxy) = start_behind_proxy(Stalling).await;
+    let client = mock.create_client(ClientConfig::default());
+    let transfer = sign_transfer(&mock.network, get_unix_ms(), 0);
+    client.start_submission(transfer, None, drop).await;
+    let wait_for_reconnect = async {
+        while proxy.get_connection_count() < 2 {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, wait_for_reconnect).await.unwrap();
+}
+
+#[tokio::test]
+async fn lookup_replaces_a_forgotten_connection() {
+    let (mock, proxy) = start_behind_proxy(Honest).await;
+    let client = mock.create_client(ClientConfig::default());
+    let fields = create_fields(get_unix_ms(), 0);
+    for connection_count in 1..=2 {
+        for _ in 0..3 {
+            let lookup = client.get_receipt(fields.sender, fields.id).await;
+            assert_eq!(lookup.unwrap(), Lookup::NotYetKnown);
+        }
+        assert_eq!(proxy.get_connection_count(), connection_count);
+        proxy.forget_connections();
+    }
+}
+
+#[tokio::test]
+async fn follower_replaces_a_forgotten_connection() {
+    let (mock, proxy) = start_behind_proxy(Honest).await;
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    for height in 1..=2 {
+        mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+        assert_eq!(read_height(&mut follower).await, height);
+        proxy.forget_connections();
+    }
+}
+
+/// One timeout after another would take 245 s.
+#[tokio::test]
+async fn unresponsive_addresses_do_not_delay_the_follower_in_series() {
+    let mock = MockNetwork::start(&[&[Frozen; 49][..], &[Honest]].concat()).await;
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    assert_eq!(read_height(&mut follower).await, 1);
+}
+
+/// The first validator sends each block after the 500 ms that its timestamp accounts for.
+#[tokio::test]
+async fn follower_with_a_slow_clock_leaves_a_validator_that_replays_at_the_live_rate() {
+    const BLOCK_COUNT: u64 = 400;
+    let mock = MockNetwork::start(&[Dripping, Honest, Honest, Honest]).await;
+    let first_timestamp_ms = get_unix_ms() + HOUR_MS;
+    for index in 0..BLOCK_COUNT {
+        let mut log = mock.log.lock().unwrap();
+        log.append_block(first_timestamp_ms + 550 * index, &[]);
+    }
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    let catch_up = async { while read_height(&mut follower).await < BLOCK_COUNT {} };
+    timeout(TEST_TIMEOUT, catch_up).await.unwrap();
+}
