@@ -26,7 +26,7 @@ impl<C> Submitter<C> {
         }: Inclusion,
     ) {
         let Some(pending) = self.pending.get(&tag) else {
-            return;
+            return self.handle_duplicate_receipt(now, from, tag);
         };
         let transfer = transfer.unwrap_or_else(|| pending.transfer.clone());
         let receipt = Receipt {
@@ -45,7 +45,11 @@ impl<C> Submitter<C> {
         tag: u64,
         answer: Answer,
     ) {
-        let Some(pending) = self.pending.get(&tag) else {
+        let is_receipt = matches!(answer, Answer::Receipt(_) | Answer::Conflict(_));
+        let Some(pending) = self.pending.get_mut(&tag) else {
+            if is_receipt {
+                self.handle_duplicate_receipt(now, from, tag);
+            }
             return;
         };
         if self.links[from.as_usize()].is_ignored(now) {
@@ -54,11 +58,25 @@ impl<C> Submitter<C> {
         let is_awaited = pending
             .in_flight
             .is_some_and(|attempt| attempt.validator == from);
+        if is_awaited || !is_receipt {
+            pending.other_holders.retain(|holder| *holder != from);
+        }
+        if from == pending.preferred {
+            pending.can_return_to_preferred =
+                matches!(answer, Answer::Busy(BusyReason::Overloaded));
+        }
         match answer {
             Answer::Receipt(receipt) | Answer::Conflict(receipt) => {
                 self.handle_receipt(now, from, tag, receipt)
             }
             Answer::Expired => self.handle_expired(now, from, tag, is_awaited),
+            Answer::Busy(BusyReason::Overloaded) if !is_awaited && from == pending.preferred => {
+                self.statistics.busy_count += 1;
+                let base = self.get_delay_bound();
+                let link = &mut self.links[from.as_usize()];
+                link.record_refusal(now, base);
+                link.queued_copies.insert(tag);
+            }
             _ if !is_awaited => {}
             Answer::Invalid(_)
                 if !(self.config.is_validly_signed)(pending.transfer.to_ref(), &self.network) =>
@@ -88,25 +106,11 @@ impl<C> Submitter<C> {
         if !has_same_key || self.verifier.verify(&receipt).is_err() {
             return self.reject_answer(now, from, true);
         }
-        let height = receipt.certified.header.height;
-        self.known_height = self.known_height.max(height);
-        let attempt = self.end_attempt(tag);
-        let link = &mut self.links[from.as_usize()];
-        link.widen_window(now, 2 * self.config.attempt_timeout);
-        if attempt.is_none_or(|attempt| attempt.validator != from) {
-            // The abandoned attempt succeeded, so its resend was needless.
-            self.lateness.record_receipt(false);
+        // The receipt refutes each claim of an expiry, whatever the client's clock says.
+        for claimant in self.pending[&tag].expired_by.iter() {
+            self.suspend(now, claimant, now, false);
         }
-        if let Some(attempt) =
-            attempt.filter(|attempt| attempt.validator == from && height > attempt.known_height)
-        {
-            let is_on_time = now <= attempt.sent_at + self.config.attempt_timeout;
-            link.record_delivery(now, attempt.sent_at, is_on_time);
-            self.lateness.record_receipt(is_on_time);
-            if is_on_time {
-                self.frontier.record_delivery(now, attempt.sent_at);
-            }
-        }
+        self.attribute_receipt(now, from, tag, receipt.certified.header.height);
         let to_outcome = if has_same_contents {
             Outcome::Acknowledged
         } else {
@@ -119,7 +123,7 @@ impl<C> Submitter<C> {
         let Some(pending) = self.pending.get_mut(&tag) else {
             return;
         };
-        pending.expired_by.insert(from);
+        let is_new_claim = pending.expired_by.insert(from);
         let claim_count = pending.expired_by.len();
         let rule = ExpiryRule::new(&self.network, self.config.trusted);
         let missing_count = rule.count_missing_claims(&pending.expired_by);
@@ -129,18 +133,21 @@ impl<C> Submitter<C> {
         if claim_count == self.config.validators.len() {
             return self.finish(tag, Outcome::Unknown(UnknownCause::UnconfirmedExpiry));
         }
-        if !is_awaited {
-            return;
-        }
         let clock_skew = Duration::from_millis(self.network.parameters.clock_skew_ms);
-        if now + clock_skew < pending.expires_at {
-            // The client's own clock may be wrong, so the claim still counts. But a claim this
-            // early must not be able to multiply the client's traffic.
-            self.suspend(now, from, now, false);
-        } else if claim_count == 1 {
-            self.send_copies(now, tag, missing_count - 1);
+        // A claim that is early by the client's clock counts too, because that clock may be wrong.
+        // It keeps only as many requests open as there are claims, so one liar multiplies nothing.
+        let request_count = match now + clock_skew < pending.expires_at {
+            true => claim_count,
+            false => missing_count,
+        };
+        // One more request is the attempt that is in flight or follows.
+        let copy_count = request_count.saturating_sub(pending.other_holders.len() + 1);
+        if is_new_claim {
+            self.request_expiry_claims(now, tag, copy_count);
         }
-        self.retry(now, tag, UnknownCause::UnconfirmedExpiry);
+        if is_awaited {
+            self.retry(now, tag, UnknownCause::UnconfirmedExpiry);
+        }
     }
 
     fn handle_busy(&mut self, now: Duration, from: ValidatorIndex, tag: u64, reason: BusyReason) {

@@ -1,6 +1,6 @@
 //! What the client knows about one validator, and whether it may be sent a transfer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// The fewest transfers that may be in flight to a validator that said `busy`.
@@ -41,6 +41,8 @@ struct Suspension {
 /// The state of the stream to one validator.
 #[derive(Debug)]
 pub struct Link {
+    /// Its position in the order of failover.
+    pub position: usize,
     /// The time of the latest message, or `None` while disconnected.
     pub heard_at: Option<Duration>,
     pub is_ready: bool,
@@ -48,6 +50,16 @@ pub struct Link {
     pub attempts: VecDeque<Attempt>,
     /// The number of attempts that are not obsolete.
     pub in_flight_count: usize,
+    /// Tags that prefer it and went elsewhere, of which it gets a copy once it takes transfers.
+    pub queued_copies: BTreeSet<u64>,
+    /// The attempts sent before this time are resent as fast as the bulk budget allows.
+    pub evicted_before: Duration,
+    /// The number of new transfers that will skip it, to compare it with other validators.
+    pub bypass_count: u32,
+    bypassed_at: Duration,
+    contested_at: Duration,
+    /// Until this time, a receipt that no other validator can have caused shows that it orders.
+    pub proven_until: Duration,
     /// The time of the latest receipt for a newly ordered transfer.
     delivered_at: Option<Duration>,
     /// The latest send time among those transfers.
@@ -62,17 +74,24 @@ pub struct Link {
     pause_count: u32,
     suspension: Option<Suspension>,
     suspension_count: u32,
+    first_suspended_at: Duration,
     restored_at: Duration,
 }
 
 impl Link {
-    /// A new link counts as connected, so that the first transfers wait for their own validator.
     pub fn new(now: Duration) -> Self {
         Self {
-            heard_at: Some(now),
+            position: 0,
+            heard_at: None,
             is_ready: true,
             attempts: VecDeque::new(),
             in_flight_count: 0,
+            queued_copies: BTreeSet::new(),
+            evicted_before: Duration::ZERO,
+            bypass_count: 0,
+            bypassed_at: Duration::ZERO,
+            contested_at: Duration::ZERO,
+            proven_until: Duration::ZERO,
             delivered_at: None,
             delivered_sent_at: Duration::ZERO,
             on_time_sent_at: Duration::ZERO,
@@ -83,6 +102,7 @@ impl Link {
             pause_count: 0,
             suspension: None,
             suspension_count: 0,
+            first_suspended_at: now,
             restored_at: now,
         }
     }
@@ -110,7 +130,15 @@ impl Link {
     }
 
     pub fn has_capacity(&self, now: Duration) -> bool {
-        (self.in_flight_count as f64) < self.window && now >= self.paused_until
+        (self.in_flight_count as f64) < self.window && !self.is_paused(now)
+    }
+
+    pub fn is_paused(&self, now: Duration) -> bool {
+        now < self.paused_until
+    }
+
+    pub fn is_proven(&self, now: Duration) -> bool {
+        now < self.proven_until
     }
 
     pub fn has_delivered_within(&self, now: Duration, period: Duration) -> bool {
@@ -134,6 +162,28 @@ impl Link {
         self.compared_count <= COMPARISON_SIZE
     }
 
+    /// Lets a few new transfers each `period` skip it, if it contests the receipts of resends. Only
+    /// a transfer that it never saw can tell a relayed receipt from a late one.
+    pub fn schedule_bypass(&mut self, now: Duration, period: Duration) {
+        if now >= self.bypassed_at + period && self.contested_at > self.bypassed_at {
+            (self.bypassed_at, self.bypass_count) = (now, COMPARISON_SIZE);
+        }
+    }
+
+    /// Records its receipt for a copy or an abandoned attempt.
+    pub fn record_contested_receipt(&mut self, now: Duration) {
+        (self.contested_at, self.evicted_before) = (now, Duration::ZERO);
+    }
+
+    /// Returns whether it has held a transfer for `stale_age`, or has been suspended without a
+    /// break for twice that. Copies would then only let it contest the receipts of others.
+    pub fn is_failing(&self, now: Duration, stale_age: Duration) -> bool {
+        self.attempts
+            .front()
+            .is_some_and(|attempt| now >= attempt.sent_at + stale_age)
+            || (self.is_suspended() && now >= self.first_suspended_at + 2 * stale_age)
+    }
+
     /// Suspends it for a failure on the attempt sent at `sent_at`, and returns whether that is a
     /// new suspension. All attempts from before a suspension count as one failure.
     pub fn suspend(
@@ -151,6 +201,9 @@ impl Link {
             Some(suspension) if sent_at <= suspension.since && !has_false_proof => return false,
             None if now > self.restored_at + base * SUSPENSION_MEMORY => self.suspension_count = 0,
             _ => {}
+        }
+        if self.suspension.is_none() {
+            self.first_suspended_at = now;
         }
         let until = now + base * (1 << self.suspension_count.min(MAX_SUSPENSION_EXPONENT));
         self.suspension = Some(Suspension {
@@ -184,11 +237,13 @@ impl Link {
 
     /// Records the receipt of a newly ordered transfer.
     pub fn record_delivery(&mut self, now: Duration, sent_at: Duration, is_on_time: bool) {
-        self.delivered_at = Some(now);
+        self.delivered_at = self.delivered_at.max(Some(now));
+        self.evicted_before = Duration::ZERO;
         self.delivered_sent_at = self.delivered_sent_at.max(sent_at);
         if !is_on_time {
             return;
         }
+        self.bypass_count = 0;
         self.on_time_sent_at = self.on_time_sent_at.max(sent_at);
         if self
             .suspension

@@ -5,7 +5,10 @@
 //! reached. All times are monotonic. `docs/client-guide.md` lists the rules.
 
 mod answers;
+mod attribution;
+mod budget;
 mod config;
+mod hedging;
 mod link;
 mod routing;
 mod timers;
@@ -14,12 +17,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use attribution::ContestedReceipt;
+use budget::RetryBudgets;
 pub use config::SubmitterConfig;
 use link::Link;
 use morrow_api::{Answer, Inclusion};
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{CertifiedHeader, Height, Network, Transfer, ValidatorIndex, ValidatorSet};
-use timers::{Frontier, LatenessCounts, RetryBudget};
+use timers::{Frontier, LatenessCounts};
 
 use crate::{Outcome, ReceiptVerifier, UnknownCause};
 
@@ -103,11 +108,27 @@ struct Pending<C> {
     submitted_at: Duration,
     /// When the id's lifetime ends by the client's clock. It guides routing, never an outcome.
     expires_at: Duration,
+    /// The attempt whose failure or timeout starts the next one.
     in_flight: Option<InFlight>,
+    /// The validators that have not answered a copy or an abandoned attempt.
+    other_holders: Vec<ValidatorIndex>,
+    /// `preferred` has not been sent the transfer, or has answered `busy` since.
+    can_return_to_preferred: bool,
+    /// The number and the total duration of the failed attempts at other validators.
+    failover_failure_count: u32,
+    failover_duration: Duration,
     attempt_count: u32,
     tried: ValidatorSet,
     expired_by: ValidatorSet,
     cause: UnknownCause,
+}
+
+impl<C> Pending<C> {
+    fn add_other_holder(&mut self, validator: ValidatorIndex) {
+        if !self.other_holders.contains(&validator) {
+            self.other_holders.push(validator);
+        }
+    }
 }
 
 /// Takes each transfer to a verified outcome. `C` is the driver's value for one submission.
@@ -127,11 +148,19 @@ pub struct Submitter<C> {
     /// Tags to move to `waiting`, by time.
     delayed: BTreeSet<(Duration, u64)>,
     outputs: VecDeque<Output<C>>,
-    /// The round-robin position in `links`.
+    /// The round-robin position in `config.validators`.
     cursor: usize,
+    /// The number of healthy, proven validators at the latest tick.
+    proven_count: usize,
+    /// The first tag that may probe a suspended validator other than its preferred one.
+    next_probe_tag: u64,
+    /// By tag.
+    contested: BTreeMap<u64, ContestedReceipt>,
+    /// The times and tags of `contested`, oldest first.
+    contested_order: VecDeque<(Duration, u64)>,
     known_height: Height,
     frontier: Frontier,
-    budget: RetryBudget,
+    budgets: RetryBudgets,
     lateness: LatenessCounts,
     /// Transfers recently had to wait because every healthy validator was full.
     overloaded_until: Duration,
@@ -151,25 +180,30 @@ impl<C> Submitter<C> {
         config
             .validators
             .retain(|index| network.contains(*index) && configured.insert(*index));
-        let links = network.iter_validators().map(|index| {
-            let mut link = Link::new(now);
-            link.heard_at = configured.contains(index).then_some(now);
-            link
-        });
+        let mut links: Vec<_> = network.iter_validators().map(|_| Link::new(now)).collect();
+        for (position, index) in config.validators.iter().enumerate() {
+            // It counts as connected, so that the first transfers wait for their own validator.
+            let link = &mut links[index.as_usize()];
+            (link.position, link.heard_at) = (position, Some(now));
+        }
         Self {
             network,
             config,
             verifier: ReceiptVerifier::new(network, verifier),
-            links: links.collect(),
+            links,
             pending: BTreeMap::new(),
             next_tag: 0,
             waiting: BTreeSet::new(),
             delayed: BTreeSet::new(),
             outputs: VecDeque::new(),
             cursor: 0,
+            proven_count: 0,
+            next_probe_tag: 0,
+            contested: BTreeMap::new(),
+            contested_order: VecDeque::new(),
             known_height: Height(0),
             frontier: Frontier::default(),
-            budget: RetryBudget::new(),
+            budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
             overloaded_until: now,
             ticked_at: now,
@@ -187,7 +221,7 @@ impl<C> Submitter<C> {
         context: C,
     ) {
         if self.pending.is_empty() {
-            self.budget.add_time(now.saturating_sub(self.ticked_at));
+            self.budgets.add_time(now.saturating_sub(self.ticked_at));
             self.ticked_at = now;
         }
         let id_range = self
@@ -200,6 +234,10 @@ impl<C> Submitter<C> {
             submitted_at: now,
             expires_at: now + Duration::from_millis(id_range.end().saturating_sub(unix_ms)),
             in_flight: None,
+            other_holders: Vec::new(),
+            can_return_to_preferred: true,
+            failover_failure_count: 0,
+            failover_duration: Duration::ZERO,
             attempt_count: 0,
             tried: ValidatorSet::default(),
             expired_by: ValidatorSet::default(),
@@ -208,7 +246,7 @@ impl<C> Submitter<C> {
         self.pending.insert(self.next_tag, Box::new(pending));
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
-        self.budget.add_submission();
+        self.budgets.add_submission();
     }
 
     /// Applies one input. Its validator index must be in the configuration.

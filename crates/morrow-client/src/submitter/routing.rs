@@ -12,6 +12,11 @@ use crate::UnknownCause;
 const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
 /// The delay before a later attempt doubles from Δ up to 2 to this power times Δ.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// Proven validators are preferred only if there are this many, or the first to deliver would get
+/// all further transfers.
+const MIN_PROVEN_COUNT: usize = 4;
+/// At most one of this many transfers probes a suspended validator other than its preferred one.
+const PROBE_INTERVAL: u64 = 512;
 
 impl<C> Submitter<C> {
     /// Returns the number of validators that are responsive, ready and not suspended.
@@ -22,7 +27,7 @@ impl<C> Submitter<C> {
             .count()
     }
 
-    fn is_usable(&self, now: Duration, link: &Link) -> bool {
+    pub(super) fn is_usable(&self, now: Duration, link: &Link) -> bool {
         link.is_responsive(now, self.config.silence_timeout) && !link.is_ignored(now)
     }
 
@@ -34,7 +39,7 @@ impl<C> Submitter<C> {
     pub(super) fn send_next_waiting(&mut self, now: Duration) {
         while let Some(&tag) = self.waiting.first() {
             let pending = &self.pending[&tag];
-            if let Some(validator) = self.choose_validator(now, pending) {
+            if let Some(validator) = self.choose_validator(now, tag, pending) {
                 self.waiting.pop_first();
                 return self.send(now, tag, validator);
             }
@@ -51,18 +56,46 @@ impl<C> Submitter<C> {
         }
     }
 
-    fn choose_validator(&self, now: Duration, pending: &Pending<C>) -> Option<ValidatorIndex> {
-        let link = self.links.get(pending.preferred.as_usize());
-        let is_probe_due = link.is_some_and(|link| {
+    fn choose_validator(
+        &self,
+        now: Duration,
+        tag: u64,
+        pending: &Pending<C>,
+    ) -> Option<ValidatorIndex> {
+        let (preferred, is_new) = (pending.preferred, pending.attempt_count == 0);
+        let is_probe_due = |link: &Link| {
             link.is_probe_due(now)
                 && link.is_ready
                 && link.has_capacity(now)
                 && self.is_usable(now, link)
-        });
-        if is_probe_due && pending.attempt_count == 0 {
-            return Some(pending.preferred);
+        };
+        let preferred_link = self.links.get(preferred.as_usize());
+        if is_new && preferred_link.is_some_and(is_probe_due) {
+            return Some(preferred);
         }
-        let untried = self.find_validator(now, pending.preferred, &pending.tried);
+        let mut excluded = pending.tried;
+        if is_new && preferred_link.is_some_and(|link| link.bypass_count > 0) {
+            excluded.insert(preferred);
+            let other = self.find_validator(now, preferred, &excluded);
+            return other.or_else(|| self.find_validator(now, preferred, &pending.tried));
+        }
+        let untried = self.find_validator(now, preferred, &excluded);
+        if let Some(other) = untried.filter(|index| is_new && *index != preferred) {
+            // A full window costs one round trip at worst, and a hostile validator a timeout.
+            if !self.links[other.as_usize()].is_proven(now)
+                && preferred_link
+                    .is_some_and(|link| self.is_healthy(now, link) && !link.is_paused(now))
+            {
+                return Some(preferred);
+            }
+            // Unproven validators get one transfer at a time, so that the proven set can grow.
+            return self.find_next(|index, link| {
+                let is_idle = link.in_flight_count == 0 && link.has_capacity(now);
+                index == other
+                    || (is_idle && self.is_healthy(now, link))
+                    || (tag >= self.next_probe_tag && is_probe_due(link))
+            });
+        }
         let find_open = |is_tried: bool| {
             self.find_next(|index, link| {
                 !pending.expired_by.contains(index)
@@ -79,7 +112,7 @@ impl<C> Submitter<C> {
             .or_else(|| find_open(true))
     }
 
-    /// In order: `preferred`, a validator with a recent receipt, any healthy one. Suspended and
+    /// In order: `preferred`, a proven validator, any healthy one. Suspended and
     /// unready ones serve only if no other is healthy, not when the healthy ones are merely full.
     fn find_validator(
         &self,
@@ -95,10 +128,9 @@ impl<C> Submitter<C> {
         if preferred_link.is_some_and(|link| is_good(preferred, link)) {
             return Some(preferred);
         }
-        let period = self.config.attempt_timeout;
-        let proven = self.find_next(|index, link| {
-            link.has_delivered_within(now, period) && is_good(index, link)
-        });
+        let proven = (self.proven_count >= MIN_PROVEN_COUNT)
+            .then(|| self.find_next(|index, link| link.is_proven(now) && is_good(index, link)))
+            .flatten();
         if let Some(index) = proven.or_else(|| self.find_next(is_good)) {
             return Some(index);
         }
@@ -115,24 +147,32 @@ impl<C> Submitter<C> {
     }
 
     /// Searches round-robin, so that a failed validator's load spreads over the others.
-    fn find_next(
+    pub(super) fn find_next(
         &self,
         predicate: impl Fn(ValidatorIndex, &Link) -> bool,
     ) -> Option<ValidatorIndex> {
-        let (before, after) = self.links.split_at(self.cursor);
-        let links = (self.cursor..).zip(after).chain((0..).zip(before));
-        let mut links = links.map(|(index, link)| (ValidatorIndex(index as u16), link));
-        links
-            .find(|(index, link)| predicate(*index, link))
-            .map(|(index, _)| index)
+        let (before, after) = self.config.validators.split_at(self.cursor);
+        let mut order = after.iter().chain(before).copied();
+        order.find(|index| predicate(*index, &self.links[index.as_usize()]))
     }
 
     fn send(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
         let Some(pending) = self.pending.get_mut(&tag) else {
             return;
         };
-        if to != pending.preferred {
-            self.cursor = to.as_usize() + 1;
+        let is_preferred = to == pending.preferred;
+        if is_preferred {
+            pending.can_return_to_preferred = false;
+        } else {
+            self.cursor = self.links[to.as_usize()].position + 1;
+            if self.links[to.as_usize()].is_suspended() {
+                self.next_probe_tag = self.next_tag + PROBE_INTERVAL;
+            }
+            if pending.attempt_count == 0
+                && let Some(link) = self.links.get_mut(pending.preferred.as_usize())
+            {
+                link.bypass_count = link.bypass_count.saturating_sub(1);
+            }
         }
         if pending.attempt_count == 0 {
             pending.cause = UnknownCause::NoAnswer;
@@ -162,37 +202,31 @@ impl<C> Submitter<C> {
             tag,
             transfer: pending.transfer.clone(),
         });
-    }
-
-    /// Asks up to `count` more validators at once, without a timeout, to confirm an expiry.
-    pub(super) fn send_copies(&mut self, now: Duration, tag: u64, count: usize) {
-        for _ in 0..count {
-            let tried = &self.pending[&tag].tried;
-            let found = self.find_next(|index, link| {
-                !tried.contains(index) && link.has_capacity(now) && self.is_healthy(now, link)
-            });
-            let (Some(to), Some(pending)) = (found, self.pending.get_mut(&tag)) else {
-                return;
-            };
-            pending.tried.insert(to);
-            self.cursor = to.as_usize() + 1;
-            self.statistics.resend_count += 1;
-            self.outputs.push_back(Output::Send {
-                to,
-                tag,
-                transfer: pending.transfer.clone(),
-            });
+        if !is_preferred {
+            self.hedge_attempt(now, tag, to);
         }
     }
 
     /// Abandons the attempt in flight and schedules the next. A late receipt still counts.
     pub(super) fn retry(&mut self, now: Duration, tag: u64, cause: UnknownCause) {
-        self.end_attempt(tag);
+        let attempt = self.end_attempt(tag);
         let delay_bound = self.get_delay_bound();
         let Some(pending) = self.pending.get_mut(&tag) else {
             return;
         };
         pending.cause = cause;
+        if let Some(attempt) = attempt {
+            if cause == UnknownCause::NoAnswer {
+                pending.add_other_holder(attempt.validator);
+            }
+            // A timeout at a validator that delivers is a backlog, which copies would only worsen.
+            let is_backlog = cause == UnknownCause::NoAnswer
+                && self.links[attempt.validator.as_usize()].is_proven(now);
+            if attempt.validator != pending.preferred && !is_backlog {
+                pending.failover_failure_count += 1;
+                pending.failover_duration += now.saturating_sub(attempt.sent_at);
+            }
+        }
         // An `expired` is progress toward f + 1, not a failure.
         let failure_count = pending
             .attempt_count
@@ -205,7 +239,9 @@ impl<C> Submitter<C> {
             }
             Some(exponent) => {
                 let delay = delay_bound * (1 << exponent.min(MAX_BACKOFF_EXPONENT));
-                self.delayed.insert((now + delay, tag));
+                // The delay counts from the previous send, so a timeout adds no further wait.
+                let sent_at = attempt.map_or(now, |attempt| attempt.sent_at);
+                self.delayed.insert((sent_at + delay, tag));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Decides what an overdue receipt means.
 //!
 //! A stalled or overloaded network delays every validator alike, and resending then only adds
-//! load. So a validator is blamed, and its transfers are resent freely, only once it is overtaken:
+//! load. So a validator is blamed, and its transfers are resent in bulk, only once it is overtaken:
 //! a transfer that was sent later has its receipt on time, as do most others. Other resends draw on
 //! a small budget.
 
@@ -18,6 +18,9 @@ use crate::{Outcome, UnknownCause};
 /// An overtaken validator that still delivers older transfers keeps one for this many attempt
 /// timeouts.
 const BACKLOG_TIMEOUT_FACTOR: u32 = 4;
+/// An attempt is stale after this many attempt timeouts. An overtaken validator that delivers
+/// nothing loses its stale attempts whatever the budget.
+pub const STALE_FACTOR: u32 = 2;
 /// Honest validators deliver the receipts of one block within this many Δ of each other.
 const RECEIPT_SPREAD: u32 = 3;
 
@@ -60,8 +63,13 @@ impl Frontier {
             .recent
             .pop_front_if(|(received_at, _)| *received_at <= cutoff)
         {
-            self.settled_sent_at = self.settled_sent_at.max(sent_at);
-            self.settled_received_at = received_at;
+            self.settle_delivery(received_at, sent_at);
+        }
+    }
+
+    pub fn settle_delivery(&mut self, received_at: Duration, sent_at: Duration) {
+        if sent_at > self.settled_sent_at {
+            (self.settled_sent_at, self.settled_received_at) = (sent_at, received_at);
         }
     }
 }
@@ -98,40 +106,6 @@ impl LatenessCounts {
     }
 }
 
-/// A token bucket for resends without evidence, in microtokens.
-#[derive(Debug)]
-pub struct RetryBudget(u64);
-
-impl RetryBudget {
-    const TOKEN: u64 = 1_000_000;
-    const CAPACITY: u64 = 1024 * Self::TOKEN;
-    const PER_SUBMISSION: u64 = Self::TOKEN / 20;
-    const TOKENS_PER_SECOND: u64 = 50;
-
-    pub fn new() -> Self {
-        Self(Self::CAPACITY)
-    }
-
-    pub fn add_submission(&mut self) {
-        self.add(Self::PER_SUBMISSION);
-    }
-
-    pub fn add_time(&mut self, elapsed: Duration) {
-        self.add((elapsed.as_micros() as u64).saturating_mul(Self::TOKENS_PER_SECOND));
-    }
-
-    fn add(&mut self, amount: u64) {
-        self.0 = self.0.saturating_add(amount).min(Self::CAPACITY);
-    }
-
-    fn take_token(&mut self) -> bool {
-        self.0
-            .checked_sub(Self::TOKEN)
-            .map(|rest| self.0 = rest)
-            .is_some()
-    }
-}
-
 impl<C> Submitter<C> {
     pub(super) fn get_tick_interval(&self) -> Duration {
         (self.get_delay_bound() / 4).clamp(Duration::from_millis(5), HEARTBEAT_INTERVAL / 4)
@@ -140,7 +114,7 @@ impl<C> Submitter<C> {
     pub(super) fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.ticked_at);
         self.ticked_at = now;
-        self.budget.add_time(elapsed);
+        self.budgets.add_time(elapsed);
         self.lateness.decay(elapsed, self.config.attempt_timeout);
         if elapsed > HEARTBEAT_INTERVAL && !self.pending.is_empty() {
             // The client itself was stalled, so silence in that time says nothing about validators.
@@ -152,15 +126,18 @@ impl<C> Submitter<C> {
                 *heard_at = now.min(*heard_at + elapsed);
             }
         }
-        self.frontier
-            .settle(now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound()));
+        let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound());
+        self.frontier.settle(cutoff);
+        self.settle_contested_receipts(cutoff);
+        let is_proven = |link: &&Link| link.is_proven(now) && self.is_healthy(now, link);
+        self.proven_count = self.links.iter().filter(is_proven).count();
         self.finish_timed_out(now);
         let is_waiting = |tag| now > self.pending[tag].submitted_at + self.get_tick_interval();
-        if self.waiting.first().is_some_and(is_waiting)
-            && self
-                .links
-                .iter()
-                .any(|link| !link.has_capacity(now) && self.is_healthy(now, link))
+        let has_healthy = self.count_healthy_validators(now) > 0;
+        let is_open = |link: &Link| link.has_capacity(now) && self.is_healthy(now, link);
+        if has_healthy
+            && self.waiting.first().is_some_and(is_waiting)
+            && !self.links.iter().any(is_open)
         {
             self.overloaded_until = now + 2 * self.config.attempt_timeout;
         }
@@ -170,7 +147,6 @@ impl<C> Submitter<C> {
                 self.waiting.insert(tag);
             }
         }
-        let has_healthy = self.count_healthy_validators(now) > 0;
         // The start rotates, so that no validator's transfers always get the last of the budget.
         for offset in 0..self.links.len() {
             let index = (self.cursor + offset) % self.links.len();
@@ -178,6 +154,7 @@ impl<C> Submitter<C> {
             let is_silent =
                 has_healthy && !self.links[index].is_responsive(now, self.config.silence_timeout);
             self.retry_overdue(now, validator, is_silent);
+            self.send_queued_copies(now, validator);
         }
     }
 
@@ -192,9 +169,15 @@ impl<C> Submitter<C> {
     fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex, is_silent: bool) {
         while let Some(&attempt) = self.links[validator.as_usize()].attempts.front() {
             if self.is_awaited(&attempt) {
+                let is_evicted = attempt.sent_at < self.links[validator.as_usize()].evicted_before;
+                let is_stale = now >= attempt.sent_at + STALE_FACTOR * self.config.attempt_timeout;
                 let action = match is_silent {
+                    _ if is_evicted && (is_stale || self.budgets.bulk.take_token()) => {
+                        RetryAction::ResendOne
+                    }
+                    _ if is_evicted => RetryAction::Wait,
                     true if self.lateness.has_spare_capacity() => RetryAction::ResendAll,
-                    true if self.budget.take_token() => RetryAction::ResendOne,
+                    true if self.budgets.speculative.take_token() => RetryAction::ResendOne,
                     true => RetryAction::Wait,
                     false => self.evaluate_attempt(now, validator, attempt.sent_at),
                 };
@@ -204,7 +187,10 @@ impl<C> Submitter<C> {
                     RetryAction::ResendAll => {
                         let count = self.links[validator.as_usize()].in_flight_count;
                         self.lateness.late += LatenessCounts::RESEND_WEIGHT * count as f64;
-                        return self.retry_all(now, validator);
+                        self.suspend(now, validator, attempt.sent_at, false);
+                        self.links[validator.as_usize()].evicted_before =
+                            now + Duration::from_nanos(1);
+                        continue;
                     }
                 }
             }
@@ -244,16 +230,21 @@ impl<C> Submitter<C> {
                 return match is_backlog {
                     // Its newer transfers would miss one more block while each became overdue.
                     false => RetryAction::ResendAll,
-                    true if now >= sent_at + timeout * BACKLOG_TIMEOUT_FACTOR => {
+                    true if now >= sent_at + timeout * BACKLOG_TIMEOUT_FACTOR
+                        && self.budgets.bulk.take_token() =>
+                    {
                         RetryAction::ResendOne
                     }
                     true => RetryAction::Wait,
                 };
             }
         }
+        if now >= sent_at + STALE_FACTOR * timeout {
+            self.links[validator.as_usize()].schedule_bypass(now, timeout);
+        }
         let is_allowed = match is_backlog {
             true => self.links[validator.as_usize()].allow_comparison(now, timeout),
-            false => self.budget.take_token(),
+            false => self.budgets.speculative.take_token(),
         };
         if is_allowed {
             RetryAction::ResendOne

@@ -321,3 +321,16 @@ fn remembered_hashes_do_not_cover_an_altered_neighbor() {
         );
     }
 }
+
+/// The client's clock says that the id is new, and the validators' that it has expired.
+#[test]
+fn slow_client_clock_confirms_an_expiry_and_suspends_nobody() {
+    let mut script = Script::new(|_| {});
+    script.submit_signed(START_UNIX_MS);
+    script.answer(0, Answer::Expired);
+    script.answer(1, Answer::Expired);
+    assert_eq!(script.recipients, [0, 1, 2, 3], "validator 2 may be silent");
+    script.answer(3, Answer::Expired);
+    assert_eq!(script.outcome, Some(Outcome::Expired));
+    assert_eq!(script.submitter.get_statistics().suspension_count, 0);
+}

@@ -7,5 +7,6 @@ mod connector;
 mod failover;
 mod grpc;
 mod receipt_file;
+mod routing;
 mod support;
 mod wire;

@@ -15,7 +15,7 @@ use super::{START_UNIX_MS, TestLog, create_fields};
 const STEP_MS: u64 = 10;
 const ROUND_TRIP_MS: u64 = 40;
 /// From a block's cut to its receipts.
-const COMMIT_MS: u64 = 240;
+pub const COMMIT_MS: u64 = 240;
 const DELAY_MS: u64 = 4000;
 const SLOW_LANE_MS: u64 = 600;
 
@@ -34,6 +34,12 @@ pub enum Behavior {
     SlowLane,
     /// It says `busy` to each submission after 1.5 s.
     LateBusy,
+    /// It says `busy` after 350 ms, just too soon to be suspended for it.
+    SlowBusy,
+    /// It orders nothing. When another lane orders a transfer that it holds, its receipt is first.
+    Relaying,
+    /// It is honest, and the leaders leave its lane out.
+    Omitted,
     /// It drops every submission, and closes and reopens its stream every 1.5 s.
     Flapping,
     /// It refuses new submissions and drops those that it has admitted.
@@ -47,7 +53,12 @@ impl Behavior {
     fn drops_lane(self) -> bool {
         matches!(
             self,
-            Self::Crashed | Self::Frozen | Self::Censor | Self::BusyCensor | Self::Flapping
+            Self::Crashed
+                | Self::Frozen
+                | Self::Censor
+                | Self::BusyCensor
+                | Self::Flapping
+                | Self::Omitted
         )
     }
 }
@@ -58,6 +69,7 @@ pub struct Model {
     pub block_capacity: usize,
     /// The queue length above which a lane answers `busy`.
     pub lane_capacity: usize,
+    pub commit_ms: u64,
     /// No block is cut in these milliseconds.
     pub stall_ms: Range<u64>,
     /// Whether each validator sends no heartbeat for 1.6 s of every 3 s, as a starved process does.
@@ -71,6 +83,8 @@ pub struct Model {
     submitter: Submitter<u64>,
     /// The time from which a submission can be ordered, its tag and its transfer.
     lanes: Vec<VecDeque<(u64, u64, Transfer)>>,
+    /// The relaying validators that hold each tag.
+    relays: BTreeMap<u64, Vec<ValidatorIndex>>,
     inputs: BTreeMap<u64, Vec<Input>>,
     now_ms: u64,
 }
@@ -87,6 +101,8 @@ impl Model {
             behaviors: vec![Behavior::Honest; validator_count],
             block_capacity: usize::MAX,
             lane_capacity: usize::MAX,
+            commit_ms: COMMIT_MS,
+            relays: BTreeMap::new(),
             stall_ms: 0..0,
             has_heartbeat_gaps: false,
             submitter: Submitter::new(log.network, log.verifier.clone(), config, Duration::ZERO),
@@ -175,6 +191,7 @@ impl Model {
                 _ => {}
             }
         }
+        self.relay_receipts();
         for input in self.inputs.remove(&self.now_ms).unwrap_or_default() {
             self.submitter.handle(now, input);
         }
@@ -201,6 +218,30 @@ impl Model {
         self.now_ms += STEP_MS;
     }
 
+    /// Delivers the relayed receipts one round trip before the original ones.
+    fn relay_receipts(&mut self) {
+        let now = self.get_now();
+        for input in self
+            .inputs
+            .get(&(self.now_ms + ROUND_TRIP_MS))
+            .into_iter()
+            .flatten()
+        {
+            if let Input::Answer {
+                tag,
+                answer: answer @ Answer::Receipt(_),
+                ..
+            } = input
+            {
+                for from in self.relays.remove(tag).unwrap_or_default() {
+                    let (tag, answer) = (*tag, answer.clone());
+                    self.submitter
+                        .handle(now, Input::Answer { from, tag, answer });
+                }
+            }
+        }
+    }
+
     fn receive(&mut self, from: ValidatorIndex, tag: u64, transfer: Transfer) {
         self.send_counts[from.as_usize()] += 1;
         let lane = &mut self.lanes[from.as_usize()];
@@ -211,6 +252,12 @@ impl Model {
                 due_ms += 1500;
                 Answer::Busy(BusyReason::Overloaded)
             }
+            Behavior::SlowBusy => {
+                due_ms += 350;
+                Answer::Busy(BusyReason::Overloaded)
+            }
+            Behavior::Relaying => return self.relays.entry(tag).or_default().push(from),
+            Behavior::Omitted => return lane.push_back((self.now_ms, tag, transfer)),
             Behavior::FalseExpired => Answer::Expired,
             Behavior::FalseInvalid => Answer::Invalid("bad signature".to_owned()),
             Behavior::SlowLane => {
@@ -257,8 +304,9 @@ impl Model {
                     .find_receipt(transfer.to_ref().compute_key())
                     .unwrap(),
             );
+            let due_ms = self.now_ms + self.commit_ms;
             self.inputs
-                .entry(self.now_ms + COMMIT_MS)
+                .entry(due_ms)
                 .or_default()
                 .push(Input::Answer { from, tag, answer });
         }
