@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::load::{Payment, Record, Recorder, Signer, create_output_file};
+use super::load::{HISTORY_FORMAT, Payment, Record, Recorder, Signer, create_output_file};
 use super::target::Target;
 use crate::client::connection::{load_network, read_node_list};
 use crate::client::run_async;
@@ -79,7 +79,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "--warmup must be shorter than --duration, which includes it".to_owned()
         ));
     }
-    let history = arguments.history.as_deref().map(create_output_file);
+    let history = arguments
+        .history
+        .as_deref()
+        .map(|path| create_output_file(path, &HISTORY_FORMAT));
     let recorder = Recorder {
         history: history.transpose()?,
         ..Recorder::default()

@@ -37,6 +37,7 @@ use tokio::time::{sleep, sleep_until};
 use crate::client::connection::open_directory;
 use crate::client::run_async;
 use crate::output::UsageError;
+use crate::output_file::OutputFormat;
 
 /// A client verifies a block's receipts in one burst, at about 2 µs each. Above this rate the
 /// load is split between clients, so that the burst adds at most 50 ms.
@@ -97,12 +98,12 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     let history = arguments
         .history
         .as_deref()
-        .map(create_output_file)
+        .map(|path| create_output_file(path, &HISTORY_FORMAT))
         .transpose()?;
     let histogram_file = arguments
         .histogram
         .as_deref()
-        .map(create_output_file)
+        .map(|path| create_output_file(path, &HISTOGRAM_FORMAT))
         .transpose()?;
     let mut clients = vec![client];
     for _ in 1..schedule
@@ -127,8 +128,20 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     Ok(measurement.into())
 }
 
-pub(super) fn create_output_file(path: &Path) -> Result<BufWriter<File>> {
-    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+pub(super) const HISTORY_FORMAT: OutputFormat = OutputFormat {
+    name: "load history",
+    marker: "\"latency_us\":",
+    is_private: true,
+};
+
+const HISTOGRAM_FORMAT: OutputFormat = OutputFormat {
+    name: "histogram file",
+    marker: "\"shards\":",
+    is_private: false,
+};
+
+pub(super) fn create_output_file(path: &Path, format: &OutputFormat) -> Result<BufWriter<File>> {
+    let file = format.create_file(path)?;
     Ok(BufWriter::with_capacity(1 << 20, file))
 }
 
