@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use morrow_types::{Height, ValidatorIndex};
 
+use super::timers::STALE_FACTOR;
 use super::{InFlight, Submitter};
 
 /// The first receipt of a transfer that several validators held.
@@ -28,6 +29,12 @@ impl<C> Submitter<C> {
     ) {
         self.known_height = self.known_height.max(height);
         let awaited = self.end_attempt(tag).filter(|it| it.validator == from);
+        let timeout = self.config.attempt_timeout;
+        if now >= self.pending[&tag].submitted_at + STALE_FACTOR * timeout
+            && self.lateness.is_mostly_late()
+        {
+            self.congested_until = now + timeout;
+        }
         let pending = self.pending.get_mut(&tag);
         let other_holders = pending.map_or(Vec::new(), |it| std::mem::take(&mut it.other_holders));
         self.links[from.as_usize()].widen_window(now, 2 * self.config.attempt_timeout);

@@ -18,13 +18,14 @@ impl<C> Submitter<C> {
     /// Adds copies to the attempt of `tag` that went to `to`, which is not its preferred validator.
     pub(super) fn hedge_attempt(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
         let pending = &self.pending[&tag];
-        if now < self.overloaded_until {
+        if now < self.overloaded_until.max(self.congested_until) {
             return;
         }
         let is_delayed = pending.failover_duration >= FAN_OUT_DELAY * self.get_delay_bound();
         if pending.can_return_to_preferred
             && (is_delayed || !self.links[to.as_usize()].is_proven(now))
             && let Some(link) = self.links.get_mut(pending.preferred.as_usize())
+            && link.is_responsive(now, self.config.silence_timeout)
             && (is_delayed || !link.is_failing(now, STALE_FACTOR * self.config.attempt_timeout))
         {
             link.queued_copies.insert(tag);

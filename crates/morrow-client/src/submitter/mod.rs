@@ -164,6 +164,8 @@ pub struct Submitter<C> {
     lateness: LatenessCounts,
     /// Transfers recently had to wait because every healthy validator was full.
     overloaded_until: Duration,
+    /// Most receipts were late recently, and some were stale. Copies would only add load.
+    congested_until: Duration,
     ticked_at: Duration,
     statistics: Statistics,
 }
@@ -206,6 +208,7 @@ impl<C> Submitter<C> {
             budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
             overloaded_until: now,
+            congested_until: now,
             ticked_at: now,
             statistics: Statistics::default(),
         }

@@ -100,6 +100,10 @@ impl LatenessCounts {
         (self.on_time, self.late) = (self.on_time * factor, self.late * factor);
     }
 
+    pub fn is_mostly_late(&self) -> bool {
+        self.late > self.on_time + Self::MIN_ON_TIME
+    }
+
     /// Returns whether most receipts are on time, which shows capacity for resends.
     fn has_spare_capacity(&self) -> bool {
         self.on_time > self.late + Self::MIN_ON_TIME

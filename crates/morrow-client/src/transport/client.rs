@@ -111,6 +111,19 @@ impl Client {
         &self.shared.network
     }
 
+    /// Returns a connector for each listed validator, the preferred one first.
+    pub fn get_connectors(&self) -> impl Iterator<Item = &Connector> {
+        self.shared
+            .connectors
+            .iter()
+            .map(|(_, connector)| connector)
+    }
+
+    /// Returns the verifier of the network's certificates.
+    pub fn get_verifier(&self) -> &dyn CertificateVerifier {
+        &*self.shared.verifier
+    }
+
     /// Submits `transfer`, retrying and failing over until it has a verified outcome or the
     /// timeout passes. Dropping the future does not withdraw the transfer.
     pub async fn submit(&self, transfer: Transfer) -> Outcome {
