@@ -55,6 +55,10 @@ pub struct PeerConfig {
 pub struct ApiConfig {
     /// Where clients connect.
     pub listen: SocketAddr,
+    /// Without `tls`: the local users that may connect, besides the validator's own and root.
+    /// Without it, a development network admits every user, and one from the ceremony no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowed_user_ids: Option<Vec<u32>>,
     /// Required unless `listen` is a loopback address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<ApiTlsConfig>,
@@ -68,7 +72,7 @@ pub struct ApiTlsConfig {
     pub certificate: PathBuf,
     /// The private key of `certificate`.
     pub private_key: PathBuf,
-    /// The certificate of each admitted client.
+    /// A file for each admitted client, with the certificates that it may use.
     pub clients: Vec<PathBuf>,
 }
 
@@ -164,6 +168,10 @@ impl Config {
             self.api.listen
         );
         if let Some(tls) = &self.api.tls {
+            ensure!(
+                self.api.allowed_user_ids.is_none(),
+                "api.allowed_user_ids has no effect with [api.tls]; remove one of them"
+            );
             let (count, max_count) = (tls.clients.len(), Ticket::MAX_CLIENT_COUNT);
             ensure!(
                 (1..=max_count).contains(&count),
@@ -184,6 +192,15 @@ impl Config {
                 "peer.addresses[{index}] is {address:?}, expected HOST:PORT"
             );
         }
+        Ok(())
+    }
+
+    pub(crate) fn check_address_count(&self, validator_count: usize) -> Result<()> {
+        let address_count = self.peer.addresses.len();
+        ensure!(
+            address_count == validator_count,
+            "peer.addresses has {address_count} entries, but genesis has {validator_count} validators"
+        );
         Ok(())
     }
 

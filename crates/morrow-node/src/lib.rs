@@ -9,12 +9,15 @@
 //! | `api` | gRPC, receipts and block streams. |
 //! | `lookup`, `block-server`, `scrub` | Rate-limited reads of stored blocks. |
 //! | `disk-check` | Free space. |
+//! | `resolver` | One lookup of a peer's name. |
 //! | main | Peer handshakes, HTTP and signals. It never waits for the data directory. |
 
 mod activity;
 mod api;
+mod check;
 mod clock_monitor;
 mod config;
+mod descriptors;
 mod driver;
 mod fair_queue;
 mod files;
@@ -28,6 +31,7 @@ mod node;
 mod observer;
 mod peer;
 mod rate;
+mod reload;
 mod setup;
 mod signals;
 mod snapshot;
@@ -35,6 +39,7 @@ mod storage;
 mod threads;
 mod workers;
 
+pub use check::check_setup;
 pub use config::{ApiConfig, ApiTlsConfig, Config, HttpConfig, Limits, PeerConfig};
 pub use files::{create_file_atomically, create_public_file, create_secret_file, read_secret_file};
 pub use keys::ValidatorKeys;

@@ -7,14 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::AbortHandle;
+use tokio::task::JoinHandle;
 
+use crate::descriptors::get_max_pending_connections;
 use crate::metrics::{GaugeGuard, ListenerMetrics};
 use crate::rate::RateLimiter;
 
 const BACKLOG: u32 = 4096;
-/// Above the 598 connections that the peers of the largest network open at once.
-const MAX_PENDING_CONNECTIONS: usize = 1024;
 /// A handshake costs about 0.2 ms, so this rate takes under half of a core.
 const MAX_ACCEPTS_PER_SECOND: usize = 2_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -47,15 +46,18 @@ pub async fn accept_connections<F>(
 ) where
     F: Future<Output = Result<()>> + Send + 'static,
 {
-    let mut pending: VecDeque<AbortHandle> = VecDeque::new();
+    let max_pending_count = get_max_pending_connections();
+    let mut pending: VecDeque<JoinHandle<()>> = VecDeque::new();
     let mut limiter = RateLimiter::new(MAX_ACCEPTS_PER_SECOND);
     loop {
         let (stream, address) = accept_next(&listener, &mut limiter).await;
         pending.retain(|task| !task.is_finished());
-        if pending.len() >= MAX_PENDING_CONNECTIONS
+        if pending.len() >= max_pending_count
             && let Some(oldest) = pending.pop_front()
         {
             oldest.abort();
+            // Its descriptor is free only once the task has ended.
+            let _ = oldest.await;
             metrics.failures.inc();
         }
         let (handshake, failures) = (handshake(stream), metrics.failures.clone());
@@ -68,7 +70,7 @@ pub async fn accept_connections<F>(
                 tracing::debug!(%address, error = format!("{error:#}"), "connection refused");
             }
         });
-        pending.push_back(task.abort_handle());
+        pending.push_back(task);
     }
 }
 

@@ -69,6 +69,8 @@ define_metrics! {
     clock_offset_seconds: IntGauge = create_gauge("morrow_clock_offset_seconds", "This machine's wall clock minus the network clock.");
     clock_skewed: IntGauge = create_gauge("morrow_clock_skewed", "1 if this machine's wall clock is further than clock_skew_ms from the network clock.");
     block_time_lag_seconds: IntGauge = create_gauge("morrow_block_time_lag_seconds", "The network clock minus block time.");
+    certificate_expiry: IntGaugeVec = create_gauges("morrow_certificate_expiry_timestamp_seconds", "The Unix time at which a certificate file of the API expires.", &["role", "path"]);
+    config_reload_failed: IntGauge = create_gauge("morrow_config_reload_failed", "1 if the latest reload of the configuration failed.");
     disk_free_bytes: IntGauge = create_gauge("morrow_disk_free_bytes", "Free space on the data directory's volume.");
     disk_total_bytes: IntGauge = create_gauge("morrow_disk_total_bytes", "Size of the data directory's volume.");
 }

@@ -11,7 +11,6 @@ use anyhow::{Context, Result, anyhow};
 use morrow_core::{Machine, Now};
 use morrow_storage::Opened;
 use morrow_types::{Channel, KeyOrigin, Restored};
-use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -20,12 +19,16 @@ use tokio::task::spawn_blocking;
 
 use crate::activity::ActivityMonitor;
 use crate::api::{ApiParts, Authenticator, spawn_api};
+use crate::descriptors::reserve_descriptors;
 use crate::driver::{Clock, Driver, InputSender};
 use crate::http::{Reporter, spawn_http};
 use crate::listener::bind;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
-use crate::peer::{Connector, Handshaker, Mesh, MeshHandle, Registry, Wakeup, spawn_bulk_thread};
+use crate::peer::{
+    Connector, Handshaker, Mesh, MeshHandle, PeerAddresses, Registry, Wakeup, spawn_bulk_thread,
+};
+use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
 use crate::storage::{self, BlockServer, Reader, spawn_data_log, spawn_vote_log};
 use crate::threads::{Supervisor, ThreadClass};
@@ -36,7 +39,6 @@ const MAX_DEFAULT_WORKER_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 2;
 /// How long a stop waits for queued writes. Abandoning them is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_DESCRIPTORS: u64 = 1 << 20;
 
 /// Runs the machine that `create_machine` returns until `stop_signal` completes or a failure
 /// occurs. Call it inside a current-thread runtime, and exit the process when it returns: only the
@@ -49,8 +51,8 @@ pub async fn run_node(
 ) -> Result<()> {
     let hangups = signal(SignalKind::hangup()).context("cannot install the SIGHUP handler")?;
     let mut stop_signal = pin!(stop_signal);
-    raise_descriptor_limit()?;
-    let authenticator = Authenticator::new(&setup.config)?;
+    reserve_descriptors(setup.network.validator_count)?;
+    let authenticator = Authenticator::new(setup)?;
     let opening_setup = setup.clone();
     let opening = spawn_blocking(move || open_resources(&opening_setup));
     let (listeners, opened) = tokio::select! {
@@ -77,7 +79,7 @@ pub async fn run_node(
         opened,
         create_machine,
     )?;
-    tokio::spawn(handle_hangups(hangups));
+    tokio::spawn(handle_hangups(hangups, node.reloader.clone()));
     tokio::select! {
         Some(error) = failures.recv() => return Err(error),
         () = stop_signal => node.stop().await?,
@@ -94,9 +96,11 @@ fn open_resources(setup: &Setup) -> Result<(Listeners, Opened)> {
     Ok((listeners, storage::open(disk, setup)?))
 }
 
-async fn handle_hangups(mut hangups: Signal) {
+async fn handle_hangups(mut hangups: Signal, reloader: Reloader) {
     while hangups.recv().await.is_some() {
         tracing::info!("received SIGHUP");
+        let reloader = reloader.clone();
+        let _ = spawn_blocking(move || reloader.reload_config()).await;
     }
 }
 
@@ -117,6 +121,7 @@ impl Listeners {
 }
 
 struct RunningNode {
+    reloader: Reloader,
     is_stopping: Arc<AtomicBool>,
     wakeup: Arc<Wakeup>,
     log_threads: [JoinHandle<()>; 2],
@@ -140,7 +145,7 @@ impl RunningNode {
 }
 
 struct Starter<'a> {
-    setup: &'a Setup,
+    setup: &'a Arc<Setup>,
     supervisor: Supervisor,
     metrics: Arc<Metrics>,
     count_dropped_log_lines: fn() -> u64,
@@ -163,7 +168,13 @@ impl Starter<'_> {
         let (control, control_handle) = self.create_mesh(Channel::Control)?;
         let (bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
         let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
-        let registry = self.spawn_connector(listeners.peer, meshes.clone())?;
+        let (registry, peer_addresses) = self.spawn_connector(listeners.peer, meshes.clone())?;
+        let reloader = Reloader {
+            setup: setup.clone(),
+            authenticator: authenticator.clone(),
+            peer_addresses,
+            has_failed: metrics.config_reload_failed.clone(),
+        };
         let snapshot = SnapshotCell::new(status, &setup.network, registry.clone());
         self.spawn_http(listeners.http, snapshot.clone(), registry);
 
@@ -211,6 +222,7 @@ impl Starter<'_> {
             turn_seconds: metrics.turn_seconds.clone(),
         };
         let node = RunningNode {
+            reloader,
             is_stopping: driver.is_stopping.clone(),
             wakeup,
             log_threads: [vote_thread, data_thread],
@@ -228,8 +240,8 @@ impl Starter<'_> {
         &self,
         listener: TcpListener,
         meshes: [MeshHandle; 2],
-    ) -> Result<Arc<Registry>> {
-        let Setup { network, .. } = self.setup;
+    ) -> Result<(Arc<Registry>, PeerAddresses)> {
+        let network = &self.setup.network;
         let registry = Arc::new(Registry::new(network.validator_count));
         let (genesis, identity) = (&self.setup.genesis, &self.setup.keys.identity);
         let connector = Connector {
@@ -239,8 +251,8 @@ impl Starter<'_> {
             delay_bound: Duration::from_millis(network.parameters.delay_bound_ms),
         };
         let metrics = self.metrics.get_listener_metrics("peer");
-        connector.spawn(listener, &self.setup.config.peer.addresses, metrics);
-        Ok(registry)
+        let addresses = connector.spawn(listener, &self.setup.config.peer.addresses, metrics);
+        Ok((registry, addresses))
     }
 
     fn spawn_http(&self, listener: TcpListener, snapshot: SnapshotCell, registry: Arc<Registry>) {
@@ -287,13 +299,6 @@ fn create_api_runtime() -> Result<Runtime> {
         .enable_all()
         .build()
         .context("cannot start the API threads")
-}
-
-/// The usual soft limit of 1,024 is below the connections of a large network and its clients.
-fn raise_descriptor_limit() -> Result<()> {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum.or(Some(MAX_DESCRIPTORS));
-    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")
 }
 
 fn log_start(setup: &Setup, opened: &Opened) {

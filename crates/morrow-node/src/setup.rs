@@ -1,9 +1,9 @@
 //! The files that a validator needs, loaded and checked against each other.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use morrow_crypto::{Bls, KeySet, ShareSigner};
 use morrow_types::{Genesis, Network, ValidatorIndex};
 
@@ -11,6 +11,8 @@ use crate::{Config, ValidatorKeys};
 
 /// A validator's configuration, genesis and keys.
 pub struct Setup {
+    /// The file that `config` was read from.
+    pub config_path: PathBuf,
     /// The configuration, with resolved paths.
     pub config: Config,
     /// The validated genesis.
@@ -32,12 +34,7 @@ impl Setup {
     pub fn load(config_path: &Path) -> Result<Self> {
         let config = Config::load(config_path)?;
         let (genesis, _) = Genesis::load(&config.genesis)?;
-        let (address_count, validator_count) =
-            (config.peer.addresses.len(), genesis.validators.len());
-        ensure!(
-            address_count == validator_count,
-            "peer.addresses has {address_count} entries, but genesis has {validator_count} validators"
-        );
+        config.check_address_count(genesis.validators.len())?;
         let keys = ValidatorKeys::load(&config.key_file)?;
         let describe_mismatch = || {
             let (key_file, genesis) = (config.key_file.display(), config.genesis.display());
@@ -50,6 +47,7 @@ impl Setup {
             .with_context(|| format!("invalid keys in {}", config.genesis.display()))?;
         Ok(Self {
             network: genesis.to_network(),
+            config_path: config_path.to_owned(),
             config,
             genesis,
             index,

@@ -63,7 +63,6 @@ impl SnapshotCell {
         });
     }
 
-    #[expect(dead_code)]
     pub fn set_api_problem(&self, problem: Option<&'static str>) {
         Arc::make_mut(&mut self.0.lock()).api_problem = problem;
     }

@@ -1,8 +1,8 @@
 //! A directory of the operating system's file system.
 
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,15 +24,17 @@ pub struct FileDisk {
 }
 
 impl FileDisk {
-    /// Creates the directory if it is missing, and locks it until the disk is dropped.
+    /// Creates the directory if it is missing, makes it private to its owner, and locks it until the
+    /// disk is dropped.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        create_directory(path, 0o777)?;
+        create_directory(path, 0o700)?;
         let mut disk = Self::open_read_only(path)?;
         disk.directory.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StorageError::Locked(path.to_owned()),
             TryLockError::Error(cause) => to_error("lock directory", path, cause),
         })?;
+        restrict_directory(path).map_err(|cause| to_error("restrict access to", path, cause))?;
         disk.is_writable = true;
         Ok(disk)
     }
@@ -56,8 +58,37 @@ impl FileDisk {
     }
 }
 
+/// Removes the access of the group and other users from the directory and the files in it. The
+/// files' own modes matter once they are copied.
+fn restrict_directory(path: &Path) -> io::Result<()> {
+    let is_private = restrict_to_owner(path, &path.metadata()?)?;
+    for entry in path.read_dir()? {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        if metadata.is_file() && !restrict_to_owner(&entry.path(), &metadata)? && !is_private {
+            let name = entry.file_name();
+            let message = format!("every user can access {name:?}, and this user does not own it");
+            return Err(io::Error::new(ErrorKind::PermissionDenied, message));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether users outside the group are excluded. Only the owner can change a mode, and the
+/// root directory of a mounted volume often belongs to root.
+fn restrict_to_owner(path: &Path, metadata: &Metadata) -> io::Result<bool> {
+    let mode = metadata.mode();
+    if mode & 0o077 == 0 {
+        return Ok(true);
+    }
+    match std::fs::set_permissions(path, Permissions::from_mode(mode & !0o077)) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(mode & 0o007 == 0),
+        result => result.map(|()| true),
+    }
+}
+
 fn open_at(directory: &File, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
-    let mode = Mode::from_raw_mode(0o666);
+    let mode = Mode::from_raw_mode(0o600);
     let descriptor = rustix::fs::openat(directory, name, flags | OFlags::CLOEXEC, mode)?;
     Ok(Arc::new(File::from(descriptor)))
 }

@@ -12,7 +12,7 @@ use hyper_util::service::TowerToHyperService;
 use tonic::Status;
 
 use super::client::{Client, Permit};
-use super::memory::Reservation;
+use super::quota::Reservation;
 use super::request_body::limit_request;
 use super::response_body::{limit_response, read_ahead};
 use crate::lock::Mutex;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use morrow_core::Ticket;
 use prometheus::IntGauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
 use super::blocks::MAX_CONCURRENT_READS;
-use super::memory::MemoryAccount;
+use super::quota::{Pool, Quota};
 use crate::lock::Mutex;
 use crate::metrics::{GaugeGuard, Metrics};
 use crate::rate::RateLimiter;
@@ -21,15 +22,15 @@ const MAX_LARGE_CONNECTIONS: usize = 16;
 const PAUSE_DURATION: Duration = Duration::from_millis(50);
 
 pub struct Client {
-    /// The position in `api.tls.clients`, or 0 without TLS.
+    /// Fixed while the client is in `api.tls.clients`, and 0 without TLS.
     pub index: usize,
     pub timeout: Duration,
-    pub memory: Arc<MemoryAccount>,
+    pub memory: Arc<Quota>,
+    pub connections: Arc<Quota>,
     /// One permit per byte.
     pub pending_bytes: Arc<Semaphore>,
     pub large_connections: Arc<Semaphore>,
     pub block_reads: Semaphore,
-    connections: CountLimit,
     calls: CountLimit,
     lookups: Mutex<RateLimiter>,
     paused_until: Mutex<Instant>,
@@ -37,7 +38,7 @@ pub struct Client {
 
 struct CountLimit(Arc<Semaphore>, IntGauge);
 
-/// Counts a connection or a call until it is dropped.
+/// Counts a call until it is dropped.
 pub struct Permit {
     _permit: OwnedSemaphorePermit,
     _gauge: GaugeGuard,
@@ -57,32 +58,41 @@ impl CountLimit {
 }
 
 impl Client {
-    pub fn create_all(count: usize, limits: &Limits, metrics: &Metrics) -> Vec<Arc<Self>> {
+    /// Returns a client for every index, since a reload can list more of them.
+    pub fn create_all(
+        limits: &Limits,
+        max_connection_count: usize,
+        metrics: &Metrics,
+    ) -> Vec<Arc<Self>> {
+        let memory = Pool::new(
+            limits.api_memory_mib.get() as usize * MIB,
+            limits.client_memory_mib.get() as usize * MIB,
+            "limits.client_memory_mib or its share of limits.api_memory_mib",
+            &metrics.client_memory_bytes,
+        );
+        let connections = Pool::new(
+            max_connection_count,
+            limits.client_connections.get() as usize,
+            "limits.client_connections or its share of the limit on open files",
+            &metrics.client_connections,
+        );
         let pending_bytes = limits.client_pending_mib.get() as usize * MIB;
         let lookups_per_second = limits.client_lookups_per_second.get() as usize;
-        let create_client = |(index, memory)| {
+        let create_client = |index| {
             Arc::new(Self {
                 index,
                 timeout: Duration::from_secs(limits.client_timeout_seconds.get().into()),
-                memory,
+                memory: memory.create_quota(),
+                connections: connections.create_quota(),
                 pending_bytes: Arc::new(Semaphore::new(pending_bytes)),
                 large_connections: Arc::new(Semaphore::new(MAX_LARGE_CONNECTIONS)),
                 block_reads: Semaphore::new(MAX_CONCURRENT_READS),
-                connections: CountLimit::new(
-                    limits.client_connections.get(),
-                    &metrics.client_connections,
-                ),
                 calls: CountLimit::new(limits.client_streams.get(), &metrics.client_streams),
                 lookups: Mutex::new(RateLimiter::new(lookups_per_second)),
                 paused_until: Mutex::new(Instant::now()),
             })
         };
-        let accounts = MemoryAccount::create_all(count, limits, &metrics.client_memory_bytes);
-        (0..).zip(accounts).map(create_client).collect()
-    }
-
-    pub fn admit_connection(&self) -> Option<Permit> {
-        self.connections.try_acquire()
+        (0..Ticket::MAX_CLIENT_COUNT).map(create_client).collect()
     }
 
     pub fn admit_call(&self) -> Result<Permit, Status> {

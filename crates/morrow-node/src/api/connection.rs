@@ -1,8 +1,9 @@
 //! One HTTP/2 connection of a client: its admission, its buffers and its timeouts.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -10,12 +11,13 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tonic::Status;
 
 use super::Authenticator;
+use super::access::{Admission, Transport, UserRefused};
 use super::call::start_call;
-use super::client::{Client, Permit};
-use super::memory::Reservation;
-use super::tls::Transport;
+use super::client::Client;
+use super::quota::Reservation;
 use crate::MIB;
 
 /// The length of the fixed text that opens an HTTP/2 connection.
@@ -54,7 +56,8 @@ pub struct Connection {
     transport: Box<dyn Transport>,
     client: Arc<Client>,
     capacity: &'static Capacity,
-    _quota: (Permit, Option<OwnedSemaphorePermit>, Reservation),
+    admission: Admission,
+    _quota: (Reservation, Option<OwnedSemaphorePermit>, Reservation),
 }
 
 impl Connection {
@@ -70,24 +73,31 @@ impl Connection {
             let socket = socket2::SockRef::from(&socket);
             socket.set_tcp_user_timeout(Some(2 * clients[0].timeout))?;
         }
-        let (transport, index) = authenticator.authenticate(socket).await?;
+        let (transport, identity) = authenticator.identify_client(socket).await?;
+        let admission = match authenticator.admit_client(identity) {
+            Err(error) if error.is::<UserRefused>() => {
+                refuse_calls(transport, &error.to_string()).await;
+                return Err(error);
+            }
+            result => result?,
+        };
         // hyper waits for the preface without a timeout, and starts its pings only afterwards.
         let (mut reader, writer) = tokio::io::split(transport);
         let mut preface = [0; PREFACE_BYTES];
         reader.read_exact(&mut preface).await?;
         let reader = std::io::Cursor::new(preface).chain(reader);
 
-        let client = clients[index].clone();
-        let permit = (client.admit_connection())
-            .context("the client has reached limits.client_connections")?;
+        let client = clients[admission.client_index].clone();
+        let permit = client.connections.reserve(1)?;
         let large_permit = (client.large_connections.clone().try_acquire_owned().ok())
-            .filter(|_| client.memory.get_available_bytes() >= 4 * LARGE.reserved_bytes);
+            .filter(|_| client.memory.get_available_amount() >= 4 * LARGE.reserved_bytes);
         let capacity = large_permit.as_ref().map_or(&SMALL, |_| &LARGE);
         let reservation = client.memory.reserve(capacity.reserved_bytes)?;
         Ok(Self {
             transport: Box::new(tokio::io::join(reader, writer)),
             client,
             capacity,
+            admission,
             _quota: (permit, large_permit, reservation),
         })
     }
@@ -96,21 +106,45 @@ impl Connection {
         let (capacity, client) = (self.capacity, &self.client);
         let routes = TowerToHyperService::new(routes);
         let service = service_fn(|request| start_call(&routes, client, request));
-        let connection = http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(capacity.window_bytes)
-            .initial_connection_window_size(2 * capacity.window_bytes)
-            .max_frame_size(capacity.max_frame_bytes)
-            .max_header_list_size(MAX_HEADER_BYTES)
-            .max_send_buf_size(SEND_BUFFER_BYTES)
-            .max_concurrent_streams(capacity.max_call_count)
-            // The default closes the connection when a client cancels 21 new calls together.
-            .max_pending_accept_reset_streams(capacity.max_call_count as usize)
+        let connection = create_builder(capacity)
             .keep_alive_interval(client.timeout)
             .keep_alive_timeout(client.timeout)
             .serve_connection(TokioIo::new(self.transport), service);
-        if let Err(error) = connection.await {
+        // Dropping the connection also ends its open calls.
+        let result = tokio::select! {
+            result = connection => result,
+            error = self.admission.wait_until_revoked() => {
+                tracing::info!(client = client.index, %error, "closing the connection of a client that is no longer admitted");
+                return;
+            }
+        };
+        if let Err(error) = result {
             tracing::debug!(%error, "client connection failed");
         }
     }
+}
+
+/// Answers every call with `reason`, until the listener's handshake timeout closes the connection.
+async fn refuse_calls(transport: Box<dyn Transport>, reason: &str) {
+    let service = service_fn(|_| {
+        let response = Status::permission_denied(reason).into_http::<axum::body::Body>();
+        std::future::ready(Ok::<_, Infallible>(response))
+    });
+    let connection = create_builder(&SMALL).serve_connection(TokioIo::new(transport), service);
+    let _ = connection.await;
+}
+
+fn create_builder(capacity: &Capacity) -> http2::Builder<TokioExecutor> {
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    builder
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(capacity.window_bytes)
+        .initial_connection_window_size(2 * capacity.window_bytes)
+        .max_frame_size(capacity.max_frame_bytes)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_send_buf_size(SEND_BUFFER_BYTES)
+        .max_concurrent_streams(capacity.max_call_count)
+        // The default closes the connection when a client cancels 21 new calls together.
+        .max_pending_accept_reset_streams(capacity.max_call_count as usize);
+    builder
 }

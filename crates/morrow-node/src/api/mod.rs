@@ -1,11 +1,15 @@
 //! The gRPC API. It runs on its own runtime and reaches the machine through two queues.
 
+mod access;
+mod access_monitor;
 mod blocks;
 mod call;
+mod certificates;
 mod client;
 mod connection;
+mod local_user;
 mod lookup;
-mod memory;
+mod quota;
 mod request_body;
 mod response_body;
 mod router;
@@ -28,13 +32,14 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+pub use self::access::Authenticator;
 use self::blocks::BlockSource;
 use self::client::Client;
 use self::lookup::Lookups;
 use self::router::Router;
 pub use self::router::{Reply, ReplySender};
-pub use self::tls::Authenticator;
 use crate::Setup;
+use crate::descriptors::get_max_client_connections;
 use crate::metrics::Metrics;
 use crate::peer::Wakeup;
 use crate::snapshot::SnapshotCell;
@@ -81,14 +86,26 @@ pub fn spawn_api(
     // exclude the others.
     let (submissions, submission_receiver) = crossbeam_channel::unbounded();
     let (router, replies) = Router::spawn();
-    let (client_count, reader) = (parts.authenticator.get_client_count(), parts.reader);
+    let (limits, reader) = (&setup.config.limits, parts.reader);
+    let max_connection_count = get_max_client_connections(setup.network.validator_count);
+    if max_connection_count < limits.client_connections.get() as usize {
+        tracing::warn!(
+            max_connection_count,
+            "the limit on open files allows fewer API connections than limits.client_connections"
+        );
+    }
     let metrics = reader.metrics.clone();
     let api = Api {
         network_id: setup.network.id,
         index: setup.index,
-        lookups: Lookups::spawn(supervisor, client_count, &reader, &parts.snapshot)?,
-        blocks: BlockSource::new(reader, parts.stored_height, &setup.config.limits).into(),
-        clients: Client::create_all(client_count, &setup.config.limits, &metrics),
+        lookups: Lookups::spawn(
+            supervisor,
+            Ticket::MAX_CLIENT_COUNT,
+            &reader,
+            &parts.snapshot,
+        )?,
+        blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
+        clients: Client::create_all(limits, max_connection_count, &metrics),
         snapshot: parts.snapshot,
         submissions,
         wakeup: parts.wakeup,

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::call::Call;
-use super::memory::attach_guard;
+use super::quota::attach_guard;
 use crate::MIB;
 use crate::lock::Mutex;
 

@@ -11,6 +11,7 @@ use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
+use super::access_monitor::spawn_access_monitor;
 use super::connection::Connection;
 use super::service::Service;
 use super::{Api, Authenticator};
@@ -27,6 +28,7 @@ pub fn spawn_server(
     let listener = TcpListener::from_std(listener.into_std()?)?;
     let routes = create_routes(&api)?;
     let metrics = api.metrics.get_listener_metrics("api");
+    spawn_access_monitor(api.clone(), authenticator.clone());
     let shared = Arc::new((api, authenticator, routes));
     let handshake = move |socket| {
         let shared = shared.clone();

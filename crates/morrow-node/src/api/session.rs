@@ -14,7 +14,7 @@ use tonic::Status;
 use super::Api;
 use super::client::Client;
 use super::lookup::Query;
-use super::memory::{Reservation, attach_guard};
+use super::quota::{Reservation, attach_guard};
 use super::router::{MAX_SESSION_SLOTS, SessionEvent, create_ticket};
 
 /// The bookkeeping of one pending submission, here and in the machine.

@@ -1,10 +1,9 @@
-//! Identifies clients: by a listed certificate with mutual TLS, or as one client on loopback.
+//! Mutual TLS for the API, with a list of admitted client certificates.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_types::read_text_file;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
@@ -14,113 +13,104 @@ use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
     ServerConfig, SignatureScheme,
 };
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
 
-use crate::{ApiTlsConfig, Config, read_secret_file};
+use super::certificates::{CertificateFile, CertificateReport};
+use crate::{ApiTlsConfig, read_secret_file};
 
-pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
-
-pub struct Authenticator {
-    tls: Option<(TlsAcceptor, Arc<ListedClients>)>,
+/// The contents of the files that `[api.tls]` names.
+pub struct TlsSettings {
+    pub acceptor: TlsAcceptor,
+    pub clients: Arc<ListedClients>,
+    server_chain: CertificateFile,
 }
 
-impl Authenticator {
-    /// Reads the files that `[api.tls]` names.
-    pub fn new(config: &Config) -> Result<Self> {
-        let tls = config.api.tls.as_ref();
+impl TlsSettings {
+    /// A client whose path is also in `previous` keeps its index, and with it its quotas.
+    pub fn load(config: &ApiTlsConfig, previous: Option<&Self>) -> Result<Self> {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let previous_files = previous.map_or(&[][..], |settings| &settings.clients.files);
+        let clients = Arc::new(ListedClients {
+            files: read_client_files(&config.clients, previous_files)?,
+            algorithms: provider.signature_verification_algorithms,
+        });
+        let server_chain = CertificateFile::read_server_chain(&config.certificate)?;
+        let chain = server_chain.certificates.iter().map(|it| it.der.clone());
+        let (key_path, chain_path) = (config.private_key.display(), config.certificate.display());
+        // The parser's own message can quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(&read_secret_file(&config.private_key)?)
+            .ok()
+            .with_context(|| format!("{key_path} has no PEM private key"))?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(clients.clone())
+            .with_single_cert(chain.collect(), key)
+            .with_context(|| format!("cannot use {key_path} as the key of {chain_path}"))?;
+        server.alpn_protocols = vec![b"h2".to_vec()];
+        // A resumed session skips `verify_client_cert`.
+        server.send_tls13_tickets = 0;
         Ok(Self {
-            tls: (tls.map(create_acceptor).transpose()).context("invalid [api.tls] settings")?,
+            acceptor: Arc::new(server).into(),
+            clients,
+            server_chain,
         })
     }
 
-    pub(super) fn get_client_count(&self) -> usize {
-        (self.tls.as_ref()).map_or(1, |(_, listed_clients)| listed_clients.certificates.len())
-    }
-
-    /// Returns the connection and the client's index.
-    pub(super) async fn authenticate(
-        &self,
-        socket: TcpStream,
-    ) -> Result<(Box<dyn Transport>, usize)> {
-        let Some((acceptor, listed_clients)) = &self.tls else {
-            return Ok((Box::new(socket), 0));
-        };
-        let stream = acceptor.accept(socket).await?;
-        let certificates = stream.get_ref().1.peer_certificates();
-        let certificate = certificates.and_then(<[_]>::first);
-        let index = listed_clients.find_index(certificate.context("no client certificate")?)?;
-        Ok((Box::new(stream), index))
+    pub fn check_certificates(&self) -> CertificateReport {
+        CertificateReport::new(
+            Some(&self.server_chain),
+            self.clients.files.iter().flatten(),
+        )
     }
 }
 
-fn create_acceptor(config: &ApiTlsConfig) -> Result<(TlsAcceptor, Arc<ListedClients>)> {
-    let provider = Arc::new(aws_lc_rs::default_provider());
-    let read_leaf = |path: &Path| {
-        let certificate = read_certificates(path)?.swap_remove(0);
-        if let Err(error) = check_validity(&certificate, UnixTime::now()) {
-            tracing::warn!(path = %path.display(), %error, "a client certificate is not valid");
+/// Returns the files by client index.
+fn read_client_files(
+    paths: &[PathBuf],
+    previous_files: &[Option<CertificateFile>],
+) -> Result<Vec<Option<CertificateFile>>> {
+    let mut slots: Vec<Option<&PathBuf>> = (previous_files.iter())
+        .map(|file| Some(&file.as_ref()?.path).filter(|path| paths.contains(path)))
+        .collect();
+    for path in paths {
+        if !slots.contains(&Some(path)) {
+            match slots.iter_mut().find(|slot| slot.is_none()) {
+                Some(free_slot) => *free_slot = Some(path),
+                None => slots.push(Some(path)),
+            }
         }
-        Ok(certificate)
-    };
-    let paths = config.clients.iter().map(AsRef::as_ref);
-    let listed_clients = Arc::new(ListedClients {
-        certificates: paths.map(read_leaf).collect::<Result<_>>()?,
-        algorithms: provider.signature_verification_algorithms,
-    });
-    // The parser's own message can quote a line of the key.
-    let key = PrivateKeyDer::from_pem_slice(&read_secret_file(&config.private_key)?)
-        .ok()
-        .with_context(|| format!("{} has no PEM private key", config.private_key.display()))?;
-    let mut server = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(listed_clients.clone())
-        .with_single_cert(read_certificates(&config.certificate)?, key)?;
-    server.alpn_protocols = vec![b"h2".to_vec()];
-    // A resumed session skips `verify_client_cert`, and so would outlast the certificate.
-    server.send_tls13_tickets = 0;
-    Ok((Arc::new(server).into(), listed_clients))
-}
-
-fn check_validity(certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), CertificateError> {
-    let certificate =
-        Certificate::from_der(certificate).map_err(|_| CertificateError::BadEncoding)?;
-    let validity = certificate.tbs_certificate.validity;
-    match now.as_secs() {
-        now if now < validity.not_before.to_unix_duration().as_secs() => {
-            Err(CertificateError::NotValidYet)
-        }
-        now if now > validity.not_after.to_unix_duration().as_secs() => {
-            Err(CertificateError::Expired)
-        }
-        _ => Ok(()),
     }
-}
-
-/// Returns at least one certificate.
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let text = read_text_file(path)?;
-    let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
-    (certificates.ok().filter(|list| !list.is_empty()))
-        .with_context(|| format!("{} has no valid PEM certificate", path.display()))
+    let read_file = |path: &PathBuf| CertificateFile::read_client_certificates(path);
+    (slots
+        .into_iter()
+        .map(|slot| slot.map(read_file).transpose()))
+    .collect()
 }
 
 /// Admits exactly the listed certificates, while they are valid and whatever their issuer. A
 /// bank's authority issues certificates to many systems that must not submit transfers.
 #[derive(Debug)]
-struct ListedClients {
-    certificates: Vec<CertificateDer<'static>>,
+pub struct ListedClients {
+    /// By client index.
+    files: Vec<Option<CertificateFile>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl ListedClients {
-    fn find_index(&self, certificate: &CertificateDer<'_>) -> Result<usize, Error> {
-        let index = self.certificates.iter().position(|c| c == certificate);
-        index.ok_or_else(|| CertificateError::ApplicationVerificationFailure.into())
+    pub fn has_client(&self, index: usize) -> bool {
+        matches!(self.files.get(index), Some(Some(_)))
+    }
+
+    /// Returns the index of the client that `der` identifies at the time `now`.
+    pub fn find_index(&self, der: &CertificateDer<'_>, now: UnixTime) -> Result<usize, Error> {
+        for (index, file) in self.files.iter().enumerate() {
+            let mut certificates = file.iter().flat_map(|file| &file.certificates);
+            if let Some(certificate) = certificates.find(|it| it.der == *der) {
+                certificate.check_validity(now)?;
+                return Ok(index);
+            }
+        }
+        Err(CertificateError::ApplicationVerificationFailure.into())
     }
 }
 
@@ -135,8 +125,7 @@ impl ClientCertVerifier for ListedClients {
         _: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.find_index(certificate)?;
-        check_validity(certificate, now)?;
+        self.find_index(certificate, now)?;
         Ok(ClientCertVerified::assertion())
     }
 

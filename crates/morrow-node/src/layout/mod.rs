@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_api::{NODES_FILE_NAME, Node, NodeList};
+use morrow_storage::create_directory;
 use morrow_types::{Genesis, ValidatorIndex};
 
 pub use self::hosts::{Host, read_hosts_file};
@@ -45,7 +46,8 @@ pub fn get_validator_directory(network_directory: &Path, index: usize) -> PathBu
 }
 
 /// Writes `config`, the key file and an initialized data directory. Relative paths in `config`
-/// start at `directory`. The genesis file is not written. Fails if any of the files exists.
+/// start at `directory`, which only its owner can enter. The genesis file is not written.
+/// Fails if any of the files exists.
 ///
 /// Call it only before the validator's first vote: the new vote log states that it cast none.
 pub fn write_validator_directory(
@@ -56,6 +58,8 @@ pub fn write_validator_directory(
 ) -> Result<()> {
     config.validate()?;
     let index = keys.find_index(genesis)?;
+    create_directory(&std::path::absolute(directory)?.with_file_name(""), 0o777)?;
+    create_directory(directory, 0o700)?;
     keys.save(&directory.join(&config.key_file))?;
     let data_directory = directory.join(&config.data_directory);
     storage::initialize(&data_directory, &genesis.to_network(), index)?;
@@ -105,6 +109,7 @@ impl NetworkLayout {
             worker_threads: None,
             api: ApiConfig {
                 listen: get_address(listen_ip, Listener::Api),
+                allowed_user_ids: None,
                 tls: self.has_api_tls.then(credentials::get_server_paths),
             },
             http: HttpConfig {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use morrow_types::{Channel, ValidatorIndex};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::dialer::Dialer;
@@ -31,13 +32,33 @@ pub struct Connector {
     pub delay_bound: Duration,
 }
 
+/// Changes the addresses that a [`Connector`] dials. Open connections are authenticated, and stay.
+#[derive(Clone)]
+pub struct PeerAddresses(Vec<watch::Sender<String>>);
+
+impl PeerAddresses {
+    pub fn update_all(&self, addresses: &[String]) {
+        for (sender, address) in self.0.iter().zip(addresses) {
+            if *sender.borrow() != *address {
+                sender.send_replace(address.clone());
+            }
+        }
+    }
+}
+
 impl Connector {
     /// Spawns the tasks that accept on `listener` and dial `addresses`, which are by index.
-    pub fn spawn(self, listener: TcpListener, addresses: &[String], metrics: ListenerMetrics) {
+    pub fn spawn(
+        self,
+        listener: TcpListener,
+        addresses: &[String],
+        metrics: ListenerMetrics,
+    ) -> PeerAddresses {
+        let addresses: Vec<_> = addresses.iter().cloned().map(watch::Sender::new).collect();
         let connector = Arc::new(self);
-        for (peer, address) in (0..).map(ValidatorIndex).zip(addresses) {
+        for (peer, address) in (0..).map(ValidatorIndex).zip(&addresses) {
             if peer != connector.handshaker.index {
-                tokio::spawn(connector.clone().maintain_peer(peer, address.clone()));
+                tokio::spawn(connector.clone().follow_address(peer, address.clone()));
             }
         }
         let timeout = scale_timeout(HANDSHAKE_TIMEOUT, connector.delay_bound);
@@ -50,11 +71,23 @@ impl Connector {
                 async move { connector.attach(connector.handshaker.accept(socket).await?) }
             },
         ));
+        PeerAddresses(addresses)
     }
 
-    async fn maintain_peer(self: Arc<Self>, peer: ValidatorIndex, address: String) {
+    async fn follow_address(self: Arc<Self>, peer: ValidatorIndex, sender: watch::Sender<String>) {
+        let mut receiver = sender.subscribe();
+        loop {
+            let address = receiver.borrow_and_update().clone();
+            tokio::select! {
+                () = self.maintain_peer(peer, &address) => {}
+                _ = receiver.changed() => {}
+            }
+        }
+    }
+
+    async fn maintain_peer(&self, peer: ValidatorIndex, address: &str) {
         let mut retry_delay = MIN_RETRY_DELAY;
-        let mut dialer = Dialer::new(&self.handshaker, peer, &address, self.delay_bound);
+        let mut dialer = Dialer::new(&self.handshaker, peer, address, self.delay_bound);
         loop {
             if self.registry.is_connected(peer) {
                 retry_delay = MIN_RETRY_DELAY;

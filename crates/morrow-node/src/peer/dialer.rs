@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use morrow_types::ValidatorIndex;
@@ -92,6 +92,9 @@ impl<'a> Dialer<'a> {
                     Err(error) => self.record_failure(&error),
                 },
                 () = sleep_until(next_attempt_at) => {
+                    if !had_address && self.resolver.is_lookup_overdue() {
+                        self.record_failure(&anyhow!("the name lookup has not finished"));
+                    }
                     self.resolver.start_lookup();
                     self.start_attempt(&mut attempts);
                     next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;

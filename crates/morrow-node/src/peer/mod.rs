@@ -24,7 +24,8 @@ mod tls;
 mod wakeup;
 
 pub use bulk::{BulkReceiver, spawn_bulk_thread};
-pub use connector::Connector;
+pub use connector::{Connector, PeerAddresses};
+pub use dialer::MAX_CONCURRENT_ATTEMPTS;
 pub use handle::{Destination, MeshHandle};
 pub use handshake::Handshaker;
 pub use mesh::Mesh;

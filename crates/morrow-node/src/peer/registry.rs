@@ -89,7 +89,6 @@ impl Registry {
     }
 
     /// Returns when the control connection to `peer` was opened, if both channels are open.
-    #[allow(dead_code)]
     pub fn get_connected_at(&self, peer: ValidatorIndex) -> Option<Instant> {
         let [control, bulk] = self.peers[peer.as_usize()].borrow().entries;
         bulk.and(control).map(|entry| entry.created_at)

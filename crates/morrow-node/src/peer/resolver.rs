@@ -37,6 +37,11 @@ impl Resolver {
         &self.addresses
     }
 
+    /// Returns whether a lookup has been running for longer than the interval between lookups.
+    pub fn is_lookup_overdue(&self) -> bool {
+        self.lookup.is_some() && self.next_lookup_at.is_some_and(|at| Instant::now() > at)
+    }
+
     /// Starts a lookup unless one is running or recent. `getaddrinfo` blocks and cannot be
     /// cancelled, so it gets a thread of its own: in a pool, slow names would delay the others.
     pub fn start_lookup(&mut self) {

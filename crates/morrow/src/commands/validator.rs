@@ -3,11 +3,12 @@
 use morrow_core::Validator;
 
 use crate::network::process::NodeArguments;
+use crate::output::print_line;
 
 /// Run one validator in the foreground
 ///
 /// It serves gRPC for clients, and /healthz, /readyz, /safez, /metrics and a status page over HTTP.
-/// SIGTERM or SIGINT stops it cleanly.
+/// SIGTERM or SIGINT stops it cleanly. SIGHUP reloads certificates, clients and peer addresses.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -21,10 +22,21 @@ pub struct Arguments {
     /// contradicting a forgotten vote can fork the log; see docs/operations.md
     #[arg(long)]
     accept_lost_votes: bool,
+    /// Check the configuration, genesis, keys and certificates, and exit. It is safe while the
+    /// validator runs
+    #[arg(long)]
+    check: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let setup = arguments.node.load_setup()?;
+    if arguments.check {
+        morrow_node::check_setup(&setup)?;
+        return print_line(format_args!(
+            "The configuration of validator {} is valid",
+            setup.index
+        ));
+    }
     arguments.node.run_machine(&setup, |restored, now| {
         let config = setup.create_core_config(arguments.recover);
         let mut validator = Validator::new(config, setup.signer.clone(), restored, now);

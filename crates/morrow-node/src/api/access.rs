@@ -1,0 +1,172 @@
+//! Decides who may use the API, when a client connects and for as long as it stays connected.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use morrow_types::KeyOrigin;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+use super::certificates::CertificateReport;
+use super::local_user::{check_user_lookup, get_socket_user_id};
+use super::tls::TlsSettings;
+use crate::{ApiConfig, Setup};
+
+/// Root can read the data directory, so refusing it would protect nothing.
+const ROOT_USER_ID: u32 = 0;
+
+pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
+
+#[derive(Debug, thiserror::Error)]
+#[error("user id {0} is not in this validator's api.allowed_user_ids")]
+pub struct UserRefused(u32);
+
+/// Without TLS, the listener is on loopback and every connection counts as client 0.
+pub enum AccessPolicy {
+    AnyLocalUser,
+    LocalUsers(Vec<u32>),
+    Tls(TlsSettings),
+}
+
+/// What a connection has proved about its client.
+pub enum Identity {
+    Anonymous,
+    LocalUser(u32),
+    Certificate(CertificateDer<'static>),
+}
+
+#[derive(Clone)]
+pub struct Authenticator {
+    pub(super) policy: watch::Sender<Arc<AccessPolicy>>,
+    key_origin: KeyOrigin,
+}
+
+/// The right of one connection to stay open.
+pub struct Admission {
+    pub client_index: usize,
+    identity: Identity,
+    policy: watch::Sender<Arc<AccessPolicy>>,
+}
+
+impl AccessPolicy {
+    fn load(config: &ApiConfig, key_origin: KeyOrigin, previous: Option<&Self>) -> Result<Self> {
+        if let Some(tls) = &config.tls {
+            let settings = TlsSettings::load(tls, previous.and_then(Self::get_tls_settings));
+            return Ok(Self::Tls(settings.context("invalid [api.tls] settings")?));
+        }
+        if config.allowed_user_ids.is_none() && key_origin == KeyOrigin::Dealer {
+            return Ok(Self::AnyLocalUser);
+        }
+        check_user_lookup(config.listen.ip()).context(
+            "this system does not report which user opened a connection, so [api.tls] is required",
+        )?;
+        let mut user_ids = config.allowed_user_ids.clone().unwrap_or_default();
+        user_ids.extend([ROOT_USER_ID, rustix::process::geteuid().as_raw()]);
+        Ok(Self::LocalUsers(user_ids))
+    }
+
+    pub fn has_client(&self, index: usize) -> bool {
+        (self.get_tls_settings()).map_or(index == 0, |tls| tls.clients.has_client(index))
+    }
+
+    fn get_tls_settings(&self) -> Option<&TlsSettings> {
+        match self {
+            Self::Tls(settings) => Some(settings),
+            Self::AnyLocalUser | Self::LocalUsers(_) => None,
+        }
+    }
+
+    fn find_client_index(&self, identity: &Identity) -> Result<usize> {
+        match (self, identity) {
+            (Self::AnyLocalUser, _) => Ok(0),
+            (Self::LocalUsers(user_ids), Identity::LocalUser(user_id)) => {
+                ensure!(user_ids.contains(user_id), UserRefused(*user_id));
+                Ok(0)
+            }
+            (Self::Tls(settings), Identity::Certificate(certificate)) => {
+                Ok(settings.clients.find_index(certificate, UnixTime::now())?)
+            }
+            _ => bail!("a reload has changed the method of authentication"),
+        }
+    }
+}
+
+impl Authenticator {
+    /// Reads the files that `[api.tls]` names.
+    pub fn new(setup: &Setup) -> Result<Self> {
+        let key_origin = setup.genesis.key_origin;
+        let policy = AccessPolicy::load(&setup.config.api, key_origin, None)?;
+        Ok(Self {
+            policy: watch::Sender::new(policy.into()),
+            key_origin,
+        })
+    }
+
+    /// Applies `config` to new and open connections. After an error, nothing has changed.
+    pub fn reload_policy(&self, config: &ApiConfig) -> Result<()> {
+        let policy = AccessPolicy::load(config, self.key_origin, Some(&self.get_policy()))?;
+        self.policy.send_replace(policy.into());
+        Ok(())
+    }
+
+    pub fn check_certificates(&self) -> CertificateReport {
+        match self.get_policy().get_tls_settings() {
+            Some(settings) => settings.check_certificates(),
+            None => CertificateReport::new(None, std::iter::empty()),
+        }
+    }
+
+    pub(super) fn get_policy(&self) -> Arc<AccessPolicy> {
+        self.policy.borrow().clone()
+    }
+
+    pub(super) async fn identify_client(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(Box<dyn Transport>, Identity)> {
+        match &*self.get_policy() {
+            AccessPolicy::AnyLocalUser => Ok((Box::new(socket), Identity::Anonymous)),
+            AccessPolicy::LocalUsers(_) => {
+                let user_id = get_socket_user_id(socket.peer_addr()?, socket.local_addr()?)?;
+                Ok((Box::new(socket), Identity::LocalUser(user_id)))
+            }
+            AccessPolicy::Tls(settings) => {
+                let stream = settings.acceptor.accept(socket).await?;
+                let certificates = stream.get_ref().1.peer_certificates();
+                let certificate = certificates.and_then(<[_]>::first).cloned();
+                let certificate = certificate.context("no client certificate")?;
+                Ok((Box::new(stream), Identity::Certificate(certificate)))
+            }
+        }
+    }
+
+    pub(super) fn admit_client(&self, identity: Identity) -> Result<Admission> {
+        Ok(Admission {
+            client_index: self.get_policy().find_client_index(&identity)?,
+            identity,
+            policy: self.policy.clone(),
+        })
+    }
+}
+
+impl Admission {
+    /// Returns the reason once a reload has removed the client or its certificate has expired.
+    pub async fn wait_until_revoked(&self) -> anyhow::Error {
+        let mut policies = self.policy.subscribe();
+        loop {
+            match policies
+                .borrow_and_update()
+                .find_client_index(&self.identity)
+            {
+                Ok(index) if index == self.client_index => {}
+                Ok(_) => return anyhow!("the certificate has moved to another client's file"),
+                Err(error) => return error,
+            }
+            let result = policies.changed().await;
+            result.expect("the admission holds a sender");
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Certificate files, and how long they are valid.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use morrow_types::read_text_file;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use x509_cert::der::Decode;
+use x509_cert::{TbsCertificate, Version};
+
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
+
+#[derive(Debug)]
+pub struct Certificate {
+    pub der: CertificateDer<'static>,
+    fields: TbsCertificate,
+}
+
+/// A PEM file with at least one certificate.
+#[derive(Debug)]
+pub struct CertificateFile {
+    pub path: PathBuf,
+    pub certificates: Vec<Certificate>,
+}
+
+/// The state of the API's certificates at one time.
+#[derive(PartialEq, Eq)]
+pub struct CertificateReport {
+    pub is_server_valid: bool,
+    /// The role, the path and the Unix time of expiry of each file.
+    pub expiry_times: Vec<(&'static str, String, u64)>,
+    /// For each client certificate, so that the expiry of any one changes the report.
+    client_validities: Vec<bool>,
+    warnings: Vec<String>,
+}
+
+impl Certificate {
+    fn parse(der: CertificateDer<'static>) -> Result<Self> {
+        let parsed = x509_cert::Certificate::from_der(&der).ok();
+        let fields = parsed.context("it is not X.509")?.tbs_certificate;
+        Ok(Self { der, fields })
+    }
+
+    pub fn check_validity(&self, now: UnixTime) -> Result<(), rustls::CertificateError> {
+        if now.as_secs() < self.fields.validity.not_before.to_unix_duration().as_secs() {
+            Err(rustls::CertificateError::NotValidYet)
+        } else if now.as_secs() > self.get_expiry_time() {
+            Err(rustls::CertificateError::Expired)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn is_valid(&self, now: UnixTime) -> bool {
+        self.check_validity(now).is_ok()
+    }
+
+    fn get_expiry_time(&self) -> u64 {
+        self.fields.validity.not_after.to_unix_duration().as_secs()
+    }
+
+    fn is_issued_by(&self, other: &Self) -> bool {
+        self.fields.issuer == other.fields.subject && self.fields.issuer != self.fields.subject
+    }
+
+    fn describe_problem(&self, now: UnixTime) -> Option<String> {
+        let validity = &self.fields.validity;
+        match self.check_validity(now) {
+            Err(rustls::CertificateError::Expired) => {
+                Some(format!("expired at {}", validity.not_after))
+            }
+            Err(_) => Some(format!("is not valid before {}", validity.not_before)),
+            Ok(()) => (self.get_expiry_time() - now.as_secs() < EXPIRY_WARNING_PERIOD.as_secs())
+                .then(|| format!("expires at {}", validity.not_after)),
+        }
+    }
+}
+
+impl CertificateFile {
+    /// Reads a certificate and the chain of its issuers.
+    pub fn read_server_chain(path: &Path) -> Result<Self> {
+        let certificates = read_certificates(path)?;
+        check_version(path, &certificates[0])?;
+        let path = path.to_owned();
+        Ok(Self { path, certificates })
+    }
+
+    /// Reads the certificates with which one client may connect, such as an old and a renewed one.
+    /// The issuer of another certificate in the file is part of a chain, and is left out.
+    pub fn read_client_certificates(path: &Path) -> Result<Self> {
+        let all = read_certificates(path)?;
+        let is_issuer = |issuer| all.iter().any(|other| other.is_issued_by(issuer));
+        let issuer_flags: Vec<bool> = all.iter().map(is_issuer).collect();
+        let mut certificates = Vec::new();
+        for (certificate, is_issuer) in all.into_iter().zip(issuer_flags) {
+            if is_issuer {
+                let subject = certificate.fields.subject.to_string();
+                tracing::info!(
+                    ?path,
+                    subject,
+                    "an issuer's certificate is not admitted as a client"
+                );
+            } else {
+                check_version(path, &certificate)?;
+                certificates.push(certificate);
+            }
+        }
+        ensure!(
+            !certificates.is_empty(),
+            "{} has only issuers' certificates",
+            path.display()
+        );
+        let path = path.to_owned();
+        Ok(Self { path, certificates })
+    }
+}
+
+impl CertificateReport {
+    /// A chain is as good as its worst certificate, and a client's file as good as its best.
+    pub fn new<'a>(
+        server: Option<&CertificateFile>,
+        clients: impl Iterator<Item = &'a CertificateFile>,
+    ) -> Self {
+        let now = UnixTime::now();
+        let get_rank = |it: &&Certificate| (it.is_valid(now), it.get_expiry_time());
+        let mut report = Self {
+            is_server_valid: true,
+            expiry_times: Vec::new(),
+            client_validities: Vec::new(),
+            warnings: Vec::new(),
+        };
+        if let Some(file) = server
+            && let Some(worst) = file.certificates.iter().min_by_key(get_rank)
+        {
+            report.is_server_valid = worst.is_valid(now);
+            report.add_file("server", &file.path, worst, now);
+        }
+        for file in clients {
+            let validities = file.certificates.iter().map(|it| it.is_valid(now));
+            report.client_validities.extend(validities);
+            if let Some(best) = file.certificates.iter().max_by_key(get_rank) {
+                report.add_file("client", &file.path, best, now);
+            }
+        }
+        report
+    }
+
+    pub fn log_warnings(&self) {
+        for warning in &self.warnings {
+            tracing::warn!("{warning}");
+        }
+    }
+
+    fn add_file(&mut self, role: &'static str, path: &Path, decisive: &Certificate, now: UnixTime) {
+        let path = path.display().to_string();
+        if let Some(problem) = decisive.describe_problem(now) {
+            (self.warnings).push(format!("the {role} certificate {path} {problem}"));
+        }
+        (self.expiry_times).push((role, path, decisive.get_expiry_time()));
+    }
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
+    let text = read_text_file(path)?;
+    let sections = (1..).zip(CertificateDer::pem_slice_iter(text.as_bytes()));
+    let certificates = sections.map(|(number, der): (usize, _)| {
+        (der.ok()
+            .context("it is not valid PEM")
+            .and_then(Certificate::parse))
+        .with_context(|| format!("cannot read certificate {number} of {}", path.display()))
+    });
+    let certificates = certificates.collect::<Result<Vec<_>>>()?;
+    ensure!(
+        !certificates.is_empty(),
+        "{} has no valid PEM certificate",
+        path.display()
+    );
+    Ok(certificates)
+}
+
+/// rustls verifies a handshake only against a version 3 certificate.
+fn check_version(path: &Path, certificate: &Certificate) -> Result<()> {
+    ensure!(
+        certificate.fields.version == Version::V3,
+        "{} has an X.509 version {} certificate, expected version 3; issue it again with an \
+         extension, such as extendedKeyUsage",
+        path.display(),
+        certificate.fields.version as u8 + 1
+    );
+    Ok(())
+}

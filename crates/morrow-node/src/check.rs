@@ -1,0 +1,20 @@
+//! Checks a configuration without starting a validator.
+
+use anyhow::{Result, ensure};
+
+use crate::Setup;
+use crate::api::Authenticator;
+use crate::descriptors::reserve_descriptors;
+
+/// Checks what [`Setup::load`] does not: the certificates and the limit on open files. It binds no
+/// port and does not open the data directory, so the validator may be running.
+pub fn check_setup(setup: &Setup) -> Result<()> {
+    reserve_descriptors(setup.network.validator_count)?;
+    let report = Authenticator::new(setup)?.check_certificates();
+    report.log_warnings();
+    ensure!(
+        report.is_server_valid,
+        "api.tls.certificate is outside its validity period, so no client can connect"
+    );
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! Divides the limit on open files, so that no number of connections leaves storage or peers
+//! without a descriptor.
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use crate::peer::MAX_CONCURRENT_ATTEMPTS;
+
+const MAX_DESCRIPTORS: u64 = 1 << 20;
+/// Storage keeps under 32 files open. The rest is for polls, listeners, signals and a reload.
+const FIXED_DESCRIPTORS: usize = 128;
+/// Two links, a replacement for one, a name lookup, and the dial attempts.
+const DESCRIPTORS_PER_PEER: usize = 4 + MAX_CONCURRENT_ATTEMPTS;
+const LISTENER_COUNT: usize = 3;
+/// Above the 598 connections that the peers of the largest network open at once.
+const MAX_PENDING_CONNECTIONS: usize = 1024;
+const MIN_CLIENT_CONNECTIONS: usize = 32;
+
+/// Raises the soft limit to the hard one. Fails if that is too low for `validator_count`.
+pub fn reserve_descriptors(validator_count: usize) -> Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum.or(Some(MAX_DESCRIPTORS));
+    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")?;
+    check_limit(get_limit(), validator_count)
+}
+
+/// Returns how many connections each listener may hold before they are authenticated.
+pub fn get_max_pending_connections() -> usize {
+    count_pending_connections(get_limit())
+}
+
+/// Returns how many API connections all clients together may hold.
+pub fn get_max_client_connections(validator_count: usize) -> usize {
+    count_client_connections(get_limit(), validator_count)
+}
+
+fn get_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(MAX_DESCRIPTORS, |limit| limit.min(MAX_DESCRIPTORS)) as usize
+}
+
+fn count_pending_connections(limit: usize) -> usize {
+    (limit / 8).min(MAX_PENDING_CONNECTIONS)
+}
+
+fn count_client_connections(limit: usize, validator_count: usize) -> usize {
+    let reserved_count = FIXED_DESCRIPTORS + DESCRIPTORS_PER_PEER * (validator_count - 1);
+    limit.saturating_sub(reserved_count + LISTENER_COUNT * count_pending_connections(limit))
+}
+
+fn check_limit(limit: usize, validator_count: usize) -> Result<()> {
+    let is_enough =
+        |limit: &usize| count_client_connections(*limit, validator_count) >= MIN_CLIENT_CONNECTIONS;
+    let min_limit = (limit..MAX_DESCRIPTORS as usize).find(is_enough);
+    ensure!(
+        is_enough(&limit),
+        "the limit on open files is {limit}, but a network of {validator_count} validators needs \
+         at least {}; raise it with `ulimit -n` or LimitNOFILE",
+        min_limit.unwrap_or(limit)
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn check_names_the_lowest_sufficient_limit() {
+        assert!(check_limit(1024, 4).is_ok());
+        let error = check_limit(1024, 150).unwrap_err().to_string();
+        assert!(error.contains("at least 2159;"), "{error}");
+        assert!(check_limit(2159, 150).is_ok());
+    }
+}

@@ -1,1 +1,0 @@
-//! Validators replace dead peer connections.

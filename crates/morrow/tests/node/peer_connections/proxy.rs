@@ -1,0 +1,101 @@
+//! TCP proxies between validators. A silenced connection stays open and acknowledges every byte,
+//! so only a measurement from end to end can tell that it is dead.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::support::{TestNetwork, VALIDATOR_COUNT};
+
+#[derive(Default)]
+pub struct Proxies {
+    /// Whether new connections are silent from the start.
+    pub is_partitioned: AtomicBool,
+    /// The limit for each connection and direction. 0 is unlimited.
+    pub bytes_per_second: AtomicU64,
+    connections: Mutex<Vec<Weak<Connection>>>,
+}
+
+pub struct Connection {
+    /// From the dialer, and to it.
+    is_silenced: [AtomicBool; 2],
+    active_at: Mutex<Instant>,
+}
+
+impl Connection {
+    pub fn silence_direction(&self, direction: usize) {
+        self.is_silenced[direction].store(true, Relaxed);
+    }
+
+    pub fn get_idle_time(&self) -> Duration {
+        self.active_at.lock().unwrap().elapsed()
+    }
+}
+
+impl Proxies {
+    /// Configures every validator of `network` to dial through a proxy.
+    pub fn install(network: &TestNetwork) -> Arc<Self> {
+        let proxies = Arc::new(Self::default());
+        let start_proxy = |index| proxies.clone().start_proxy(network.get_address(index, 0));
+        let addresses: Vec<_> = (0..VALIDATOR_COUNT).map(start_proxy).collect();
+        for index in 0..VALIDATOR_COUNT {
+            network.edit_config(index, |config| config.peer.addresses = addresses.clone());
+        }
+        proxies
+    }
+
+    pub fn list_connections(&self) -> Vec<Arc<Connection>> {
+        let connections = self.connections.lock().unwrap();
+        connections.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn start_proxy(self: Arc<Self>, target: String) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        thread::spawn(move || {
+            for dialer in listener.incoming().flatten() {
+                if let Ok(acceptor) = TcpStream::connect(&target) {
+                    self.join_sockets(Arc::new([dialer, acceptor]));
+                }
+            }
+        });
+        address
+    }
+
+    fn join_sockets(self: &Arc<Self>, sockets: Arc<[TcpStream; 2]>) {
+        let mut connections = self.connections.lock().unwrap();
+        let connection = Arc::new(Connection {
+            is_silenced: [self.is_partitioned.load(Relaxed); 2].map(AtomicBool::new),
+            active_at: Mutex::new(Instant::now()),
+        });
+        connections.push(Arc::downgrade(&connection));
+        for direction in 0..2 {
+            let (proxies, connection, sockets) =
+                (self.clone(), connection.clone(), sockets.clone());
+            thread::spawn(move || proxies.forward_bytes(&connection, &sockets, direction));
+        }
+    }
+
+    fn forward_bytes(&self, connection: &Connection, sockets: &[TcpStream; 2], direction: usize) {
+        let (mut source, mut destination) = (&sockets[direction], &sockets[1 - direction]);
+        let is_silenced = || connection.is_silenced[direction].load(Relaxed);
+        let _ = destination.set_nodelay(true);
+        let mut buffer = [0; 2048];
+        while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+            *connection.active_at.lock().unwrap() = Instant::now();
+            if !is_silenced() && destination.write_all(&buffer[..byte_count]).is_err() {
+                break;
+            }
+            if let rate @ 1.. = self.bytes_per_second.load(Relaxed) {
+                thread::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64));
+            }
+        }
+        if !is_silenced() {
+            let _ = destination.shutdown(Shutdown::Both);
+        }
+    }
+}

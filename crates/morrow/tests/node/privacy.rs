@@ -1,1 +1,0 @@
-//! What other local users and expired certificates can reach.

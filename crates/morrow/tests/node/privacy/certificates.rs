@@ -1,0 +1,226 @@
+//! API certificates that expire, are renewed or cannot be used.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use morrow_api::{ClientCredentials, proto};
+use morrow_client::Connector;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::Signal;
+use tonic::Streaming;
+
+use super::run_check;
+use crate::support::*;
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+const RELOAD_FAILED: &str = "morrow_config_reload_failed";
+const CLIENT_FILE: &str = "clients/development.pem";
+
+/// A network in which `authority` issues the certificates of validator 0 and its clients.
+struct TlsNetwork {
+    network: TestNetwork,
+    authority: CertifiedIssuer<'static, KeyPair>,
+}
+
+impl TlsNetwork {
+    fn initialize() -> Self {
+        let hosts = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&hosts, "127.0.0.1\n".repeat(VALIDATOR_COUNT)).unwrap();
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters
+            .distinguished_name
+            .push(DnType::CommonName, "authority");
+        let tls = Self {
+            network: TestNetwork::initialize(&["--hosts", to_text(hosts.path())]),
+            authority: CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap())
+                .unwrap(),
+        };
+        tls.write_server_certificate(SystemTime::now() + YEAR);
+        tls
+    }
+
+    /// Returns a certificate and its key, as PEM.
+    fn issue_certificate(&self, expires_at: SystemTime) -> (String, String) {
+        let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        parameters.not_after = expires_at.into();
+        let key = KeyPair::generate().unwrap();
+        let certificate = parameters.signed_by(&key, &self.authority).unwrap();
+        (certificate.pem(), key.serialize_pem())
+    }
+
+    fn write_file(&self, name: &str, text: &str) {
+        fs::write(self.network.get_path(0, name), text).unwrap();
+    }
+
+    fn write_server_certificate(&self, expires_at: SystemTime) {
+        let (certificate, key) = self.issue_certificate(expires_at);
+        self.write_file("api.pem", &certificate);
+        self.write_file("api.key", &key);
+    }
+
+    /// Returns a new client certificate, and a connector that presents it.
+    fn create_client(&self, lifetime: Duration) -> (String, Connector) {
+        let (certificate, key) = self.issue_certificate(SystemTime::now() + lifetime);
+        let connector = self.create_connector(&certificate, &key);
+        (certificate, connector)
+    }
+
+    fn create_connector(&self, certificate: &str, key: &str) -> Connector {
+        let save_file = |text: &str| {
+            let path = self
+                .network
+                .get_path(0, &format!("{}.pem", rand::random::<u64>()));
+            morrow_node::create_secret_file(&path, text).unwrap();
+            path
+        };
+        let credentials = ClientCredentials {
+            ca_certificate: save_file(&self.authority.pem()),
+            certificate: save_file(certificate),
+            private_key: save_file(key),
+            server_name: None,
+        };
+        let url = format!("https://{}", self.network.get_address(0, 1));
+        Connector::new(&url, Some(&credentials)).unwrap()
+    }
+
+    fn reload_config(&self) {
+        let count_reloads = || {
+            self.network
+                .read_log(0)
+                .matches("configuration reloaded")
+                .count()
+        };
+        let earlier_count = count_reloads();
+        self.network.signal_validator(0, Signal::HUP);
+        wait_until("the reload is logged", || count_reloads() > earlier_count);
+    }
+}
+
+async fn open_block_stream(connector: &Connector) -> Streaming<proto::BlockChunk> {
+    let request = proto::StreamBlocksRequest {
+        from_height: 1,
+        to_height: None,
+    };
+    let response = connector.open_channel().stream_blocks(request).await;
+    response.unwrap().into_inner()
+}
+
+async fn wait_until_closed(mut stream: Streaming<proto::BlockChunk>) {
+    let read_to_end = async { while let Ok(Some(_)) = stream.message().await {} };
+    let result = tokio::time::timeout(TIMEOUT, read_to_end).await;
+    result.expect("the validator closes the connection");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_server_certificate_is_reported_until_it_is_renewed() {
+    let mut tls = TlsNetwork::initialize();
+    let (certificate, client) = tls.create_client(YEAR);
+    tls.write_file(CLIENT_FILE, &certificate);
+    tls.write_server_certificate(SystemTime::UNIX_EPOCH + 50 * YEAR);
+    tls.network
+        .spawn(0, tls.network.create_validator_command(0));
+    // The others become ready only if validator 0 still votes.
+    tls.network.start_validators(1..3);
+    let network = &tls.network;
+    wait_until("/readyz names the certificate", || {
+        let response = network.get_http(0, "/readyz");
+        response.is_some_and(|(code, reason)| code == 503 && reason.contains("certificate"))
+    });
+    network.wait_for_log(0, "api.pem expired at 2019-12-20");
+    let path = network.get_path(0, "api.pem");
+    let series =
+        format!("morrow_certificate_expiry_timestamp_seconds{{path={path:?},role=\"server\"}}");
+    network.wait_for_metric(0, &series, (50 * YEAR).as_secs_f64());
+    assert_failure(&run_check(network), 1, "api.pem expired at");
+
+    tls.write_server_certificate(SystemTime::now() + YEAR);
+    assert!(run_check(network).status.success());
+    tls.reload_config();
+    network.wait_until_ready(0);
+    client.get_status().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connection_is_closed_when_its_client_certificate_expires() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(1..VALIDATOR_COUNT);
+    let (certificate, client) = tls.create_client(Duration::from_secs(15));
+    tls.write_file(CLIENT_FILE, &certificate);
+    tls.network
+        .spawn(0, tls.network.create_validator_command(0));
+    tls.network
+        .wait_for_metric(0, "morrow_client_connections", 0.0);
+    wait_until_closed(open_block_stream(&client).await).await;
+    tls.network.wait_for_log(0, "development.pem expires at");
+    tls.network.wait_for_log(0, "development.pem expired at");
+    assert!(client.get_status().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_file_admits_each_certificate_but_not_their_issuer() {
+    let mut tls = TlsNetwork::initialize();
+    let [(old_certificate, old_client), (new_certificate, new_client)] =
+        [(); 2].map(|()| tls.create_client(YEAR));
+    let issuer = tls.authority.pem();
+    tls.write_file(
+        CLIENT_FILE,
+        &format!("{old_certificate}{issuer}{new_certificate}"),
+    );
+    tls.network.start_validators(0..3);
+    old_client.get_status().await.unwrap();
+    new_client.get_status().await.unwrap();
+    let issuer_client = tls.create_connector(&issuer, &tls.authority.key().serialize_pem());
+    assert!(issuer_client.get_status().await.is_err());
+}
+
+#[test]
+fn version_1_certificate_is_refused_at_the_start() {
+    for name in [CLIENT_FILE, "api.pem"] {
+        let mut tls = TlsNetwork::initialize();
+        tls.write_file(name, include_str!("version_1.pem"));
+        tls.network
+            .spawn(0, tls.network.create_validator_command(0));
+        assert_eq!(tls.network.wait_for_exit(0).code(), Some(1));
+        let expected = format!("{name} has an X.509 version 1 certificate");
+        assert!(tls.network.read_log(0).contains(&expected));
+        assert_failure(&run_check(&tls.network), 1, &expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reload_adds_and_removes_clients_and_a_failed_one_changes_nothing() {
+    let mut tls = TlsNetwork::initialize();
+    let [removed, kept, added] = ["removed.pem", "kept.pem", "added.pem"].map(|name| {
+        let (certificate, client) = tls.create_client(YEAR);
+        tls.write_file(name, &certificate);
+        client
+    });
+    let list_clients = |network: &TestNetwork, names: &[&str]| {
+        let paths = names.iter().map(Into::into).collect();
+        network.edit_config(0, |config| config.api.tls.as_mut().unwrap().clients = paths);
+    };
+    list_clients(&tls.network, &["removed.pem", "kept.pem"]);
+    tls.network.start_validators(0..3);
+    let network = &tls.network;
+    let removed_stream = open_block_stream(&removed).await;
+    let mut kept_stream = open_block_stream(&kept).await;
+
+    list_clients(network, &["added.pem", "missing.pem"]);
+    network.signal_validator(0, Signal::HUP);
+    network.wait_for_metric(0, RELOAD_FAILED, 1.0);
+    network.wait_for_log(0, "missing.pem");
+    removed.get_status().await.unwrap();
+    assert!(added.get_status().await.is_err());
+
+    list_clients(network, &["kept.pem", CLIENT_FILE, "added.pem"]);
+    tls.reload_config();
+    assert_eq!(network.get_metric(0, RELOAD_FAILED), 0.0);
+    added.get_status().await.unwrap();
+    wait_until_closed(removed_stream).await;
+    assert!(removed.get_status().await.is_err());
+    // Each chunk is one empty block, so the last ones were made after the reload.
+    for _ in 0..network.get_metric(0, "morrow_durable_height") as u64 + 5 {
+        kept_stream.message().await.unwrap().unwrap();
+    }
+}

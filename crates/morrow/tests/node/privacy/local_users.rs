@@ -1,0 +1,58 @@
+//! The API without TLS, on a network from the ceremony.
+
+use morrow_api::proto::StreamBlocksRequest;
+use morrow_api::proto::validator_client::ValidatorClient;
+use rustix::process::{Signal, Uid, geteuid};
+use tonic::{Code, Status};
+
+use crate::api::open_channel;
+use crate::support::*;
+
+const OTHER_USER_ID: u32 = 65_534;
+
+/// Reads the first block from validator 0, on a thread that runs as `user_id`.
+fn read_block_as_user(network: &TestNetwork, user_id: Uid) -> Result<(), Status> {
+    let read_block = async {
+        let request = StreamBlocksRequest {
+            from_height: 1,
+            to_height: Some(1),
+        };
+        let response = ValidatorClient::new(open_channel(network))
+            .stream_blocks(request)
+            .await?;
+        assert!(response.into_inner().message().await?.is_some());
+        Ok(())
+    };
+    let run_as_user = || {
+        rustix::thread::set_thread_uid(user_id).unwrap();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().build().unwrap().block_on(read_block)
+    };
+    std::thread::scope(|scope| scope.spawn(run_as_user).join().unwrap())
+}
+
+#[test]
+fn ceremony_network_serves_only_its_own_and_listed_users() {
+    let mut network = TestNetwork::reserve();
+    let mut rehearsal = create_command(&["dkg"]);
+    rehearsal.args(network.create_network_command("rehearse").get_args());
+    assert!(rehearsal.output().unwrap().status.success());
+    network.start_validators(0..3);
+    read_block_as_user(&network, geteuid()).unwrap();
+    if !geteuid().is_root() {
+        return eprintln!("the steps as another user are skipped, because they need root");
+    }
+
+    let read_as_other_user = || read_block_as_user(&network, Uid::from_raw(OTHER_USER_ID));
+    let error = read_as_other_user().unwrap_err();
+    assert_eq!(error.code(), Code::PermissionDenied, "{error}");
+    assert!(error.message().contains("api.allowed_user_ids"), "{error}");
+
+    network.edit_config(0, |config| {
+        config.api.allowed_user_ids = Some(vec![OTHER_USER_ID])
+    });
+    network.signal_validator(0, Signal::HUP);
+    network.wait_for_log(0, "configuration reloaded");
+    read_as_other_user().unwrap();
+    assert!(read_block_as_user(&network, Uid::from_raw(OTHER_USER_ID - 1)).is_err());
+}
