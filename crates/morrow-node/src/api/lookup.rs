@@ -31,6 +31,8 @@ struct Request {
     /// A block is durable shortly before it is readable, and the answer must not omit it.
     min_height: Height,
     is_ready: bool,
+    /// Whether no reachable peer has the blocks that storage lacks.
+    is_gap_pruned: bool,
     deadline: Instant,
     respond: Box<dyn FnOnce(Answer) + Send>,
 }
@@ -75,6 +77,7 @@ impl Lookups {
             query,
             min_height: snapshot.status.durable_height,
             is_ready: snapshot.is_ready(),
+            is_gap_pruned: snapshot.status.has_all_available_blocks(),
             deadline: Instant::now() + QUEUE_TIMEOUT,
             respond: Box::new(respond),
         };
@@ -104,6 +107,11 @@ impl Request {
                 Resolution::Conflict(receipt) => Some(Answer::Conflict(receipt)),
                 Resolution::Expired => Some(Answer::Expired),
                 Resolution::Pruned => Some(Answer::Pruned),
+                Resolution::Unknown if self.is_gap_pruned => {
+                    let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+                    let lookup = reader.read(|blocks| blocks.find_transfer(&sender, &id))?;
+                    (lookup == Lookup::Incomplete).then_some(Answer::Pruned)
+                }
                 Resolution::Unknown => None,
             },
             Query::Receipt(sender, id) => {
@@ -112,7 +120,7 @@ impl Request {
                     Lookup::Expired => Some(Answer::Expired),
                     Lookup::Pruned => Some(Answer::Pruned),
                     Lookup::Pending => self.is_ready.then_some(Answer::NotYetKnown),
-                    Lookup::Incomplete => None,
+                    Lookup::Incomplete => self.is_gap_pruned.then_some(Answer::Pruned),
                 }
             }
         }
