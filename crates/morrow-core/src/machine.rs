@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Certificate, DataRecord, DurableBlock, Height, LogHeader, LogRecord, Message, Offense,
+    Certificate, DataRecord, DurableBlock, Height, LogHeader, LogRecord, Message, Offense, Subject,
     Transfer, ValidatorIndex, View,
 };
 
@@ -138,6 +138,9 @@ pub enum Event {
     VotingResumed { floor: View },
     /// A valid vote of this validator that this process did not cast: another process has its key.
     TwinDetected { view: View },
+    /// A quorum of verified shares combined to an invalid certificate, which was discarded. This
+    /// machine's hardware or arithmetic is faulty. The validator relies on its peers' certificates.
+    ArithmeticFault { subject: Subject },
     /// A quorum certified another header than the one sequenced here. More than f validators are
     /// faulty, or this one is. The driver must stop the process.
     Diverged { height: Height },

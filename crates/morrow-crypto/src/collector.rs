@@ -26,6 +26,9 @@ pub struct RoundProgress {
     pub combined: Option<CombinedSignature>,
     /// The votes that failed a check.
     pub rejected: Vec<Rejected>,
+    /// A quorum of verified shares gave an invalid result, which no sender can cause. The round is
+    /// closed, so its certificate must come from a peer.
+    pub has_arithmetic_fault: bool,
 }
 
 impl ShareCollector {
@@ -107,6 +110,7 @@ impl ShareCollector {
             self.votes.suspects.extend(outcome.votes.suspects);
         }
         RoundProgress {
+            has_arithmetic_fault: has_quorum && outcome.combined.is_none(),
             combined,
             rejected: outcome.rejected,
         }
@@ -124,6 +128,7 @@ impl ShareCollector {
             statement: Arc::clone(&self.statement),
             votes,
             quorum,
+            may_count_votes: !self.is_closed,
             entropy,
         }
     }

@@ -40,6 +40,8 @@ pub struct ShareJob {
     pub(crate) votes: RoundVotes,
     /// The share count to interpolate at; `None` in a late job.
     pub(crate) quorum: Option<usize>,
+    /// Whether the round is open, so that the votes can become part of a certificate.
+    pub(crate) may_count_votes: bool,
     pub(crate) entropy: [u8; 32],
 }
 

@@ -1,5 +1,5 @@
-//! Runs one job: one batch equation over the shares and their interpolation, or else each vote's
-//! identity signature and proof.
+//! Runs one job: the votes' identity signatures, then one batch equation over the shares and their
+//! interpolation, or else each vote's proof.
 //!
 //! A vote is blamed only for a failed decoding or a failed proof, both of which anyone can repeat.
 //! After a failed batch the round checks proofs only, each at most once.
@@ -26,8 +26,8 @@ use crate::{
 /// A batch with an invalid share passes with probability 2^-78. The weights are secret, so each
 /// attempt takes a round.
 const BATCH_WEIGHT_BITS: u32 = 80;
-/// One job in this many checks identity signatures before its batch, so that a validator whose
-/// signatures are invalid becomes a suspect. It divides 256.
+/// Votes that arrive after the certificate never count. One job of them in this many still checks
+/// identity signatures, so that a validator with invalid ones becomes a suspect. It divides 256.
 const IDENTITY_AUDIT_PERIOD: u8 = 16;
 
 /// A statement with its messages hashed to G1.
@@ -111,7 +111,7 @@ pub(crate) struct JobRun<'a, C: Curve> {
     pub statement: Arc<HashedStatement<C>>,
     random: RandomStream,
     /// Whether identity signatures are checked before a batch too.
-    is_audit: bool,
+    checks_all_identities: bool,
     votes: RoundVotes,
     rejected: Vec<Rejected>,
     combined: Option<CombinedSignature>,
@@ -129,7 +129,8 @@ impl<'a, C: Curve> JobRun<'a, C> {
             keys,
             statement: cached.unwrap_or_else(|| Arc::new(HashedStatement::new(&job.statement))),
             random: RandomStream::new(job.entropy),
-            is_audit: job.entropy[0].is_multiple_of(IDENTITY_AUDIT_PERIOD),
+            checks_all_identities: job.may_count_votes
+                || job.entropy[0].is_multiple_of(IDENTITY_AUDIT_PERIOD),
             votes: job.votes,
             rejected: Vec::new(),
             combined: None,
@@ -180,16 +181,20 @@ impl<'a, C: Curve> JobRun<'a, C> {
         if let Some(check_shares) = self.keys.replaced_share_check.as_deref() {
             return self.check_votes(votes, check_shares);
         }
-        if !self.votes.has_failed_batch && votes.len() >= self.keys.min_batch_size {
-            if self.is_audit {
-                votes = self.check_identities(votes);
-            }
-            if votes.is_empty() || self.check_batch_and_combine(&votes, quorum) {
-                return (self.votes.verified).extend(votes.into_iter().map(VerifiedShare));
-            }
-            self.votes.has_failed_batch = true;
+        if self.votes.has_failed_batch || votes.len() < self.keys.min_batch_size {
+            return self.check_votes(votes, &Self::check_proofs);
         }
-        self.check_votes(votes, &Self::check_proofs);
+        if self.checks_all_identities {
+            votes = self.check_identities(votes);
+        }
+        if votes.is_empty() || self.check_batch_and_combine(&votes, quorum) {
+            return (self.votes.verified).extend(votes.into_iter().map(VerifiedShare));
+        }
+        self.votes.has_failed_batch = true;
+        if !self.checks_all_identities {
+            votes = self.check_identities(votes);
+        }
+        self.check_signed_votes(votes, &Self::check_proofs);
     }
 
     /// Returns whether the shares of all `votes` are valid. If they complete `quorum`, the same
@@ -210,8 +215,14 @@ impl<'a, C: Curve> JobRun<'a, C> {
     }
 
     fn check_votes(&mut self, votes: Vec<Vote>, check_shares: &dyn ShareCheckFn<C>) {
+        let votes = self.check_identities(votes);
+        self.check_signed_votes(votes, check_shares);
+    }
+
+    /// Every one of `votes` must have passed [`Self::check_identities`].
+    fn check_signed_votes(&mut self, votes: Vec<Vote>, check_shares: &dyn ShareCheckFn<C>) {
         let mut candidates = Vec::with_capacity(votes.len());
-        for vote in self.check_identities(votes) {
+        for vote in votes {
             match Candidate::decode(vote, &self.statement) {
                 Ok(candidate) => candidates.push(candidate),
                 Err(vote) => self.reject_vote(vote, RejectReason::InvalidShare),

@@ -51,6 +51,7 @@ define_metrics! {
     pauses: IntCounter = create_counter("morrow_pauses_total", "Times that the consensus thread did not run for 2 s or more.");
     dropped_log_lines: IntCounter = create_counter("morrow_dropped_log_lines_total", "Log lines that standard error did not accept in time.");
     failed_reads: IntCounter = create_counter("morrow_failed_reads_total", "Reads of stored blocks that the operating system refused.");
+    arithmetic_faults: IntCounter = create_counter("morrow_arithmetic_faults_total", "Quorums of valid shares that combined to an invalid certificate.");
     damaged_reads: IntCounter = create_counter("morrow_damaged_reads_total", "Reads that found a damaged block.");
     results: IntCounterVec = create_counters("morrow_results_total", "Results of submissions and lookups.", &["result"]);
     block_read_bytes: IntCounterVec = create_counters("morrow_block_read_bytes_total", "Transfer bytes read from stored blocks.", &["reader"]);

@@ -82,6 +82,13 @@ impl Observer {
                     "another process votes with this validator's key"
                 );
             }
+            Event::ArithmeticFault { subject } => {
+                tracing::error!(
+                    ?subject,
+                    "valid shares combined to an invalid certificate; check the CPU and memory"
+                );
+                self.metrics.arithmetic_faults.inc();
+            }
             Event::Diverged { height } => bail!(
                 "a quorum certified another block at height {height} than this validator \
                  sequenced; keep the data directory for analysis"

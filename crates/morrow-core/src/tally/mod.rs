@@ -14,6 +14,7 @@ use morrow_types::{
 
 use self::inbox::CertificateInbox;
 use self::round::{Round, Slot};
+use crate::Event;
 use crate::chain::MAX_PENDING_BLOCKS;
 use crate::context::Context;
 use crate::job::Task;
@@ -188,6 +189,9 @@ impl Tally {
             .rounds
             .get_mut(&slot)?
             .complete_job(context, &subject, outcome)?;
+        if progress.has_arithmetic_fault {
+            context.emit(Event::ArithmeticFault { subject });
+        }
         for rejected in progress.rejected {
             let (signer, vote) = (
                 ValidatorIndex(rejected.signer),

@@ -8,7 +8,10 @@ use crate::fixture::{
     AUDIT_ENTROPY, ENTROPY, RoundResult, Validators, create_statement, test_back_ends,
 };
 
-test_back_ends!(honest_votes_certify_with_no_fallback);
+test_back_ends!(
+    honest_votes_certify_with_no_fallback,
+    a_vote_without_an_identity_signature_never_counts
+);
 
 fn honest_votes_certify_with_no_fallback<C: Curve>() {
     let (validators, statement) = (Validators::<C>::new(150), create_statement());
@@ -25,6 +28,7 @@ fn honest_votes_certify_with_no_fallback<C: Curve>() {
         result.run_job(&validators.keys, &mut collector, job);
         let expected_work = ShareWork {
             batched_keys: vote_count.into(),
+            batched_identities: vote_count.into(),
             batches: 1,
             batched_shares: 2 * usize::from(vote_count),
             pairings: 1,
@@ -180,13 +184,13 @@ fn valid_shares_under_an_invalid_identity_signature_do_not_count() {
 }
 
 #[test]
-fn an_audit_or_a_failed_batch_finds_an_invalid_identity_signature() {
+fn an_audit_or_a_failed_batch_finds_a_late_invalid_identity_signature() {
     let (validators, statement) = (Validators::<Bls>::new(100), create_statement());
     let mut votes = validators.sign_all(&statement);
     for signer in [4, 90] {
         votes[signer].identity.0[0] ^= 1;
     }
-    validators.assert_defended(&statement, &votes, &[]);
+    validators.assert_defended(&statement, &votes, &[4]);
 
     let audited = validators.run_round_with_entropy(&statement, &votes, AUDIT_ENTROPY);
     assert_eq!(audited.list_offenders(), [4, 90]);
@@ -223,4 +227,27 @@ fn an_outcome_tells_whether_its_job_was_late() {
     let late_job = scenario.collector.take_late_job(ENTROPY).unwrap();
     let is_late = |job| scenario.validators.keys.check_shares(job).is_late();
     assert_eq!([job, late_job].map(is_late), [false, true]);
+}
+
+fn a_vote_without_an_identity_signature_never_counts<C: Curve>() {
+    let (validators, statement) = (Validators::<C>::new(150), create_statement());
+    let mut votes = validators.sign_all(&statement);
+    for shares in &mut votes[..52] {
+        shares.identity = Signature([0; 64]);
+    }
+    // A late job of an open round also adds to the quorum.
+    for late_job_signer in [None, Some(60)] {
+        let mut collector = ShareCollector::new(statement.clone(), validators.quorum);
+        let mut result = RoundResult::default();
+        for (signer, shares) in (0..).zip(&votes) {
+            collector.add(signer, Arc::new(shares.clone()), false);
+            let job = match late_job_signer == Some(signer) {
+                true => collector.take_late_job(ENTROPY),
+                false => collector.take_job(ENTROPY),
+            };
+            result.run_job(&validators.keys, &mut collector, job);
+        }
+        assert_eq!(result.combined, None);
+        assert_eq!(result.list_offenders(), Vec::from_iter(0..52));
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use morrow_crypto::*;
 
 pub const ENTROPY: [u8; 32] = [7; 32];
-/// A first byte of zero makes a job check identity signatures before its batch.
+/// A first byte of zero makes a job of a closed round check identity signatures before its batch.
 pub const AUDIT_ENTROPY: [u8; 32] = [0; 32];
 
 pub struct Validators<C: Curve> {

@@ -15,7 +15,7 @@ enum Fault {
     Offsets(i64, i64),
     Garbage,
     Undecodable,
-    /// Valid shares: a passing batch sees the fault only in an audit.
+    /// Valid shares: after the certificate, a passing batch sees the fault only in an audit.
     BadIdentity,
     /// Valid shares: a passing batch does not see the fault.
     BadProof,
