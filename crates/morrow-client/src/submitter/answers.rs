@@ -1,5 +1,6 @@
 //! Decides what to believe of a validator's answer.
 
+use std::sync::PoisonError;
 use std::time::Duration;
 
 use morrow_api::{Answer, BusyReason, Inclusion};
@@ -103,7 +104,8 @@ impl<C> Submitter<C> {
         let has_same_key = ordered.get_sender() == submitted.get_sender()
             && ordered.get_id() == submitted.get_id();
         let has_same_contents = ordered.get_contents() == submitted.get_contents();
-        if !has_same_key || self.verifier.verify(&receipt).is_err() {
+        let lock_verifier = || self.verifier.lock().unwrap_or_else(PoisonError::into_inner);
+        if !has_same_key || lock_verifier().verify(&receipt).is_err() {
             return self.reject_answer(now, from, true);
         }
         // The receipt refutes each claim of an expiry, whatever the client's clock says.

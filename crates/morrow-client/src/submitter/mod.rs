@@ -14,7 +14,7 @@ mod routing;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use attribution::ContestedReceipt;
@@ -137,7 +137,9 @@ impl<C> Pending<C> {
 pub struct Submitter<C> {
     network: Network,
     config: SubmitterConfig,
-    verifier: ReceiptVerifier,
+    /// Siblings share it, so that a process checks each certificate once.
+    verifier: Arc<Mutex<ReceiptVerifier>>,
+    configured: ValidatorSet,
     /// By validator index. A validator outside the configuration stays disconnected.
     links: Vec<Link>,
     /// By tag. Tags ascend, so the first entry is the next to time out.
@@ -175,6 +177,40 @@ impl<C> Submitter<C> {
     pub fn new(
         network: Network,
         verifier: Arc<dyn CertificateVerifier>,
+        config: SubmitterConfig,
+        now: Duration,
+    ) -> Self {
+        let verifier = Arc::new(Mutex::new(ReceiptVerifier::new(network, verifier)));
+        Self::with_verifier(network, verifier, config, now)
+    }
+
+    /// Returns a submitter for the same streams, with its own order of failover. It uses the
+    /// validators that `is_allowed` accepts, and knows only whether each is connected and ready.
+    #[cfg(feature = "transport")]
+    pub(crate) fn create_sibling(
+        &self,
+        now: Duration,
+        first_tag: u64,
+        is_allowed: impl Fn(&ValidatorIndex) -> bool,
+    ) -> Self {
+        let mut config = self.config.clone();
+        config.validators.retain(is_allowed);
+        config.shuffle_validators(rand::random());
+        let mut sibling = Self::with_verifier(self.network, self.verifier.clone(), config, now);
+        sibling.next_tag = first_tag;
+        for index in &sibling.config.validators {
+            let (link, source) = (
+                &mut sibling.links[index.as_usize()],
+                &self.links[index.as_usize()],
+            );
+            (link.heard_at, link.is_ready) = (source.heard_at, source.is_ready);
+        }
+        sibling
+    }
+
+    fn with_verifier(
+        network: Network,
+        verifier: Arc<Mutex<ReceiptVerifier>>,
         mut config: SubmitterConfig,
         now: Duration,
     ) -> Self {
@@ -191,7 +227,8 @@ impl<C> Submitter<C> {
         Self {
             network,
             config,
-            verifier: ReceiptVerifier::new(network, verifier),
+            verifier,
+            configured,
             links,
             pending: BTreeMap::new(),
             next_tag: 0,
@@ -252,9 +289,14 @@ impl<C> Submitter<C> {
         self.budgets.add_submission();
     }
 
-    /// Applies one input. Its validator index must be in the configuration.
+    /// Applies one input. One from a validator outside the configuration is ignored.
     pub fn handle(&mut self, now: Duration, input: Input) {
         match input {
+            Input::Heartbeat { from, .. }
+            | Input::Disconnected(from)
+            | Input::Answer { from, .. }
+            | Input::Receipts { from, .. }
+                if !self.configured.contains(from) => {}
             Input::Heartbeat { from, is_ready } => {
                 let link = &mut self.links[from.as_usize()];
                 (link.heard_at, link.is_ready) = (Some(now), is_ready);

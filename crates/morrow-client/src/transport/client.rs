@@ -46,6 +46,7 @@ pub(super) struct Shared {
     /// The preferred validator, then the others in random order.
     pub connectors: Vec<(ValidatorIndex, Connector)>,
     pub submitter_config: SubmitterConfig,
+    pub allows_failover: bool,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
     lookups: OnceLock<LookupClient>,
@@ -95,6 +96,7 @@ impl Client {
             verifier,
             connectors,
             submitter_config,
+            allows_failover: true,
             capacity: Arc::new(Semaphore::new(
                 config.max_pending_count.clamp(1, Semaphore::MAX_PERMITS),
             )),
@@ -104,6 +106,24 @@ impl Client {
         Ok(Self {
             shared: Arc::new(shared),
         })
+    }
+
+    /// Returns a client, with connections of its own, that submits each transfer only to its
+    /// preferred validator.
+    pub fn without_failover(&self) -> Self {
+        let shared = Shared {
+            network: self.shared.network,
+            verifier: self.shared.verifier.clone(),
+            connectors: self.shared.connectors.clone(),
+            submitter_config: self.shared.submitter_config.clone(),
+            allows_failover: false,
+            capacity: self.shared.capacity.clone(),
+            commands: OnceLock::new(),
+            lookups: OnceLock::new(),
+        };
+        Self {
+            shared: Arc::new(shared),
+        }
     }
 
     /// Returns the network, which signing a transfer needs.
@@ -138,7 +158,8 @@ impl Client {
 
     /// Like [`Self::submit`] without a future per transfer: returns once the client has capacity.
     /// `callback` runs on the client's task and must not block. `preferred` overrides the
-    /// validator to try first.
+    /// validator to try first. Transfers that prefer different validators are routed as by separate
+    /// clients.
     pub async fn start_submission(
         &self,
         transfer: Transfer,

@@ -1,4 +1,4 @@
-//! The task that runs a [`Submitter`] over the submit streams.
+//! The task that runs the submitters over the submit streams.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use super::attempt_log::{AttemptLog, AttemptRecord};
 use super::get_unix_ms;
 use super::stream::{IDLE_TIMEOUT, RequestSender, StreamEvent, SubmitStream};
+use super::submitter_group::SubmitterGroup;
 use crate::{Client, Input, Outcome, Output, Statistics, Submitter};
 
 /// Decoded responses that await the driver. When it is full, flow control stops the validators.
@@ -85,7 +86,7 @@ impl Outbox {
 }
 
 pub struct Driver {
-    submitter: Submitter<(u64, Completion)>,
+    submitters: SubmitterGroup<(u64, Completion)>,
     attempt_log: AttemptLog,
     started_at: Instant,
     outboxes: BTreeMap<ValidatorIndex, Outbox>,
@@ -117,11 +118,14 @@ impl Driver {
         });
         let config = shared.submitter_config.clone();
         let driver = Self {
-            submitter: Submitter::new(
-                shared.network,
-                shared.verifier.clone(),
-                config,
-                Duration::ZERO,
+            submitters: SubmitterGroup::new(
+                Submitter::new(
+                    shared.network,
+                    shared.verifier.clone(),
+                    config,
+                    Duration::ZERO,
+                ),
+                shared.allows_failover,
             ),
             attempt_log: AttemptLog::default(),
             started_at: Instant::now(),
@@ -140,8 +144,8 @@ impl Driver {
     ) {
         let mut command_batch = Vec::new();
         let mut is_open = true;
-        while is_open || self.submitter.get_pending_count() > 0 {
-            let deadline = self.submitter.get_deadline();
+        while is_open || self.submitters.get_pending_count() > 0 {
+            let deadline = self.submitters.get_deadline();
             let wake_at = self.started_at + deadline.unwrap_or_default();
             tokio::select! {
                 count = commands.recv_many(&mut command_batch, COMMAND_BATCH_SIZE), if is_open => {
@@ -157,7 +161,7 @@ impl Driver {
                     for _ in 0..events.len() {
                         events.try_recv().into_iter().for_each(|event| self.handle_event(event));
                     }
-                    self.submitter.handle(self.started_at.elapsed(), Input::Tick);
+                    self.submitters.handle(self.started_at.elapsed(), Input::Tick);
                 }
             }
             self.drain_outputs();
@@ -171,14 +175,18 @@ impl Driver {
                 preferred,
                 completion,
             } => {
-                let tag = self.submitter.get_next_tag();
+                let submitter = self.submitters.get_or_create_member(now, preferred);
+                let tag = submitter.get_next_tag();
                 if completion.is_traced {
                     self.attempt_log.start_trace(tag);
                 }
-                self.submitter
-                    .submit(now, unix_ms, transfer, preferred, (tag, completion));
+                submitter.submit(now, unix_ms, transfer, preferred, (tag, completion));
             }
             Command::GetSnapshot(reply) => {
+                let mut statistics = Statistics::default();
+                for submitter in self.submitters.iter_members() {
+                    statistics += submitter.get_statistics();
+                }
                 // The caller may have stopped waiting.
                 let _ = reply.send(Snapshot {
                     ready_count: self
@@ -186,9 +194,9 @@ impl Driver {
                         .values()
                         .filter(|outbox| outbox.is_ready)
                         .count(),
-                    pending_count: self.submitter.get_pending_count(),
+                    pending_count: self.submitters.get_pending_count(),
                     failures: self.failures.clone(),
-                    statistics: self.submitter.get_statistics(),
+                    statistics,
                 });
             }
         }
@@ -207,7 +215,7 @@ impl Driver {
                             .and_modify(|outbox| outbox.is_ready = is_ready);
                     }
                     self.attempt_log.record_input(instant, &input);
-                    self.submitter.handle(now, input);
+                    self.submitters.handle(now, input);
                 }
             }
             StreamEvent::Closed {
@@ -223,7 +231,7 @@ impl Driver {
                 if let Some(outbox) = self.outboxes.get_mut(&validator) {
                     (outbox.requests, outbox.is_ready) = (requests, false);
                 }
-                self.submitter.handle(now, Input::Disconnected(validator));
+                self.submitters.handle(now, Input::Disconnected(validator));
             }
         }
     }
@@ -232,7 +240,7 @@ impl Driver {
         let now = self.started_at.elapsed();
         let instant = (self.started_at + now).into_std();
         let mut recipients = ValidatorSet::default();
-        while let Some(output) = self.submitter.poll_output(now) {
+        while let Some(output) = self.submitters.poll_output(now) {
             match output {
                 Output::Send { to, tag, transfer } => {
                     recipients.insert(to);

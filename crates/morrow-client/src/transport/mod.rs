@@ -10,6 +10,7 @@ mod lag_probe;
 mod lookup;
 mod resolver;
 mod stream;
+mod submitter_group;
 
 use std::io;
 use std::path::PathBuf;

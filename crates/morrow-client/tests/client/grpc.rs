@@ -5,7 +5,7 @@ use std::time::Duration;
 use morrow_client::{
     ClientConfig, ClientError, FollowConfig, Lookup, Outcome, UnknownCause, get_unix_ms,
 };
-use morrow_types::{Height, MAX_MEMO_BYTES};
+use morrow_types::{Height, MAX_MEMO_BYTES, ValidatorIndex};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -258,4 +258,24 @@ async fn follower_fails_once_every_validator_refuses() {
         .unwrap()
         .unwrap_err();
     assert!(error.to_string().contains("pruned"), "{error}");
+}
+
+/// Banks 1 and 2 can fail over only to validators 0 and 3, and each must detect the forger itself.
+#[tokio::test]
+async fn banks_of_one_client_share_no_knowledge_of_faulty_validators() {
+    let mock = MockNetwork::start(&[Forging, Unavailable, Unavailable, Honest]).await;
+    let client = mock.create_client(ClientConfig::default());
+    for bank in [1, 2] {
+        let previous_count = client.get_snapshot().await.statistics.false_answer_count;
+        for number in 0..2 {
+            let transfer = sign_transfer(&mock.network, get_unix_ms(), (2 * bank + number).into());
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let send_outcome = |outcome| drop(sender.send(outcome));
+            client
+                .start_submission(transfer, Some(ValidatorIndex(bank)), send_outcome)
+                .await;
+            assert!(matches!(receiver.await, Ok(Outcome::Acknowledged(_))));
+        }
+        assert!(client.get_snapshot().await.statistics.false_answer_count > previous_count);
+    }
 }

@@ -113,6 +113,116 @@ fn shards_merge_into_one_report() {
 }
 
 #[test]
+fn generators_of_two_sites_make_up_the_load_of_one() {
+    let network = TestNetwork::start(&[]);
+    let load = "bench load --directory . --rate 500 --duration 2 --seed 5 --busiest-validator 2 --faulty-validators 0,1,2 --slowest 3";
+    let start_at = get_unix_ms() / 1000 + 15;
+    let spawn_site = |banks| {
+        let line = format!(
+            "{load} --start-at {start_at} --banks {banks} --history history-{banks} --histogram site-{banks}"
+        );
+        let mut command = network.create_client_command(&line);
+        command.stdout(Stdio::null()).spawn().unwrap()
+    };
+    for mut child in ["0,2", "1,3"].map(spawn_site) {
+        assert!(child.wait().unwrap().success());
+    }
+    let histories = ["history-0,2", "history-1,3"];
+    assert_history_matches_log(&network, &histories, 1000);
+    let merged = network.run_json("bench merge site-0,2 site-1,3").remove(0);
+    let single = network.run_json(load).remove(0);
+    for (bank, index) in [("busiest_bank", 2), ("worst_honest_bank", 3)] {
+        assert_eq!(merged[bank]["validator"], index);
+        assert_eq!(merged[bank]["acknowledged"], single[bank]["acknowledged"]);
+    }
+    let get_median = |latency: &Value| latency["p50"].as_f64().unwrap();
+    let ratio = get_median(&merged["honest_latency_ms"])
+        / get_median(&merged["worst_honest_bank"]["latency_ms"]);
+    assert!((0.99..=1.0).contains(&ratio), "{merged}");
+
+    let history = histories
+        .map(|name| parse_json_lines(&network.read_file(name)))
+        .concat();
+    let mut latencies_ms: Vec<f64> = history
+        .iter()
+        .map(|line| line["latency_us"].as_f64().unwrap() / 1000.0)
+        .collect();
+    latencies_ms.sort_by(|left, right| right.total_cmp(left));
+    let slowest = merged["slowest"].as_array().unwrap().iter();
+    let slowest_ms: Vec<f64> = slowest
+        .map(|it| it["latency_ms"].as_f64().unwrap())
+        .collect();
+    assert_eq!(slowest_ms, latencies_ms[..3]);
+
+    let incomplete = network.run_client("bench merge site-0,2");
+    assert_failure(&incomplete, 1, "is missing for bank 1");
+    let repeated = network.run_client("bench merge site-0,2 site-1,3 site-1,3");
+    assert_failure(&repeated, 1, "more than once");
+}
+
+#[test]
+fn slowest_transfers_show_a_failover_unless_it_is_disabled() {
+    let mut network = TestNetwork::initialize(&[]);
+    // It refuses most of a burst of 4 MB.
+    network.edit_config(2, |config| {
+        config.limits.client_pending_mib = NonZeroU32::MIN
+    });
+    network.start_validators(0..VALIDATOR_COUNT);
+    let rows = "0,2,1,2,10,USD,4096,\n".repeat(1000);
+    network.write_file("trace.csv", format!("{TRACE_HEADER}{rows}"));
+    for flag in ["", "--no-failover"] {
+        let began_unix_us = get_unix_ms() * 1000;
+        let line = format!("bench load --directory . --trace trace.csv --slowest 1000 {flag}");
+        let report = network.run_json(&line).remove(0);
+        let ended_unix_us = (get_unix_ms() + 1) * 1000;
+        let slowest = report["slowest"].as_array().unwrap();
+        let (mut validators, mut answers) = (BTreeSet::new(), Vec::new());
+        for transfer in slowest {
+            for attempt in transfer["attempts"].as_array().unwrap() {
+                validators.insert(attempt["validator"].as_u64().unwrap());
+                answers.push(attempt["answer"].as_str());
+                let times = [
+                    Some(began_unix_us),
+                    transfer["scheduled_unix_us"].as_u64(),
+                    attempt["sent_unix_us"].as_u64(),
+                    attempt["answered_unix_us"].as_u64(),
+                    transfer["finished_unix_us"].as_u64(),
+                    Some(ended_unix_us),
+                ];
+                assert!(
+                    times.iter().flatten().is_sorted() && times[2].is_some(),
+                    "{transfer}"
+                );
+            }
+        }
+        assert_eq!(report["client"]["resend_count"], answers.len() - 1000);
+        assert!(answers.contains(&Some("busy_overloaded")));
+        assert!(answers.iter().filter(|it| **it == Some("receipt")).count() >= 1000);
+        assert_eq!(validators == BTreeSet::from([2]), flag == "--no-failover");
+
+        let (height, position) = (
+            &slowest[0]["height"],
+            slowest[0]["position"].as_u64().unwrap(),
+        );
+        let follow = format!("follow --directory . --from-height {height} --to-height {height}");
+        let block = network.run_json(&follow).remove(0);
+        assert_eq!(
+            block["transfers"][position as usize]["id"],
+            slowest[0]["id"]
+        );
+    }
+}
+
+#[test]
+fn histogram_file_of_format_version_1_is_merged() {
+    let network = TestNetwork::reserve();
+    network.write_file("shard", include_bytes!("../fixtures/histogram-v1.json"));
+    let report = network.run_json("bench merge shard").remove(0);
+    assert_eq!(report["acknowledged"], 10);
+    assert_eq!(report["honest_latency_ms"], report["latency_ms"]);
+}
+
+#[test]
 fn bad_trace_or_stopped_network_is_an_error() {
     let network = TestNetwork::initialize(&[]);
     for (row, expected) in [

@@ -4,9 +4,9 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
-use super::load::measurement::{HISTOGRAM_FORMAT_VERSION, Measurement};
+use super::load::measurement::Measurement;
 use super::load::report::Report;
 
 /// Combine the histogram files of all shards of one `bench load` run into one report
@@ -33,22 +33,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         result.with_context(|| format!("cannot merge {}", path.display()))?;
     }
     let total = total.context("no file was given")?;
-    let is_present = |index: &u64| total.shards.iter().any(|shard| shard.index == *index);
-    if let Some(index) = (0..total.run.shard_count).find(|index| !is_present(index)) {
-        anyhow::bail!(
-            "the file of shard {index} of {} is missing",
-            total.run.shard_count
-        );
-    }
+    total.check_completeness()?;
     Report::from(total).print_and_check(arguments.json)
 }
 
 fn read_measurement(path: &Path) -> Result<Measurement> {
     let measurement: Measurement = serde_json::from_reader(BufReader::new(File::open(path)?))?;
-    let version = measurement.format_version;
-    ensure!(
-        version == HISTOGRAM_FORMAT_VERSION,
-        "format_version is {version}, expected {HISTOGRAM_FORMAT_VERSION}"
-    );
-    Ok(measurement)
+    measurement.upgrade_format()
 }

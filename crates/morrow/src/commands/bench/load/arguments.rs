@@ -40,6 +40,15 @@ pub struct Arguments {
     /// Validators that get no first attempts. Failover still uses them
     #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
     pub skip_validators: Vec<u16>,
+    /// Validators whose banks are left out of the figures for honest banks
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
+    pub faulty_validators: Vec<u16>,
+    /// Keep each bank's transfers at its own validator
+    #[arg(long)]
+    pub no_failover: bool,
+    /// Report the N slowest transfers after the warm-up, each with all of its attempts
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
+    pub slowest: u32,
     /// Give up on a transfer after this long, as unknown [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub timeout: Option<u32>,
@@ -65,7 +74,10 @@ pub struct Arguments {
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0, conflicts_with = "trace", help_heading = "Generated traffic", value_parser = parse_fraction)]
     pub retry_fraction: f64,
 
-    /// The number of processes that share the run. They need the same --seed and --start-at
+    /// Send only these banks' part of the traffic, such as those of one site [default: all]
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',', requires_all = ["seed", "start_at"], help_heading = "Several machines")]
+    pub banks: Vec<u16>,
+    /// The number of processes that share the same banks. They need the same --seed and --start-at
     #[arg(long, value_name = "N", requires_all = ["shard_index", "seed", "start_at"], help_heading = "Several machines", value_parser = value_parser!(u64).range(1..=1000))]
     pub shard_count: Option<u64>,
     /// This process's index, from 0

@@ -1,13 +1,15 @@
 //! The raw results of one shard, in a form that can be merged with other shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use morrow_client::Statistics;
 use serde::{Deserialize, Serialize};
 
+use super::slowest::{SlowTransfer, retain_slowest};
+
 /// The version of the histogram file format.
-pub const HISTOGRAM_FORMAT_VERSION: u32 = 1;
+pub const HISTOGRAM_FORMAT_VERSION: u32 = 2;
 
 /// Durations in microseconds, to `DIGITS` significant digits. Serialized as `[value, count]` pairs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,20 +66,41 @@ impl<const DIGITS: u8> From<Histogram<DIGITS>> for Vec<(u64, u64)> {
 }
 
 /// What the shards of one run have in common.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunIdentity {
     pub seed: u64,
     pub start_unix_ms: u64,
     pub shard_count: u64,
+    /// The banks of all generators. It is empty in format version 1.
+    #[serde(default)]
+    pub banks: BTreeSet<u16>,
+    #[serde(default)]
+    pub faulty_validators: BTreeSet<u16>,
+    #[serde(default)]
+    pub slowest_count: usize,
 }
 
 /// The cost of one shard's process.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardCost {
     pub index: u64,
+    /// The banks that it sent for. Empty means all.
+    #[serde(default)]
+    pub banks: BTreeSet<u16>,
     /// CPU time divided by wall time, from the start of signing to the last outcome.
     pub cpu_cores: f64,
     pub available_cores: usize,
+}
+
+impl ShardCost {
+    fn has_bank(&self, bank: &u16) -> bool {
+        self.banks.is_empty() || self.banks.contains(bank)
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.index == other.index
+            && (other.banks.is_empty() || other.banks.iter().any(|bank| self.has_bank(bank)))
+    }
 }
 
 /// The results of one or more shards. It is the content of a histogram file.
@@ -100,13 +123,50 @@ pub struct Measurement {
     pub client_lag: Histogram,
     /// Latency after the warm-up.
     pub latency: Histogram,
-    /// The same by bank. Two digits keep the file small.
+    /// The same without the banks of `run.faulty_validators`.
+    #[serde(default)]
+    pub honest_latency: Histogram,
+    /// Latency after the warm-up by bank. Two digits keep the file small.
     pub bank_latencies: BTreeMap<u16, Histogram<2>>,
     /// Latency by the second of the scheduled send, including the warm-up.
     pub second_latencies: BTreeMap<u64, Histogram<2>>,
+    /// Slowest first.
+    #[serde(default)]
+    pub slowest: Vec<SlowTransfer>,
 }
 
 impl Measurement {
+    /// Converts the contents of a histogram file to the current format version.
+    pub fn upgrade_format(mut self) -> Result<Self> {
+        let version = self.format_version;
+        ensure!(
+            (1..=HISTOGRAM_FORMAT_VERSION).contains(&version),
+            "format_version is {version}, expected 1 to {HISTOGRAM_FORMAT_VERSION}"
+        );
+        if version == 1 {
+            self.honest_latency = self.latency.clone();
+        }
+        self.format_version = HISTOGRAM_FORMAT_VERSION;
+        Ok(self)
+    }
+
+    /// Fails unless it has every shard of every bank.
+    pub fn check_completeness(&self) -> Result<()> {
+        let count = self.run.shard_count;
+        for index in 0..count {
+            let shards: Vec<_> = self.shards.iter().filter(|it| it.index == index).collect();
+            let message = format!("the file of shard {index} of {count} is missing");
+            ensure!(!shards.is_empty(), message);
+            for bank in &self.run.banks {
+                ensure!(
+                    shards.iter().any(|shard| shard.has_bank(bank)),
+                    "{message} for bank {bank}"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Adds other shards of the same run.
     pub fn merge(&mut self, other: Self) -> Result<()> {
         ensure!(
@@ -117,8 +177,8 @@ impl Measurement {
         );
         for shard in other.shards {
             ensure!(
-                self.shards.iter().all(|known| known.index != shard.index),
-                "shard {} appears more than once",
+                self.shards.iter().all(|known| !known.overlaps(&shard)),
+                "shard {} of a bank appears more than once",
                 shard.index
             );
             self.shards.push(shard);
@@ -130,6 +190,9 @@ impl Measurement {
         self.last_receipt_us = self.last_receipt_us.max(other.last_receipt_us);
         self.client += other.client;
         self.latency.merge(other.latency);
+        self.honest_latency.merge(other.honest_latency);
+        self.slowest.extend(other.slowest);
+        retain_slowest(&mut self.slowest, self.run.slowest_count);
         self.send_lag.merge(other.send_lag);
         self.client_lag.merge(other.client_lag);
         for (bank, histogram) in other.bank_latencies {

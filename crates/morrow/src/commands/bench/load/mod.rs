@@ -4,27 +4,31 @@
 //! library when it is due, and a recorder thread collects the outcomes.
 
 mod arguments;
+mod client_pool;
 mod generator;
 pub mod measurement;
 mod recorder;
 pub mod report;
 mod schedule;
 mod signer;
+mod slowest;
 mod trace;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use arguments::Arguments;
+use client_pool::{ClientSelector, open_clients, wait_until_ready};
 use cpu_time::ProcessTime;
 use generator::{TrafficConfig, generate_schedule};
 use measurement::{HISTOGRAM_FORMAT_VERSION, Histogram, Measurement, RunIdentity, ShardCost};
-use morrow_client::{Client, ClientConfig, get_unix_ms};
+use morrow_client::{Client, ClientConfig};
 use morrow_types::{Network, ValidatorIndex};
 pub(super) use recorder::{Record, Recorder};
 use report::Report;
@@ -32,27 +36,17 @@ pub(super) use schedule::Payment;
 use schedule::{Schedule, Shard};
 pub(super) use signer::Signer;
 use signer::{SignedSlice, choose_thread_count, estimate_lead_time};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::client::connection::open_directory;
 use crate::client::run_async;
 use crate::output::UsageError;
 use crate::output_file::OutputFormat;
 
-/// A client verifies a block's receipts in one burst, at about 2 µs each. Above this rate the
-/// load is split between clients, so that the burst adds at most 50 ms.
-const RATE_PER_CLIENT: u64 = 25_000;
-/// Each client has its own connection to every validator.
-const MAX_CLIENT_COUNT: u64 = 8;
-/// Consecutive sends go to one client, so that they share a wake-up and a message.
-const SENDS_PER_TURN: usize = 256;
 /// Runtime threads for the streams, besides one for each client.
 const STREAM_THREAD_COUNT: usize = 2;
 /// The least time between two wake-ups of the sender. It is part of the measured latency.
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
-/// Once a quorum is ready, how long to wait for validators that are reachable and not ready.
-const READY_GRACE: Duration = Duration::from_secs(3);
-const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// It divides no usual block interval, so the samples cover every phase of a block.
 const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(23);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -94,7 +88,18 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     let seed = arguments
         .seed
         .unwrap_or_else(|| rand::random::<u64>() >> 11);
-    let schedule = build_schedule(arguments, client.get_network(), &validators, seed, shard)?;
+    let banks = select_banks(arguments, client.get_network(), &validators)?;
+    let mut schedule = build_schedule(arguments, client.get_network(), &banks, seed, shard)?;
+    if !arguments.banks.is_empty() {
+        schedule = schedule.retain_banks(
+            arguments
+                .banks
+                .iter()
+                .copied()
+                .map(ValidatorIndex)
+                .collect(),
+        );
+    }
     let history = arguments
         .history
         .as_deref()
@@ -105,20 +110,16 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         .as_deref()
         .map(|path| create_output_file(path, &HISTOGRAM_FORMAT))
         .transpose()?;
-    let mut clients = vec![client];
-    for _ in 1..schedule
-        .peak_rate
-        .div_ceil(RATE_PER_CLIENT)
-        .min(MAX_CLIENT_COUNT)
-    {
-        clients.push(open_directory(directory, config.clone())?.0);
+    let mut clients = open_clients(client, directory, &config, schedule.peak_rate)?;
+    if arguments.no_failover {
+        clients = clients.iter().map(Client::without_failover).collect();
     }
     let measurement = run_async(clients.len() + STREAM_THREAD_COUNT, async {
         let ready_timeout = Duration::from_secs(arguments.ready_timeout.into());
         for client in &clients {
             wait_until_ready(client, validators.len(), ready_timeout).await?;
         }
-        run_schedule(arguments, &clients, schedule, seed, shard, history).await
+        run_schedule(arguments, &clients, schedule, &banks, seed, shard, history).await
     })?;
     if let Some(mut file) = histogram_file {
         serde_json::to_writer(&mut file, &measurement)
@@ -145,13 +146,12 @@ pub(super) fn create_output_file(path: &Path, format: &OutputFormat) -> Result<B
     Ok(BufWriter::with_capacity(1 << 20, file))
 }
 
-fn build_schedule(
+/// Returns the banks of the whole run, over all generators, in ascending order.
+fn select_banks(
     arguments: &Arguments,
     network: &Network,
     validators: &[ValidatorIndex],
-    seed: u64,
-    shard: Shard,
-) -> Result<Schedule> {
+) -> Result<Vec<ValidatorIndex>> {
     let mut banks = validators.to_vec();
     banks.retain(|index| !arguments.skip_validators.contains(&index.0));
     banks.sort_unstable();
@@ -160,8 +160,26 @@ fn build_schedule(
             "--skip-validators leaves no validator".to_owned()
         ));
     }
+    for &index in &arguments.banks {
+        let message = format!("--banks {index} is skipped or not in the node list");
+        ensure!(banks.contains(&ValidatorIndex(index)), UsageError(message));
+    }
+    for &index in &arguments.faulty_validators {
+        let message = format!("--faulty-validators {index} is not in genesis");
+        ensure!(network.contains(ValidatorIndex(index)), UsageError(message));
+    }
+    Ok(banks)
+}
+
+fn build_schedule(
+    arguments: &Arguments,
+    network: &Network,
+    banks: &[ValidatorIndex],
+    seed: u64,
+    shard: Shard,
+) -> Result<Schedule> {
     if let Some(path) = &arguments.trace {
-        return trace::read_trace(path, network, &banks, shard);
+        return trace::read_trace(path, network, banks, shard);
     }
     let config = TrafficConfig {
         rate: arguments
@@ -171,7 +189,7 @@ fn build_schedule(
             .duration
             .context("--duration is required with --rate")?,
         seed,
-        banks,
+        banks: banks.to_vec(),
         busiest_validator: arguments.busiest_validator.map(ValidatorIndex),
         busiest_share: arguments.busiest_share,
         memo_bytes: arguments.memo_bytes,
@@ -180,51 +198,17 @@ fn build_schedule(
     generate_schedule(config, shard)
 }
 
-/// Waits until all but f of the listed validators are ready, then briefly for the others.
-async fn wait_until_ready(client: &Client, node_count: usize, timeout: Duration) -> Result<()> {
-    let network = client.get_network();
-    let required_count = node_count
-        .saturating_sub(network.validator_count - network.quorum)
-        .max(1);
-    let (started_at, mut quorum_ready_at) = (Instant::now(), None);
-    let mut report_at = started_at + READY_GRACE;
-    loop {
-        let snapshot = client.get_snapshot().await;
-        let ready_count = snapshot.ready_count;
-        if ready_count >= required_count {
-            let waited = quorum_ready_at.get_or_insert_with(Instant::now).elapsed();
-            if ready_count + snapshot.failures.len() == node_count || waited >= READY_GRACE {
-                tracing::debug!("{ready_count} of {node_count} validators are ready");
-                return Ok(());
-            }
-        } else if started_at.elapsed() >= timeout || Instant::now() >= report_at {
-            let failure = snapshot
-                .failures
-                .values()
-                .next()
-                .map(|reason| format!("; {reason}"));
-            let state = format!(
-                "{ready_count} of {node_count} validators are ready, expected {required_count}{}",
-                failure.unwrap_or_default()
-            );
-            ensure!(started_at.elapsed() < timeout, "after {timeout:?}, {state}");
-            tracing::info!("waiting: {state}");
-            report_at += PROGRESS_INTERVAL;
-        }
-        sleep(READY_POLL_INTERVAL).await;
-    }
-}
-
 async fn run_schedule(
     arguments: &Arguments,
     clients: &[Client],
     schedule: Schedule,
+    banks: &[ValidatorIndex],
     seed: u64,
     shard: Shard,
     history: Option<BufWriter<File>>,
 ) -> Result<Measurement> {
-    let (began_at, now_unix_ms, cpu_began_at) =
-        (Instant::now(), get_unix_ms(), ProcessTime::try_now()?);
+    let (began_at, since_epoch) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
+    let (now_unix_ms, cpu_began_at) = (since_epoch.as_millis() as u64, ProcessTime::try_now()?);
     let thread_count = choose_thread_count(schedule.peak_rate);
     let lead_time = estimate_lead_time(schedule.peak_rate, thread_count);
     let start_unix_ms = arguments
@@ -237,7 +221,7 @@ async fn run_schedule(
         "--start-at passed {} ms before this process was ready",
         now_unix_ms - start_unix_ms
     );
-    let start = began_at + Duration::from_millis(start_unix_ms - now_unix_ms);
+    let start = began_at + Duration::from_millis(start_unix_ms).saturating_sub(since_epoch);
     let presign = lead_time.max(Duration::from_secs(arguments.presign.into()));
     let slices = Signer::new(*clients[0].get_network(), seed, start_unix_ms).spawn(
         schedule,
@@ -250,6 +234,9 @@ async fn run_schedule(
         seed,
         start_unix_ms,
         shard_count: shard.count,
+        banks: banks.iter().map(|bank| bank.0).collect(),
+        faulty_validators: BTreeSet::from_iter(arguments.faulty_validators.clone()),
+        slowest_count: arguments.slowest as usize,
     };
     let measurement = Measurement {
         format_version: HISTOGRAM_FORMAT_VERSION,
@@ -260,12 +247,14 @@ async fn run_schedule(
         measurement,
         warmup_us: u64::from(arguments.warmup) * 1_000_000,
         history,
+        start: Some(start),
+        ..Recorder::default()
     };
     let (record_sender, records) = mpsc::channel();
     let recorder = tokio::task::spawn_blocking(move || recorder.run(records));
     let mut client_lag = Histogram::default();
     let (send_lag, recorded) = tokio::select! {
-        result = async { (send_on_schedule(clients, slices, start, record_sender).await, recorder.await) } => result,
+        result = async { (send_on_schedule(arguments, clients, slices, start, record_sender).await, recorder.await) } => result,
         never = monitor_clients(clients, start, &mut client_lag) => match never {},
     };
     let mut measurement = recorded?.context("cannot write the history file")?;
@@ -277,6 +266,7 @@ async fn run_schedule(
     let working_time = began_at.elapsed().min(start.elapsed() + presign);
     measurement.shards.push(ShardCost {
         index: shard.index,
+        banks: BTreeSet::from_iter(arguments.banks.clone()),
         cpu_cores: cpu_began_at.try_elapsed()?.as_secs_f64() / working_time.as_secs_f64(),
         available_cores: std::thread::available_parallelism()?.get(),
     });
@@ -285,36 +275,45 @@ async fn run_schedule(
 
 /// Hands each transfer to a client when it is due, and returns how late the hand-offs were.
 async fn send_on_schedule(
+    arguments: &Arguments,
     clients: &[Client],
     mut slices: tokio::sync::mpsc::Receiver<SignedSlice>,
     start: Instant,
     records: mpsc::Sender<Record>,
 ) -> Histogram {
-    let (mut send_lag, mut sent_count) = (Histogram::default(), 0);
+    let (mut send_lag, mut selector) = (Histogram::default(), ClientSelector::new(clients));
 
     while let Some(slice) = slices.recv().await {
-        for (send, transfer) in slice {
+        for (mut send, transfer) in slice {
+            if arguments.no_failover {
+                send.validator = send.payment.bank;
+            }
             let (due_at, now) = (start + send.get_offset(), Instant::now());
             if now < due_at {
                 sleep_until(due_at.max(now + SEND_INTERVAL).into()).await;
             }
             let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
             let records = records.clone();
-            let record_outcome = move |outcome| {
-                let record = Record::new(
+            let record_outcome = move |outcome, attempts| {
+                let mut record = Record::new(
                     send.payment,
                     sender,
                     id,
                     &outcome,
                     start.elapsed().as_micros() as u64,
                 );
+                record.attempts = attempts;
                 // The recorder stops early only on a write error, which it returns.
                 let _ = records.send(record);
             };
-            let client = &clients[sent_count / SENDS_PER_TURN % clients.len()];
-            sent_count += 1;
-            client
-                .start_submission(transfer, Some(send.validator), record_outcome)
+            selector
+                .select_client(&send)
+                .start_traced_submission(
+                    transfer,
+                    Some(send.validator),
+                    arguments.slowest > 0,
+                    record_outcome,
+                )
                 .await;
             send_lag.record(due_at.elapsed().as_micros() as u64, 1);
         }

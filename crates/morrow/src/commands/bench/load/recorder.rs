@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::sync::mpsc::{self, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use morrow_client::Outcome;
+use morrow_client::{AttemptRecord, Outcome};
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, TransferId};
 use serde::Serialize;
 
 use super::measurement::Measurement;
 use super::schedule::Payment;
+use super::slowest::{AttemptReport, SlowTransfer, retain_slowest};
 
 /// A blocking receive would make the client's task pay for a wake-up with each outcome.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -20,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const INCONSISTENT: &str = "inconsistent";
 
 /// The outcome of one scheduled send. It is also a line of the history.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Debug, Serialize)]
 pub struct Record {
     sender: PublicKey,
     id: TransferId,
@@ -32,6 +33,10 @@ pub struct Record {
     latency_us: u64,
     #[serde(skip)]
     payment: Payment,
+    #[serde(skip)]
+    position: Option<u32>,
+    #[serde(skip)]
+    pub attempts: Vec<AttemptRecord>,
 }
 
 impl Record {
@@ -57,11 +62,16 @@ impl Record {
             amount: payment.amount,
             latency_us: finished_us.saturating_sub(payment.offset_us),
             payment,
+            position: receipt.map(|receipt| receipt.position),
+            attempts: Vec::new(),
         }
     }
 
     /// Every send of one transfer must have the same result, unless that result is unknown.
-    fn combine(&mut self, later: Self) {
+    fn combine(&mut self, mut later: Self) {
+        let mut attempts = std::mem::take(&mut self.attempts);
+        attempts.append(&mut later.attempts);
+        attempts.sort_by_key(|attempt| attempt.sent_at);
         if self.status == "unknown" {
             *self = later;
         } else if later.status != "unknown"
@@ -69,6 +79,7 @@ impl Record {
         {
             self.status = INCONSISTENT;
         }
+        self.attempts = attempts;
     }
 }
 
@@ -77,6 +88,10 @@ pub struct Recorder {
     pub measurement: Measurement,
     pub warmup_us: u64,
     pub history: Option<BufWriter<File>>,
+    /// The start of the run, which the report of the slowest transfers needs.
+    pub start: Option<Instant>,
+    /// Enough transfers are known to be at least this slow.
+    pub slowest_threshold_us: u64,
 }
 
 impl Recorder {
@@ -103,10 +118,47 @@ impl Recorder {
             .values()
             .try_for_each(|record| self.add_transfer(record))?;
         self.history.as_mut().map_or(Ok(()), Write::flush)?;
+        self.trim_slowest();
         Ok(self.measurement)
     }
 
+    fn trim_slowest(&mut self) {
+        let slowest = &mut self.measurement.slowest;
+        retain_slowest(slowest, self.measurement.run.slowest_count);
+        self.slowest_threshold_us = slowest.last().map_or(0, SlowTransfer::get_latency_us);
+    }
+
+    fn add_slow_transfer(&mut self, record: &Record, start: Instant) {
+        let (run, offset_us) = (&self.measurement.run, record.payment.offset_us);
+        let scheduled_at = start + Duration::from_micros(offset_us);
+        let scheduled_unix_us = run.start_unix_ms * 1000 + offset_us;
+        let to_report = |attempt| AttemptReport::new(attempt, scheduled_at, scheduled_unix_us);
+        self.measurement.slowest.push(SlowTransfer {
+            sender: record.sender,
+            id: record.id,
+            bank: record.payment.bank.0,
+            status: record.status.to_owned(),
+            height: record.height,
+            position: record.position,
+            sequence: record.sequence,
+            latency_ms: record.latency_us as f64 / 1000.0,
+            scheduled_unix_us,
+            finished_unix_us: scheduled_unix_us + record.latency_us,
+            attempts: record.attempts.iter().map(to_report).collect(),
+        });
+        if self.measurement.slowest.len() >= 2 * run.slowest_count {
+            self.trim_slowest();
+        }
+    }
+
     fn add_transfer(&mut self, record: &Record) -> io::Result<()> {
+        if let Some(start) = self.start
+            && self.measurement.run.slowest_count > 0
+            && record.payment.offset_us >= self.warmup_us
+            && record.latency_us >= self.slowest_threshold_us
+        {
+            self.add_slow_transfer(record, start);
+        }
         let (measurement, payment) = (&mut self.measurement, &record.payment);
         *measurement
             .status_counts
@@ -124,6 +176,9 @@ impl Recorder {
                 .record(record.latency_us, 1);
             if payment.offset_us >= self.warmup_us {
                 measurement.latency.record(record.latency_us, 1);
+                if !measurement.run.faulty_validators.contains(&payment.bank.0) {
+                    measurement.honest_latency.record(record.latency_us, 1);
+                }
                 measurement
                     .bank_latencies
                     .entry(payment.bank.0)

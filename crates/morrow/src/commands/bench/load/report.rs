@@ -1,6 +1,6 @@
 //! The summary that `bench load` and `bench merge` print.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Result, ensure};
@@ -8,6 +8,7 @@ use morrow_client::Statistics;
 use serde::Serialize;
 
 use super::measurement::{Histogram, Measurement};
+use super::slowest::SlowTransfer;
 use crate::output::{print_json, print_line};
 
 /// Quantiles in milliseconds.
@@ -52,16 +53,22 @@ pub struct Report {
     /// Acknowledged transfers per second, from the start of the run to the last receipt.
     pub throughput: f64,
     pub latency_ms: Percentiles,
+    /// Without the banks of `--faulty-validators`.
+    pub honest_latency_ms: Percentiles,
     pub statuses: BTreeMap<String, u64>,
     pub scheduled_retries: u64,
     pub seed: u64,
     pub busiest_bank: Option<BankReport>,
     /// The bank with the highest p99.
     pub worst_bank: Option<BankReport>,
+    pub worst_honest_bank: Option<BankReport>,
+    pub faulty_validators: BTreeSet<u16>,
     /// By the second of the scheduled send. A second without a receipt is null.
     pub p99_ms_by_second: Vec<Option<f64>>,
     pub client: Statistics,
     pub generator: GeneratorReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slowest: Option<Vec<SlowTransfer>>,
 }
 
 impl<const DIGITS: u8> From<&Histogram<DIGITS>> for Percentiles {
@@ -91,6 +98,9 @@ impl From<Measurement> for Report {
                 latency_ms: (&histogram).into(),
             });
         }
+        banks.sort_by(|left, right| left.latency_ms.p99.total_cmp(&right.latency_ms.p99));
+        let faulty_validators = measurement.run.faulty_validators;
+        let is_honest = |bank: &&BankReport| !faulty_validators.contains(&bank.validator);
         let seconds = &measurement.second_latencies;
         let second_count = seconds.last_key_value().map_or(0, |(second, _)| second + 1);
         let get_p99 = |second| {
@@ -113,9 +123,11 @@ impl From<Measurement> for Report {
             scheduled_retries: measurement.retry_count,
             seed: measurement.run.seed,
             busiest_bank: banks.iter().max_by_key(|bank| bank.acknowledged).cloned(),
-            worst_bank: banks
-                .into_iter()
-                .max_by(|left, right| left.latency_ms.p99.total_cmp(&right.latency_ms.p99)),
+            worst_bank: banks.last().cloned(),
+            worst_honest_bank: banks.iter().rfind(is_honest).cloned(),
+            faulty_validators,
+            honest_latency_ms: (&measurement.honest_latency).into(),
+            slowest: (measurement.run.slowest_count > 0).then_some(measurement.slowest),
             p99_ms_by_second: (0..second_count).map(get_p99).collect(),
             client: measurement.client,
             generator: GeneratorReport {
@@ -183,9 +195,17 @@ impl fmt::Display for Report {
             self.throughput
         )?;
         writeln!(formatter, "latency       {}", self.latency_ms)?;
+        let has_faulty = !self.faulty_validators.is_empty();
+        if has_faulty {
+            writeln!(formatter, "honest banks  {}", self.honest_latency_ms)?;
+        }
         for (label, bank) in [
             ("busiest bank", &self.busiest_bank),
             ("worst bank", &self.worst_bank),
+            (
+                "worst honest",
+                &self.worst_honest_bank.clone().filter(|_| has_faulty),
+            ),
         ] {
             if let Some(BankReport {
                 validator,
@@ -213,6 +233,10 @@ impl fmt::Display for Report {
             formatter,
             "generator     {:.2} cores, seed {}",
             generator.cpu_cores, self.seed
-        )
+        )?;
+        self.slowest
+            .iter()
+            .flatten()
+            .try_for_each(|transfer| write!(formatter, "\nslow transfer {transfer}"))
     }
 }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use morrow_types::{Currency, ValidatorIndex};
+use morrow_types::{Currency, ValidatorIndex, ValidatorSet};
+
+/// The number of sends from which the share of some banks is estimated.
+const SHARE_SAMPLE_SIZE: usize = 10_000;
 
 /// The contents of one distinct transfer. Equal values sign to identical bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,4 +60,19 @@ pub struct Schedule {
     pub sends: Box<dyn Iterator<Item = ScheduledSend> + Send>,
     /// The most sends in one second, which sizes the signing pool and the start delay.
     pub peak_rate: u64,
+}
+
+impl Schedule {
+    /// Keeps the transfers of `banks`. Every generator draws the whole schedule first, so those
+    /// with disjoint `banks` together send exactly what one generator would.
+    pub fn retain_banks(mut self, banks: ValidatorSet) -> Self {
+        let is_kept = move |send: &ScheduledSend| banks.contains(send.payment.bank);
+        let mut sample: Vec<_> = self.sends.by_ref().take(SHARE_SAMPLE_SIZE).collect();
+        let sample_size = sample.len().max(1) as u64;
+        sample.retain(is_kept);
+        Self {
+            peak_rate: self.peak_rate * sample.len() as u64 / sample_size,
+            sends: Box::new(sample.into_iter().chain(self.sends.filter(is_kept))),
+        }
+    }
 }

@@ -1,0 +1,103 @@
+//! The clients of one generator, and the choice between them.
+//!
+//! A client routes each bank's transfers separately. More than one is needed only for CPU.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use morrow_client::{Client, ClientConfig};
+use tokio::time::sleep;
+
+use super::PROGRESS_INTERVAL;
+use super::schedule::ScheduledSend;
+use crate::client::connection::open_directory;
+
+/// A client verifies a block's receipts in one burst, at about 2 µs each. Above this rate the
+/// load is split between clients, so that the burst adds about 50 ms at most.
+const RATE_PER_CLIENT: u64 = 25_000;
+/// Each client has its own connection to every validator.
+const MAX_CLIENT_COUNT: u64 = 8;
+/// A bank moves to the next client after this many sends in one period. So up to 5,000 transfers a
+/// second it stays on one, and all its transfers profit from what it learns.
+const SENDS_PER_TURN: usize = 500;
+const TURN_PERIOD_US: u64 = 100_000;
+/// Once a quorum is ready, how long to wait for validators that are reachable and not ready.
+const READY_GRACE: Duration = Duration::from_secs(3);
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns `first` and as many further clients as `peak_rate` needs.
+pub fn open_clients(
+    first: Client,
+    directory: &Path,
+    config: &ClientConfig,
+    peak_rate: u64,
+) -> Result<Vec<Client>> {
+    let mut clients = vec![first];
+    for _ in 1..peak_rate.div_ceil(RATE_PER_CLIENT).min(MAX_CLIENT_COUNT) {
+        clients.push(open_directory(directory, config.clone())?.0);
+    }
+    Ok(clients)
+}
+
+pub struct ClientSelector<'a> {
+    clients: &'a [Client],
+    period_index: u64,
+    /// In this period, by bank.
+    send_counts: Vec<usize>,
+}
+
+impl<'a> ClientSelector<'a> {
+    pub fn new(clients: &'a [Client]) -> Self {
+        Self {
+            clients,
+            period_index: 0,
+            send_counts: vec![0; clients[0].get_network().validator_count],
+        }
+    }
+
+    pub fn select_client(&mut self, send: &ScheduledSend) -> &'a Client {
+        if self.period_index != send.offset_us / TURN_PERIOD_US {
+            self.period_index = send.offset_us / TURN_PERIOD_US;
+            self.send_counts.fill(0);
+        }
+        let bank = send.validator.as_usize();
+        self.send_counts[bank] += 1;
+        &self.clients[(bank + self.send_counts[bank] / SENDS_PER_TURN) % self.clients.len()]
+    }
+}
+
+/// Waits until all but f of the listed validators are ready, then briefly for the others.
+pub async fn wait_until_ready(client: &Client, node_count: usize, timeout: Duration) -> Result<()> {
+    let network = client.get_network();
+    let required_count = node_count
+        .saturating_sub(network.validator_count - network.quorum)
+        .max(1);
+    let (started_at, mut quorum_ready_at) = (Instant::now(), None);
+    let mut report_at = started_at + READY_GRACE;
+    loop {
+        let snapshot = client.get_snapshot().await;
+        let ready_count = snapshot.ready_count;
+        if ready_count >= required_count {
+            let waited = quorum_ready_at.get_or_insert_with(Instant::now).elapsed();
+            if ready_count + snapshot.failures.len() == node_count || waited >= READY_GRACE {
+                tracing::debug!("{ready_count} of {node_count} validators are ready");
+                return Ok(());
+            }
+        } else if started_at.elapsed() >= timeout || Instant::now() >= report_at {
+            let failure = snapshot
+                .failures
+                .values()
+                .next()
+                .map(|reason| format!("; {reason}"));
+            let state = format!(
+                "{ready_count} of {node_count} validators are ready, expected {required_count}{}",
+                failure.unwrap_or_default()
+            );
+            ensure!(started_at.elapsed() < timeout, "after {timeout:?}, {state}");
+            tracing::info!("waiting: {state}");
+            report_at += PROGRESS_INTERVAL;
+        }
+        sleep(READY_POLL_INTERVAL).await;
+    }
+}
