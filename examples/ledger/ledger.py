@@ -10,7 +10,7 @@ import logging
 import sqlite3
 import sys
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from morrow_client import Block, Client, MorrowError, TransferFields
@@ -112,6 +112,9 @@ def open_transaction(database: sqlite3.Connection, mode: str) -> Iterator[None]:
 
 
 def open_database(path: Path) -> closing[sqlite3.Connection]:
+    # It holds payments. SQLite gives its journal files the mode of the database.
+    with suppress(FileExistsError):
+        path.touch(0o600, exist_ok=False)
     return closing(sqlite3.connect(path, timeout=LOCK_TIMEOUT_S, isolation_level=None))
 
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
+from unittest.mock import patch
 
 import grpc
 
@@ -76,6 +77,7 @@ class MockValidator:
         self.responder: Responder = fail_call
         self.streamer: Streamer = create_streamer([])
         self.call_count = 0
+        self.chunk_count = 0
         self.server = grpc.server(ThreadPoolExecutor(16))
         handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
             "Submit": grpc.unary_unary_rpc_method_handler(self._answer_call),
@@ -100,15 +102,18 @@ class MockValidator:
         self.call_count += 1
         context.send_initial_metadata(())
         for chunk in self.streamer(proto.StreamBlocksRequest.FromString(request), context):
+            self.chunk_count += 1
             yield chunk.SerializeToString()
 
 
 class MockNetwork:
-    """Four validators. Clients ask validator 0 first."""
+    """Clients ask validator 0 first."""
 
-    def __init__(self) -> None:
-        self.log = FakeLog()
-        self.validators = [MockValidator(index, self.log.network.id) for index in range(4)]
+    def __init__(self, validator_count: int = 4) -> None:
+        self.log = FakeLog(validator_count)
+        self.validators = [
+            MockValidator(index, self.log.network.id) for index in range(validator_count)
+        ]
         self._clients: list[Client] = []
 
     def set_responders(self, *responders: Responder) -> None:
@@ -125,6 +130,11 @@ class MockNetwork:
         nodes = [validator.node for validator in self.validators[:node_count]]
         self._clients.append(Client(self.log.network, nodes, preferred=0, trusted=trusted))
         return self._clients[-1]
+
+    def create_ordered_client(self) -> Client:
+        """Returns a client of all validators that fails over in index order."""
+        with patch("random.SystemRandom.sample", lambda _, nodes, __: list(nodes)):
+            return self.create_client(len(self.validators))
 
     def write_directory(self, directory: Path) -> None:
         nodes = [{"index": v.node.index, "url": v.node.url} for v in self.validators]

@@ -16,6 +16,7 @@ from morrow_client import (
     FormatError,
     Found,
     Invalid,
+    MorrowError,
     NotYetKnown,
     Outcome,
     Receipt,
@@ -113,6 +114,10 @@ def test_ceremony_network_over_mutual_tls(tmp_path: Path) -> None:
         misnamed = replace(node, tls=replace(node.tls, server_name="other.example"))
         with Client(client.network, [misnamed]) as misnamed_client:
             assert isinstance(misnamed_client.submit(receipt.transfer, timeout_s=2), Unknown)
+        node.tls.private_key.chmod(0o644)
+        with pytest.raises(MorrowError, match="has mode 644"):
+            Client(client.network, [node])
+        node.tls.private_key.chmod(0o440)
         authority = node.tls.ca_certificate
         authority.write_text("\ufeff" + authority.read_text(), newline="\r\n")
         with Client(client.network, [node]) as resaved_client:

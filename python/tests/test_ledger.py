@@ -67,6 +67,7 @@ def wait_for_height(database: Path, height: int) -> None:
 def kill_repeatedly(database: Path, directory: Path, validator: int) -> None:
     """Kills the ledger at a random moment after it has committed at least one more block."""
     assert run_ledger(database, directory, validator, 1) == ""
+    assert database.stat().st_mode & 0o077 == 0
     for _ in range(KILL_COUNT):
         height = query_number(database, "SELECT height FROM checkpoint")
         command = create_command(database, directory, validator)

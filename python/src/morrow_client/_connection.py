@@ -1,5 +1,12 @@
 """The gRPC channel to one validator, and the decoding of what it sends."""
 
+import math
+import os
+import stat
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
 from ipaddress import ip_address
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -8,15 +15,18 @@ import grpc
 
 from ._encoding import read_text_file
 from ._proto import morrow_pb2 as proto
-from .errors import FormatError, ProofError
+from .errors import FormatError, MorrowError, ProofError
 from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
 from .nodes import Node
 from .receipt import Receipt
 from .transfer import Transfer
 
-_SERVICE = "/morrow.v1.Validator/"
+SERVICE_PATH = "/morrow.v1.Validator/"
 _MAX_PATH_BYTES = 32 * 32
 _MAX_DETAIL_CHARACTERS = 300
+# Any access by other users, and more than reading by the group. Kubernetes mounts keys as 0440.
+_FORBIDDEN_KEY_MODE = 0o037
+SILENCE_CODES = (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED)
 _CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.max_receive_message_length", 2 * 1024 * 1024),
     # The default backoff grows to two minutes, during which a restarted validator stays unused.
@@ -39,19 +49,58 @@ class Connection:
         self.url = node.url
         # Monotonic time until which other validators are preferred.
         self.suspended_until = 0.0
-        self.channel = _open_channel(node)
-        self.submit: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
-            _SERVICE + "Submit"
-        )
-        self.get_receipt: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
-            _SERVICE + "GetReceipt"
-        )
-        self.get_status: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
-            _SERVICE + "GetStatus"
-        )
-        self.stream_blocks: grpc.UnaryStreamMultiCallable[bytes, bytes] = self.channel.unary_stream(
-            _SERVICE + "StreamBlocks"
-        )
+        # Whether the suspension is only for lateness, which an honest validator can have too.
+        self.is_merely_late = False
+        self._create_channel = _build_channel_factory(node)
+        self._lock = threading.RLock()
+        self._open_channels: set[grpc.Channel] = set()
+        self._is_closed = False
+        self._channel = self.open_channel()
+        # The deadline of the first call since the latest response.
+        self._dead_at = math.inf
+
+    def open_channel(self) -> grpc.Channel:
+        """Returns a channel with a new connection. Pass it to `close_channel` afterwards."""
+        with self._lock:
+            if self._is_closed:
+                raise MorrowError("the client is closed")
+            self._open_channels.add(channel := self._create_channel())
+            return channel
+
+    def close_channel(self, channel: grpc.Channel) -> None:
+        with self._lock:
+            self._open_channels.discard(channel)
+        channel.close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for channel in list(self._open_channels):
+                self.close_channel(channel)
+
+    def start_call(
+        self, method_name: str, message: bytes, timeout_s: float
+    ) -> "grpc.Future[bytes]":
+        """Starts a unary call, on a new connection if the shared one has stopped responding.
+
+        Pings do not show that, because a proxy or a stuck server still answers them.
+        """
+        with self._lock:
+            if time.monotonic() >= self._dead_at:
+                self.close_channel(self._channel)
+                self._channel, self._dead_at = self.open_channel(), math.inf
+            self._dead_at = min(self._dead_at, time.monotonic() + timeout_s)
+            method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(
+                SERVICE_PATH + method_name
+            )
+            future = method.future(message, timeout=timeout_s)
+        future.add_done_callback(lambda _: self._record_completion(future.code()))
+        return future
+
+    def _record_completion(self, code: grpc.StatusCode) -> None:
+        # It takes no lock, because closing a channel waits for the thread that calls it.
+        if code not in SILENCE_CODES:
+            self._dead_at = math.inf
 
     def check_identity(self, status: proto.GetStatusResponse) -> None:
         """Raises `ProofError` unless `status` has the expected network id and validator index.
@@ -66,8 +115,9 @@ class Connection:
                 f"the validator has index {status.validator_index}, expected {self.index}"
             )
 
-    def suspend_until(self, time: float) -> None:
-        self.suspended_until = max(self.suspended_until, time)
+    def suspend_until(self, end: float, *, is_merely_late: bool = False) -> None:
+        if end >= self.suspended_until:
+            self.suspended_until, self.is_merely_late = end, is_merely_late
 
 
 def parse_target(node: Node) -> str:
@@ -93,11 +143,11 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _open_channel(node: Node) -> grpc.Channel:
+def _build_channel_factory(node: Node) -> Callable[[], grpc.Channel]:
     # The scheme keeps a host named `unix` from selecting another resolver.
     target, options = "dns:///" + parse_target(node), list(_CHANNEL_OPTIONS)
     if node.tls is None:
-        return grpc.insecure_channel(target, [*options, ("grpc.enable_http_proxy", 0)])
+        return partial(grpc.insecure_channel, target, [*options, ("grpc.enable_http_proxy", 0)])
     if node.tls.server_name is not None:
         options.append(("grpc.ssl_target_name_override", node.tls.server_name))
     credentials = grpc.ssl_channel_credentials(
@@ -105,7 +155,13 @@ def _open_channel(node: Node) -> grpc.Channel:
         private_key=_read_pem_file(node.tls.private_key, "PRIVATE KEY"),
         certificate_chain=_read_pem_file(node.tls.certificate, "CERTIFICATE"),
     )
-    return grpc.secure_channel(target, credentials, options)
+    mode = stat.S_IMODE(Path(node.tls.private_key).stat().st_mode)
+    if os.name == "posix" and mode & _FORBIDDEN_KEY_MODE:
+        raise MorrowError(
+            f"{node.tls.private_key} holds a private key but has mode {mode:o}; "
+            "run `chmod 600` on it"
+        )
+    return partial(grpc.secure_channel, target, credentials, options)
 
 
 def _read_pem_file(path: Path, label: str) -> bytes:

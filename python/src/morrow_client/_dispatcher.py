@@ -2,7 +2,7 @@
 
 import queue
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Generic
@@ -10,7 +10,7 @@ from typing import Generic
 import grpc
 from google.protobuf.message import DecodeError
 
-from ._connection import Connection, describe_error
+from ._connection import SILENCE_CODES, Connection, describe_error
 from ._proto import morrow_pb2 as proto
 from ._requests import Request, Result, RetryAction
 from .errors import FormatError, ProofError
@@ -28,6 +28,13 @@ _CALL_TIMEOUT_FACTOR = 4
 _SUSPENSION_FACTOR = 8
 _MIN_CALL_TIMEOUT_S = 5.0
 _FALSE_ANSWER_SUSPENSION_S = 300.0
+# Each failed validator other than the preferred one adds this many recipients: 1, 4, 16, f + 1.
+_FAN_OUT_PER_FAILURE = 3
+# In attempt timeouts. Failures that together took less, such as one prompt `busy`, add none.
+_FAN_OUT_DELAY_FACTOR = 1 / 6
+# A token bucket limits these copies, because in a stalled network they only add load.
+_MAX_COPY_TOKENS = 1024.0
+_COPY_TOKENS_PER_S = 50
 
 
 @dataclass(frozen=True)
@@ -48,6 +55,8 @@ class _Pending(Generic[Result]):
     retry_at: dict[Connection, float] = field(default_factory=dict)
     retry_count: int = 0
     paused_until: float = 0.0
+    # The start times of the calls to other validators than the preferred one.
+    failover_times: list[float] = field(default_factory=list)
 
 
 class Dispatcher(Generic[Result]):
@@ -56,12 +65,13 @@ class Dispatcher(Generic[Result]):
     def __init__(
         self,
         connections: Sequence[Connection],
-        get_method: Callable[[Connection], "grpc.UnaryUnaryMultiCallable[bytes, bytes]"],
+        method_name: str,
         attempt_timeout_s: float,
         timeout_s: float,
     ) -> None:
         self._connections = connections
-        self._get_method = get_method
+        self._method_name = method_name
+        self._copy_tokens = _MAX_COPY_TOKENS
         self._attempt_timeout_s = attempt_timeout_s
         self._timeout_s = timeout_s
         # More than a third of the validators, so that f failures in a row cost no delay.
@@ -85,6 +95,8 @@ class Dispatcher(Generic[Result]):
                     self._advance_request(pending)
                 self._handle_completed_calls(0 if started else _TICK_S)
                 if time.monotonic() >= next_tick:
+                    tokens = self._copy_tokens + _COPY_TOKENS_PER_S * _TICK_S
+                    self._copy_tokens = min(tokens, _MAX_COPY_TOKENS)
                     for pending in list(self._pending.values()):
                         self._advance_request(pending)
                     next_tick = time.monotonic() + _TICK_S
@@ -115,11 +127,14 @@ class Dispatcher(Generic[Result]):
                 self._start_call(pending, connection, now, expiry=answer)
                 return
             action = request.handle_answer(connection.index, answer)
+            # A refusal takes one round trip. A late one holds a transfer as silence does.
+            if request.result is None and now >= call.overdue_at - self._attempt_timeout_s / 2:
+                self._suspend_connection(connection, now)
         except grpc.RpcError as error:
-            is_silent = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+            is_silent = error.code() in SILENCE_CODES
             cause = UnknownCause.NO_ANSWER if is_silent else UnknownCause.UNREACHABLE
             request.last_failure = Unknown(cause, f"{connection.url}: {describe_error(error)}")
-            self._suspend_connection(connection, now)
+            self._suspend_connection(connection, now, is_merely_late=is_silent)
             action = RetryAction.RETRY_LATER
         except (DecodeError, FormatError, ProofError) as error:
             request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, f"{connection.url}: {error}")
@@ -143,22 +158,53 @@ class Dispatcher(Generic[Result]):
             return self._finish_request(pending, request.result, now)
         if now >= pending.deadline or len(pending.excluded) == len(self._connections):
             return self._finish_request(pending, request.get_fallback_result(), now)
-        timely_count = sum(now < call.overdue_at for call in pending.calls.values())
-        missing_count = request.get_concurrency() - timely_count
-        if missing_count <= 0 or now < pending.paused_until:
-            return None
-        candidates = [
-            connection
-            for connection in self._connections
-            if connection not in pending.calls
-            and connection not in pending.excluded
-            and pending.retry_at.get(connection, 0) <= now
-        ]
-        # The sort is stable: within each class, the order of preference remains.
-        candidates.sort(key=lambda c: (pending.retry_at.get(c, 0), max(c.suspended_until, now)))
-        for connection in candidates[:missing_count]:
-            self._start_call(pending, connection, now)
+        if now >= pending.paused_until:
+            self._start_missing_calls(pending, now)
         return None
+
+    def _start_missing_calls(self, pending: _Pending[Result], now: float) -> None:
+        preferred = self._connections[0]
+
+        def is_candidate(connection: Connection) -> bool:
+            return (
+                connection not in pending.calls
+                and connection not in pending.excluded
+                and pending.retry_at.get(connection, 0) <= now
+            )
+
+        def get_rank(connection: Connection) -> tuple[float, float]:
+            # Only the preferred validator regains its rank when a suspension ends.
+            is_restored = connection is preferred and not is_suspended
+            return pending.retry_at.get(
+                connection, 0
+            ), 0 if is_restored else connection.suspended_until
+
+        # A preferred validator that is only busy or late always gets the request too, so that
+        # hostile ones cannot hold it. While it is suspended, another is asked beside it.
+        is_suspended = now < preferred.suspended_until
+        if is_candidate(preferred) and (not is_suspended or preferred.is_merely_late):
+            self._start_call(pending, preferred, now)
+        timely = {connection for connection, call in pending.calls.items() if now < call.overdue_at}
+        other_count = len(timely - {preferred})
+        timely_count = other_count if is_suspended else len(timely)
+        missing_count = max(0, pending.request.get_concurrency() - timely_count)
+        fan_out_delay_s = _FAN_OUT_DELAY_FACTOR * self._attempt_timeout_s
+        times = pending.failover_times
+        if timely_count == 0 and times and now >= times[0] + fan_out_delay_s:
+            max_copy_count = min(len(self._connections) // 3, int(self._copy_tokens))
+            copy_count = min(_FAN_OUT_PER_FAILURE * len(times), max_copy_count)
+        elif missing_count:
+            copy_count = 0
+        else:
+            return
+        # The sort is stable: within each rank, the order of preference remains.
+        candidates = sorted(filter(is_candidate, self._connections), key=get_rank)
+        recipients = candidates[: missing_count + copy_count]
+        self._copy_tokens -= len(recipients[missing_count:])
+        for connection in recipients:
+            if connection is not preferred:
+                times.append(now)
+            self._start_call(pending, connection, now)
 
     def _start_call(
         self,
@@ -169,9 +215,9 @@ class Dispatcher(Generic[Result]):
     ) -> None:
         timeout_s = max(_CALL_TIMEOUT_FACTOR * self._attempt_timeout_s, _MIN_CALL_TIMEOUT_S)
         if expiry is None:
-            future = self._get_method(connection).future(pending.request.message, timeout=timeout_s)
+            future = connection.start_call(self._method_name, pending.request.message, timeout_s)
         else:
-            future = connection.get_status.future(b"", timeout=timeout_s)
+            future = connection.start_call("GetStatus", b"", timeout_s)
         pending.calls[connection] = _Call(future, now + self._attempt_timeout_s, expiry)
         future.add_done_callback(lambda _: self._completed.put((pending, connection)))
 
@@ -182,5 +228,8 @@ class Dispatcher(Generic[Result]):
             if call.future.cancel() and now >= call.overdue_at:
                 self._suspend_connection(connection, now)
 
-    def _suspend_connection(self, connection: Connection, now: float) -> None:
-        connection.suspend_until(now + _SUSPENSION_FACTOR * self._attempt_timeout_s)
+    def _suspend_connection(
+        self, connection: Connection, now: float, *, is_merely_late: bool = True
+    ) -> None:
+        end = now + _SUSPENSION_FACTOR * self._attempt_timeout_s
+        connection.suspend_until(end, is_merely_late=is_merely_late)

@@ -5,14 +5,15 @@ import threading
 import time
 from collections.abc import Callable, Generator, Sequence
 from contextlib import closing
-from dataclasses import dataclass
-from itertools import cycle
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import grpc
 from google.protobuf.message import DecodeError
 
-from ._connection import Connection, decode_certified, describe_error
+from ._block_stream import BlockStream, RefusedError, StreamError, convert_error, iter_open_streams
+from ._connection import Connection, decode_certified
+from ._lag_probe import LagProbe
 from ._proto import morrow_pb2 as proto
 from .chain import Block, ChainVerifier
 from .errors import FormatError, ProofError, UnavailableError
@@ -20,10 +21,8 @@ from .network import Network
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
-_OPEN_TIMEOUT_S = 5.0
 # The stall timeout doubles after each round of stalls, so that a large block can cross a slow link.
 _MAX_STALL_EXPONENT = 4
-_REFUSAL_CODES = (grpc.StatusCode.OUT_OF_RANGE, grpc.StatusCode.INVALID_ARGUMENT)
 
 _Value = TypeVar("_Value")
 
@@ -32,22 +31,15 @@ class _StalledError(Exception):
     """The stream is open and delivers too slowly, or the block does not exist yet."""
 
 
-class _StreamError(Exception):
-    """The stream could not be opened, or it broke."""
-
-
-class _RefusedError(_StreamError):
-    """The validator has pruned the block or sent a false one. Asking it again would not help."""
-
-
 @dataclass
 class _Failures:
     """What has happened since the last block."""
 
     stall_count: int = 0
     error_count: int = 0
-    # Consecutive ones only.
-    refusal_count: int = 0
+    refused_by: set[Connection] = field(default_factory=set)
+    # Since the latest stall or pause.
+    failed_in_round: set[Connection] = field(default_factory=set)
     unavailable_since: float | None = None
 
 
@@ -61,7 +53,8 @@ class Follower:
         unavailable_timeout_s: float,
     ) -> None:
         parameters = network.parameters
-        self._connections = connections
+        # In the order of their next turns, so the validator in use is last.
+        self._connections = list(connections)
         self._chain = ChainVerifier(network, from_height)
         self._to_height = to_height
         self._unavailable_timeout_s = unavailable_timeout_s
@@ -69,76 +62,93 @@ class Follower:
             2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms
         ) / 1000
         self._previous_timestamp_ms = 0
+        self._lag_probe = LagProbe(network, self._stall_timeout_s)
         self._failures = _Failures()
 
     def iter_blocks(self) -> Generator[Block, None, None]:
-        for connection in cycle(self._connections):
-            if self._is_complete():
-                return
-            self._chain.discard_partial_block()
-            try:
-                with closing(self._read_stream(connection)) as blocks:
-                    for block in blocks:
-                        self._failures = _Failures()
-                        yield block
-            except _StalledError:
-                _LOGGER.info("%s stalled at height %d", connection.url, self._chain.next_height)
-                self._failures.stall_count += 1
-                self._failures.refusal_count, self._failures.unavailable_since = 0, None
-            except _StreamError as error:
-                self._handle_failure(connection, error)
+        while not self._is_complete():
+            request = proto.StreamBlocksRequest(
+                from_height=self._chain.next_height, to_height=self._to_height
+            )
+            streams = iter_open_streams(list(self._connections), request, self._handle_failure)
+            with closing(streams):
+                for stream in streams:
+                    with closing(self._use_stream(stream)) as blocks:
+                        for block in blocks:
+                            # The other streams start at a height that is now behind.
+                            streams.close()
+                            yield block
+
+    def _use_stream(self, stream: BlockStream) -> Generator[Block, None, None]:
+        # Those that it overtook keep their turns, so that answering first cannot starve them.
+        self._connections.remove(connection := stream.connection)
+        self._connections.append(connection)
+        self._chain.discard_partial_block()
+        try:
+            with closing(stream):
+                for block in self._read_stream(stream):
+                    self._failures = _Failures()
+                    yield block
+        except _StalledError:
+            _LOGGER.info("%s stalled at height %d", connection.url, self._chain.next_height)
+            self._failures.stall_count += 1
+            self._failures.failed_in_round, self._failures.unavailable_since = set(), None
+        except StreamError as error:
+            self._handle_failure(connection, error)
 
     def _is_complete(self) -> bool:
         return self._to_height is not None and self._chain.next_height > self._to_height
 
-    def _handle_failure(self, connection: Connection, error: _StreamError) -> None:
+    def _handle_failure(self, connection: Connection, error: StreamError) -> None:
         failures, validator_count, now = self._failures, len(self._connections), time.monotonic()
         description = f"height {self._chain.next_height} from {connection.url}: {error}"
         failures.error_count += 1
-        failures.refusal_count = (
-            failures.refusal_count + 1 if isinstance(error, _RefusedError) else 0
-        )
+        failures.failed_in_round.add(connection)
+        if isinstance(error, RefusedError):
+            failures.refused_by.add(connection)
         failures.unavailable_since = failures.unavailable_since or now
-        has_tried_all = failures.error_count % validator_count == 0
-        if failures.refusal_count == validator_count or (
+        has_tried_all = len(failures.failed_in_round) == validator_count
+        if len(failures.refused_by) == validator_count or (
             has_tried_all and now - failures.unavailable_since >= self._unavailable_timeout_s
         ):
             raise UnavailableError(f"no validator serves {description}") from None
         if failures.error_count <= validator_count:
             _LOGGER.warning("cannot read %s", description)
         if has_tried_all:
+            failures.failed_in_round.clear()
             time.sleep(_RETRY_DELAY_S)
 
-    def _read_stream(self, connection: Connection) -> Generator[Block, None, None]:
-        request = proto.StreamBlocksRequest(
-            from_height=self._chain.next_height, to_height=self._to_height
-        )
-        stream = connection.stream_blocks(request.SerializeToString())
+    def _read_stream(self, stream: BlockStream) -> Generator[Block, None, None]:
         # The waiting time that the blocks' timestamps do not account for. A timeout per block
         # would let a validator fall behind without limit, a little at a time.
         lag_s = 0.0
+        # The same with half of each timestamp advance. Old blocks must arrive at twice the live
+        # rate, or the follower would never catch up.
+        catch_up_lag_s = 0.0
+        call = stream.call
         try:
-            try:
-                _call_with_timeout(stream.initial_metadata, stream.cancel, _OPEN_TIMEOUT_S)
-            except _StalledError:
-                raise _StreamError(f"no response within {_OPEN_TIMEOUT_S} s") from None
             while not self._is_complete():
                 exponent = min(
                     self._failures.stall_count // len(self._connections), _MAX_STALL_EXPONENT
                 )
                 timeout_s, start = self._stall_timeout_s * 2**exponent - lag_s, time.monotonic()
-                data = _call_with_timeout(lambda: next(stream, None), stream.cancel, timeout_s)
+                data = _call_with_timeout(lambda: next(call, None), call.cancel, timeout_s)
                 lag_s += time.monotonic() - start
+                catch_up_lag_s += time.monotonic() - start
                 if data is None:
-                    raise _StreamError("the validator ended the stream")
+                    raise StreamError("the validator ended the stream")
                 if (block := self._verify_chunk(data)) is not None:
-                    lag_s = max(0.0, lag_s - self._credit_block(block))
+                    advance_s = self._record_timestamp(block)
+                    lag_s = max(0.0, lag_s - advance_s)
+                    catch_up_lag_s = max(0.0, catch_up_lag_s - advance_s / 2)
+                    if catch_up_lag_s > self._stall_timeout_s:
+                        catch_up_lag_s = 0.0
+                        self._lag_probe.start_probe(self._connections[:-1], block.header.height)
                     yield block
+                    if self._lag_probe.poll_is_behind(block.header.height):
+                        raise _StalledError
         except grpc.RpcError as error:
-            error_type = _RefusedError if error.code() in _REFUSAL_CODES else _StreamError
-            raise error_type(describe_error(error)) from None
-        finally:
-            stream.cancel()
+            raise convert_error(error) from None
 
     def _verify_chunk(self, data: bytes) -> Block | None:
         try:
@@ -146,15 +156,14 @@ class Follower:
             certified = decode_certified(chunk.certified)
             return self._chain.handle_chunk(certified, chunk.first_position, chunk.transfers)
         except (DecodeError, FormatError, ProofError) as error:
-            raise _RefusedError(str(error)) from None
+            raise RefusedError(str(error)) from None
 
-    def _credit_block(self, block: Block) -> float:
-        """Old blocks must arrive at twice the live rate, or the follower would never catch up."""
+    def _record_timestamp(self, block: Block) -> float:
+        """Returns the seconds by which the timestamp of `block` is after the previous one."""
         timestamp_ms = block.header.timestamp_ms
         advance_s = max(0, timestamp_ms - self._previous_timestamp_ms) / 1000
         self._previous_timestamp_ms = timestamp_ms
-        is_old = time.time() - timestamp_ms / 1000 > self._stall_timeout_s
-        return advance_s / 2 if is_old else advance_s
+        return advance_s
 
 
 def _call_with_timeout(

@@ -92,7 +92,8 @@ class Submission(Request[Outcome]):
     def get_concurrency(self) -> int:
         if self._expired_by and self._may_have_expired():
             return self._network.honest_threshold - len(self._expired_by)
-        return 1
+        # The local clock may be wrong. Asking no more than have claimed it, one liar adds nothing.
+        return max(1, len(self._expired_by))
 
     def handle_answer(self, validator: int, answer: proto.TransferResult) -> RetryAction:
         fields = self._transfer.fields

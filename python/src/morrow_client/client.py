@@ -64,7 +64,7 @@ class Client:
     def close(self) -> None:
         """Closes every connection."""
         for connection in self._connections:
-            connection.channel.close()
+            connection.close()
 
     def submit(self, transfer: Transfer, *, timeout_s: float | None = None) -> Outcome:
         """Submits `transfer`, with retries and failover, and waits for its verified outcome.
@@ -87,7 +87,7 @@ class Client:
         if timeout_s is None:
             timeout_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * attempt_timeout_s)
         dispatcher = Dispatcher[Outcome](
-            self._connections, lambda c: c.submit, attempt_timeout_s, _check_timeout(timeout_s)
+            self._connections, "Submit", attempt_timeout_s, _check_timeout(timeout_s)
         )
         return dispatcher.run_requests(
             Submission(self.network, self._trusted, transfer) for transfer in transfers
@@ -102,7 +102,7 @@ class Client:
         if timeout_s is None:
             timeout_s = max(_MIN_LOOKUP_TIMEOUT_S, self.network.validator_count * attempt_timeout_s)
         dispatcher = Dispatcher[Lookup](
-            self._connections, lambda c: c.get_receipt, attempt_timeout_s, _check_timeout(timeout_s)
+            self._connections, "GetReceipt", attempt_timeout_s, _check_timeout(timeout_s)
         )
         lookup = ReceiptLookup(self.network, self._trusted, sender, check_transfer_id(transfer_id))
         return dispatcher.run_requests([lookup])[0]

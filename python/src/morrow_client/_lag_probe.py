@@ -1,0 +1,51 @@
+"""Tells a live block stream from one that replays old blocks at the live rate.
+
+Block timestamps cannot: the local clock may be wrong, and block time may trail real time. Only a
+certified header from another validator proves that the log is far ahead.
+"""
+
+import math
+import threading
+from collections.abc import Sequence
+from contextlib import closing, suppress
+
+import grpc
+from google.protobuf.message import DecodeError
+
+from ._block_stream import BlockStream
+from ._connection import Connection, decode_certified
+from ._proto import morrow_pb2 as proto
+from .errors import MorrowError
+from .network import Network
+
+
+class LagProbe:
+    def __init__(self, network: Network, stall_timeout_s: float) -> None:
+        self._network = network
+        self._stall_timeout_s = stall_timeout_s
+        block_interval_ms = max(1, network.parameters.block_interval_ms)
+        self._max_lag_blocks = math.ceil(1000 * stall_timeout_s / block_interval_ms)
+        self._probe_count = 0
+        self._proven_height = 0
+
+    def start_probe(self, others: Sequence[Connection], height: int) -> None:
+        """Asks the next of `others`, in the background, for a block well above `height`."""
+        if others:
+            arguments = others[self._probe_count % len(others)], height + 2 * self._max_lag_blocks
+            self._probe_count += 1
+            threading.Thread(target=self._request_header, args=arguments, daemon=True).start()
+
+    def poll_is_behind(self, height: int) -> bool:
+        """Returns, once per proof, whether the log is over a stall timeout ahead of `height`."""
+        proven_height, self._proven_height = self._proven_height, 0
+        return proven_height >= height + self._max_lag_blocks
+
+    def _request_header(self, connection: Connection, height: int) -> None:
+        request = proto.StreamBlocksRequest(from_height=height, to_height=height)
+        with (
+            suppress(grpc.RpcError, DecodeError, MorrowError, StopIteration),
+            closing(BlockStream(connection, request, self._stall_timeout_s)) as stream,
+        ):
+            certified = decode_certified(proto.BlockChunk.FromString(next(stream.call)).certified)
+            certified.verify(self._network)
+            self._proven_height = certified.header.height
