@@ -16,12 +16,19 @@ from morrow_client._proto import morrow_pb2 as proto
 from test_submit import BUSY, order_transfers, respond_with
 
 HOSTILE_COUNT = 10
+# The block interval of `FakeLog` plus 8 delay bounds.
+ATTEMPT_TIMEOUT_S = 0.26
 
 
 @pytest.fixture
 def mock() -> Iterator[MockNetwork]:
     with closing(MockNetwork(3 * HOSTILE_COUNT + 1)) as network:
         yield network
+
+
+def get_deadline(context: grpc.ServicerContext) -> float:
+    """It is a fixed time after the send, however late the server's thread runs."""
+    return time.time() + context.time_remaining()
 
 
 def test_refused_transfer_returns_to_the_preferred_validator(mock: MockNetwork) -> None:
@@ -42,8 +49,7 @@ def test_repeated_silence_widens_the_next_attempt(mock: MockNetwork) -> None:
     has_all_calls = threading.Event()
 
     def record_deadline(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
-        # The deadline gives the time of the send, however late this thread runs.
-        call_times.append(time.time() + context.time_remaining())
+        call_times.append(get_deadline(context))
         if len(call_times) > HOSTILE_COUNT:
             has_all_calls.set()
         has_all_calls.wait(30)
@@ -51,10 +57,8 @@ def test_repeated_silence_widens_the_next_attempt(mock: MockNetwork) -> None:
 
     mock.set_responders(fail_call, record_deadline)
     assert mock.create_ordered_client().submit(receipt.transfer) == Acknowledged(receipt)
-    parameters = mock.log.network.parameters
-    attempt_timeout_s = (parameters.block_interval_ms + 8 * parameters.delay_bound_ms) / 1000
     gaps_s = [later - earlier for earlier, later in pairwise(sorted(call_times))]
-    assert statistics.median(gaps_s) < attempt_timeout_s / 2
+    assert statistics.median(gaps_s) < ATTEMPT_TIMEOUT_S / 2
 
 
 def test_validator_that_answers_first_does_not_take_over(mock: MockNetwork) -> None:
@@ -62,8 +66,14 @@ def test_validator_that_answers_first_does_not_take_over(mock: MockNetwork) -> N
     client = mock.create_ordered_client()
     mock.set_responders(wait_for_cancellation, respond_with(receipt))
     assert client.submit(receipt.transfer) == Acknowledged(receipt)
-    hostile = [wait_for_cancellation] * HOSTILE_COUNT
-    mock.set_responders(respond_with(other), *hostile, respond_with(other))
-    mock.validators[0].call_count = 0
+    deadlines: list[float] = []
+    both_calls = threading.Barrier(2, timeout=30)
+
+    def record_deadline(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        deadlines.append(get_deadline(context))
+        both_calls.wait()
+        return respond_with(other)(context)
+
+    mock.set_responders(record_deadline, record_deadline, wait_for_cancellation)
     assert client.submit(other.transfer) == Acknowledged(other)
-    assert mock.validators[0].call_count >= 1
+    assert abs(deadlines[0] - deadlines[1]) < ATTEMPT_TIMEOUT_S
