@@ -8,7 +8,7 @@
 //! | `consensus-job`, `block-job`, `bulk-job` | The machine's jobs, one pool per priority. |
 //! | `api` | gRPC, receipts and block streams. |
 //! | `lookup`, `block-server`, `scrub` | Rate-limited reads of stored blocks. |
-//! | `disk-check` | Free space. |
+//! | `disk-check` | Free space, and a test read. |
 //! | `resolver` | One lookup of a peer's name. |
 //! | main | Peer handshakes, HTTP and signals. It never waits for the data directory. |
 

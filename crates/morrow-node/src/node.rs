@@ -268,8 +268,8 @@ impl Starter<'_> {
     }
 
     fn spawn_disk_checks(&self, reader: Reader) -> Result<()> {
-        let space_reader = reader.clone();
-        let maintain = move || space_reader.maintain_storage();
+        let (checker, directory) = (reader.clone(), self.setup.config.data_directory.clone());
+        let maintain = move || checker.maintain_storage(&directory);
         (self.supervisor).spawn("disk-check", ThreadClass::Data, maintain)?;
         let mib_per_second = self.setup.config.limits.scrub_mib_per_second;
         if mib_per_second > 0 {

@@ -94,10 +94,10 @@ impl Snapshot {
             self.status.unavailable_block_count,
         ) {
             (0, _) => None,
-            (count, 0) => Some(format!(
-                "at least {count} blocks are not known to be stored"
+            (count, 0) => Some(format!("blocks to fetch or sync: at least {count}")),
+            (_, count) => Some(format!(
+                "missing blocks that no reachable peer provides: {count}"
             )),
-            (_, count) => Some(format!("no reachable peer provides {count} missing blocks")),
         }
     }
 

@@ -1,10 +1,11 @@
 //! Reads of stored blocks that report damage to the machine, and the periodic checks of the disk.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use morrow_core::Input;
 use morrow_storage::{BlockReader, ScrubCursor, SpaceLevel, StorageError};
 use morrow_types::Height;
@@ -72,10 +73,15 @@ impl Reader {
         }
     }
 
-    /// Clears the read caches periodically, warns while space is low, and fails once it is exhausted.
-    pub fn maintain_storage(&self) -> Result<()> {
+    /// Tests reads and clears their caches periodically, and warns while space is low. Fails once
+    /// space is exhausted or `data_directory` is deleted.
+    pub fn maintain_storage(&self, data_directory: &Path) -> Result<()> {
         let mut warned_at: Option<Instant> = None;
         loop {
+            self.monitor
+                .track_read(|| check_directory(data_directory))?;
+            // Without this read, a disk that cannot read would go unnoticed until a client needs it.
+            self.read(|blocks| blocks.read_header(blocks.get_height()));
             self.blocks.clear_caches();
             let (level, space) = self.monitor.track_read(|| self.blocks.check_space())?;
             self.metrics.disk_free_bytes.set(space.free_bytes as i64);
@@ -97,4 +103,16 @@ impl Reader {
             std::thread::sleep(MAINTENANCE_INTERVAL);
         }
     }
+}
+
+/// Writes to open files succeed even after the files are deleted, but are lost at the exit.
+fn check_directory(data_directory: &Path) -> Result<()> {
+    let path = data_directory.join("manifest");
+    let describe_failure = || {
+        format!(
+            "{} was deleted or became inaccessible while the validator ran",
+            path.display()
+        )
+    };
+    path.metadata().map(drop).with_context(describe_failure)
 }

@@ -1,4 +1,4 @@
-//! A disk whose calls do not return.
+//! A disk whose calls do not return, or whose files disappear.
 
 use morrow_types::MAX_MEMO_BYTES;
 use rustix::process::Signal;
@@ -65,15 +65,6 @@ fn blocked_vote_log_ends_voting() {
 fn blocked_read_fails_readiness_and_health() {
     let (network, shim) = start_network("read", "/data/data");
     shim.create_trigger();
-    let line = format!(
-        "follow --genesis genesis.json --from-height 1 --to-height 1 --node http://{}",
-        network.get_address(3, 1)
-    );
-    let mut command = network.create_client_command(&line);
-    let mut follower = command.stdout(std::process::Stdio::null()).spawn().unwrap();
-    shim.wait_until_blocked();
-    follower.kill().unwrap();
-    follower.wait().unwrap();
     for path in ["/readyz", "/healthz"] {
         network.wait_for_probe_failure(3, path, "does not complete reads");
     }
@@ -104,4 +95,23 @@ fn sigterm_ends_a_validator_that_blocks_while_it_opens_its_data() {
     network.spawn(0, shim.inject_blocking(command, "sync", "/data"));
     shim.wait_until_blocked();
     assert!(network.stop_validator(0, Signal::TERM).success());
+}
+
+/// Validator 2 is down, so the network needs the validator whose messages were dropped.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn network_resumes_when_a_required_validators_disk_does() {
+    let (mut network, shim) = start_network("sync", "/data");
+    network.stop_validator(2, Signal::KILL);
+    shim.create_trigger();
+    network.wait_for_metric(3, "morrow_healthy", 0.0);
+    shim.remove_trigger();
+    network.submit_transfers(10, 0).await;
+}
+
+#[test]
+fn validator_stops_when_its_data_directory_is_removed() {
+    let mut network = TestNetwork::start(&[]);
+    std::fs::remove_dir_all(network.get_path(0, "data")).unwrap();
+    assert_eq!(network.wait_for_exit(0).code(), Some(1));
+    assert!(network.read_log(0).contains("was deleted"));
 }
