@@ -287,3 +287,36 @@ tests:
         exp_samples:
           - {labels: '{alertname="MorrowLogLinesDropped",instance="a"}', value: 1}
       - {expr: *firing, eval_time: 20m, exp_samples: []}
+  - name: MorrowClockSkewed
+    interval: 1m
+    input_series:
+      - {series: 'morrow_clock_skewed{instance="a"}', values: '0x4 1x9 0x9'}
+      - {series: 'morrow_clock_skewed{instance="b"}', values: '0x25'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowClockSkewed",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+  - name: MorrowClockStepUnconfirmed
+    interval: 1m
+    input_series:
+      - {series: 'morrow_block_time_lag_seconds{instance="a"}', values: '0x4 28800x9 0x9'}
+      - {series: 'morrow_block_time_lag_seconds{instance="b"}', values: '0x25'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowClockStepUnconfirmed",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+  - name: MorrowBlockTimeAhead
+    interval: 1m
+    input_series:
+      - {series: 'morrow_block_time_lag_seconds{instance="a"}', values: '0x4 -28800x9 0x9'}
+      - {series: 'morrow_block_time_lag_seconds{instance="b"}', values: '0x25'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowBlockTimeAhead",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}

@@ -130,3 +130,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Log lines are lost, because the reader of standard error is blocked or slow.
+      - alert: MorrowClockSkewed
+        expr: morrow_clock_skewed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This machine's clock disagrees with a quorum's by morrow_clock_offset_seconds. Check its time source.
+      - alert: MorrowClockStepUnconfirmed
+        expr: morrow_block_time_lag_seconds > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A quorum's clocks are ahead of block time. Unless the network was down that long, correct them within the hour.
+      - alert: MorrowBlockTimeAhead
+        expr: morrow_block_time_lag_seconds < 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The validators' clocks are behind block time, so new transfers may be refused or expire. Check the time sources.
