@@ -320,3 +320,36 @@ tests:
         exp_samples:
           - {labels: '{alertname="MorrowBlockTimeAhead",instance="a"}', value: 1}
       - {expr: *firing, eval_time: 20m, exp_samples: []}
+  - name: MorrowCertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'morrow_certificate_expiry_timestamp_seconds{instance="a"}', values: '1209900x30'}
+      - {series: 'morrow_certificate_expiry_timestamp_seconds{instance="b"}', values: '2592000x30'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowCertificateExpiring",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+  - name: MorrowConfigReloadFailed
+    interval: 1m
+    input_series:
+      - {series: 'morrow_config_reload_failed{instance="a"}', values: '0x4 1x9 0x20'}
+      - {series: 'morrow_config_reload_failed{instance="b"}', values: '0x30'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowConfigReloadFailed",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+  - name: MorrowArithmeticFault
+    interval: 1m
+    input_series:
+      - {series: 'morrow_arithmetic_faults_total{instance="a"}', values: '0x4 1x30'}
+      - {series: 'morrow_arithmetic_faults_total{instance="b"}', values: '0x30'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowArithmeticFault",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 25m, exp_samples: []}

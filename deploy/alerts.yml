@@ -148,3 +148,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The validators' clocks are behind block time, so new transfers may be refused or expire. Check the time sources.
+      - alert: MorrowCertificateExpiring
+        expr: morrow_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.role }} certificate {{ $labels.path }} expires within 14 days, or has expired. Renew it and reload.
+      - alert: MorrowConfigReloadFailed
+        expr: morrow_config_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The latest reload was refused, and the next start would fail. The log names the cause.
+      - alert: MorrowArithmeticFault
+        expr: increase(morrow_arithmetic_faults_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Valid shares combined to an invalid certificate, which was discarded. Check the machine's CPU and memory.

@@ -85,7 +85,6 @@ impl NodeArguments {
 
     /// Returns the status of the first validator that answers. `--validator` asks that one alone,
     /// because another's status would pass for its own.
-    #[expect(dead_code)]
     pub async fn get_status(&self) -> Result<proto::GetStatusResponse> {
         let mut connectors = self.get_connectors()?;
         if self.validator.is_some() {

@@ -36,8 +36,7 @@ struct StatusReport {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let connectors = arguments.nodes.get_connectors()?;
-    let status = run_async(1, async { Ok(connectors[0].get_status().await?) })?;
+    let status = run_async(1, arguments.nodes.get_status())?;
     let report = StatusReport {
         network_id: hex::encode(status.network_id),
         validator: status.validator_index,

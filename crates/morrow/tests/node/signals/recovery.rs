@@ -4,6 +4,7 @@ use std::fs;
 use std::num::NonZeroU32;
 
 use morrow_client::get_unix_ms;
+use morrow_crypto::SigningKey;
 use morrow_storage::{FileDisk, Options};
 use morrow_types::{MAX_ID_LEAD_MS, MAX_MEMO_BYTES, ValidatorIndex};
 use rustix::process::Signal;
@@ -82,6 +83,7 @@ fn prune_to_duplicate_window(network: &TestNetwork, index: usize) -> u64 {
 
 #[test]
 fn wiped_validator_reports_history_that_its_peers_have_pruned() {
+    let start_ms = get_unix_ms();
     let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "1000"]);
     let prunable_ms = get_unix_ms() + MAX_ID_LEAD_MS + 4_000;
     wait_until("blocks have left the duplicate window", || {
@@ -101,4 +103,16 @@ fn wiped_validator_reports_history_that_its_peers_have_pruned() {
     let pruned_count = network.get_metric(3, "morrow_peer_pruned_blocks");
     assert_eq!(pruned_count as u64, first_height - 1);
     assert_eq!(network.run_status_command(3)["first_height"], first_height);
+
+    let fields = create_fields(&SigningKey::from_seed([7; 32]), start_ms, 0);
+    let output = network.run_client(&format!(
+        "receipt --genesis genesis.json --node http://{} --sender {} --id {} --json",
+        network.get_address(3, 1),
+        fields.sender,
+        fields.id
+    ));
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("pruned"),
+        "{output:?}"
+    );
 }
