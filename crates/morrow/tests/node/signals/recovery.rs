@@ -111,8 +111,5 @@ fn wiped_validator_reports_history_that_its_peers_have_pruned() {
         fields.sender,
         fields.id
     ));
-    assert!(
-        String::from_utf8_lossy(&output.stdout).contains("pruned"),
-        "{output:?}"
-    );
+    assert_failure(&output, 1, "the validator has pruned the blocks");
 }
