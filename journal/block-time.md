@@ -54,6 +54,18 @@ Counting blocks needs neither.
 - Requiring an id of the new time could wait for ever, because a client can take id times from block time. Hence the day.
 - A hostile first leader could stamp 1970 and make the true time look like a step. The first block has a lower bound.
 
+## Results
+
+| Four real processes | Before | After |
+|---|---|---|
+| 8 h ahead for 5 s | 12 of 12 later transfers expired | The first is acknowledged |
+| A year ahead for 5 s, with 720 h of retention | 0 of 4 validators serve block 10 | 4 of 4 |
+
+In 120 simulated runs of 7 validators, 3 to 7 clocks stepped twice, by 20 s to a year in either direction, with power losses,
+wipes and a hostile validator. No run broke a safety promise. Eight left transfers without an outcome. All eight had a retention
+period equal to the lifetime and sent ids that were a lifetime old, for which `pruned` is the only true answer. Each passed
+without those ids or without retention, and six also failed with correct clocks.
+
 ## Not solved
 
 Clocks that are ahead at the first block are believed, since genesis holds no time. A creation time in genesis would be
