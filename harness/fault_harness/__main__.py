@@ -58,7 +58,7 @@ def handle_run(arguments: Namespace) -> int:
 
 
 def handle_retention(arguments: Namespace) -> int:
-    """Check pruning and archives on a network on this machine. It needs libfaketime."""
+    """Check pruning and archives on a network on this machine."""
     prepare_local_run(arguments.records)
     return print_report(run_retention(arguments.binary, arguments.records))
 

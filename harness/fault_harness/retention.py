@@ -1,7 +1,4 @@
-"""Checks that pruning never turns a payment into `expired`, and that archives replace it.
-
-The shortest retention period is an hour, so the first blocks are made under a clock in the past.
-"""
+"""Checks that pruning never turns a payment into `expired`, and that archives replace it."""
 
 import json
 import logging
@@ -28,13 +25,12 @@ LOOKUP_TIMEOUT_SECONDS = "5"
 
 @dataclass(frozen=True)
 class Commands:
-    """Runs `morrow` commands for one network, each after `prefix`."""
+    """Runs `morrow` commands for one network."""
 
     network: Network
-    prefix: tuple[str, ...] = ()
 
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        command = [*self.prefix, str(self.network.binary), *map(str, arguments), "--json"]
+        command = [str(self.network.binary), *map(str, arguments), "--json"]
         return subprocess.run(
             command, cwd=self.network.directory, capture_output=True, text=True, check=False
         )
@@ -47,13 +43,6 @@ class Commands:
 
     def run_load(self) -> None:
         self.read_output("bench", "load", "--directory", ".", *LOAD_FLAGS)
-
-
-def create_past_clock_prefix() -> tuple[str, ...]:
-    """The `faketime` command forks, so a signal to it would miss the validator."""
-    command = ["faketime", "-m", "now", "printenv", "LD_PRELOAD"]
-    library = subprocess.check_output(command, text=True).strip()
-    return ("env", f"LD_PRELOAD={library}", "FAKETIME=-3h", "FAKETIME_DONT_FAKE_MONOTONIC=1")
 
 
 def list_payment_flags(account: str) -> list[str]:
@@ -70,7 +59,7 @@ def run_retention(binary: Path, records: Path) -> Report:
         check_archives(commands, payment, last_height, report)
         for index in validators:
             config = network.get_validator_directory(index) / "config.toml"
-            config.write_text("retention_hours = 1\n" + config.read_text())
+            config.write_text("retention_hours = 0.01\n" + config.read_text())
         with Processes(network, records) as processes:
             processes.start_validators(validators)
             load_until_pruned(commands, payment, report)
@@ -86,9 +75,9 @@ def run_retention(binary: Path, records: Path) -> Report:
 
 def create_old_blocks(network: Network, records: Path) -> tuple[dict[str, Any], int]:
     """Returns the result of a payment, and a height that validator 0 has stored."""
-    commands = Commands(network, create_past_clock_prefix())
+    commands = Commands(network)
     validators = network.list_validators()
-    with Processes(network, records, commands.prefix) as processes:
+    with Processes(network, records) as processes:
         processes.start_validators(validators)
         network.wait_until_recovered(validators)
         account = commands.read_output("keygen", "--output", "account.key")["public_key"]

@@ -10,10 +10,10 @@ use morrow_types::read_text_file;
 use serde::{Deserialize, Serialize};
 
 const MAX_THREAD_COUNT: usize = 256;
-const MILLISECONDS_PER_HOUR: u64 = 3_600_000;
+const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 
 /// The settings of one validator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The network's genesis file.
@@ -24,7 +24,7 @@ pub struct Config {
     pub data_directory: PathBuf,
     /// Blocks older than this are deleted. Without it, nothing is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub retention_hours: Option<NonZeroU32>,
+    pub retention_hours: Option<f64>,
     /// The threads that verify transfers. The default is one per core, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
@@ -157,11 +157,14 @@ impl Config {
     /// Returns the retention period in milliseconds.
     pub fn get_retention_ms(&self) -> Option<u64> {
         let hours = self.retention_hours?;
-        Some(u64::from(hours.get()) * MILLISECONDS_PER_HOUR)
+        Some((hours * MILLISECONDS_PER_HOUR) as u64)
     }
 
     /// Checks everything that does not depend on another file.
     pub fn validate(&self) -> Result<()> {
+        if let Some(hours) = self.retention_hours {
+            ensure!(hours > 0.0, "retention_hours is {hours}, expected above 0");
+        }
         ensure!(
             self.api.tls.is_some() || self.api.listen.ip().is_loopback(),
             "api.listen is {}, which is not a loopback address, so [api.tls] is required",
