@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Config, Event, Input, Machine, Now, Output, Status, Timing, Validator};
+use morrow_core::{
+    Config, Event, Input, LaneLimits, Machine, Now, Output, Status, Timing, Validator,
+};
 use morrow_crypto::{Forger, Verifier};
 use morrow_types::{Message, Restored, ValidatorSet};
 
@@ -33,8 +35,14 @@ pub struct MemberSetup {
 /// Returns a hostile validator that resumes from `restored`.
 pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
     let timing = derive_wrapped_timing(setup.timing);
-    let validator =
-        Validator::new(setup.config, setup.forger.clone(), restored, now).with_timing(timing);
+    let validator = Validator::with_rules(
+        setup.config,
+        setup.forger.clone(),
+        restored,
+        now,
+        timing,
+        LaneLimits::new(&setup.config.network),
+    );
     let mut member = Member::new(setup, now);
     let mut adversary = Adversary {
         validator,

@@ -1,6 +1,6 @@
 //! The honest validators' deadlines. No other module reads a field of [`Timing`].
 
-use morrow_core::{LATE_BLOCK_DELAY, Timing};
+use morrow_core::{DeltaPercent, Timing};
 
 /// The times at which the attacks aim, in percent of Δ.
 pub(crate) struct Deadlines {
@@ -25,14 +25,14 @@ pub(crate) struct Deadlines {
 impl Deadlines {
     pub fn new(timing: &Timing) -> Self {
         Self {
-            view_timeout: timing.view_timeout,
-            finalization: timing.view_timeout.saturating_add(100),
-            late_block: LATE_BLOCK_DELAY,
-            finalization_wait: timing.finalization_wait,
-            strict_finalization_wait: timing.strict_finalization_wait,
-            overdue_age: timing.overdue_age,
-            guard_vote_window: timing.guard_vote_window,
-            guard_close_timeout: timing.guard_close_timeout,
+            view_timeout: timing.view_timeout.0,
+            finalization: timing.view_timeout.0.saturating_add(100),
+            late_block: timing.late_block_delay.0,
+            finalization_wait: 200,
+            strict_finalization_wait: 200,
+            overdue_age: timing.inclusion_age.0,
+            guard_vote_window: timing.guard_vote_window.0,
+            guard_close_timeout: timing.guard_close_timeout.0,
         }
     }
 }
@@ -42,8 +42,7 @@ impl Deadlines {
 /// honest validators' `Ready`.
 pub(crate) fn derive_wrapped_timing(honest: Timing) -> Timing {
     Timing {
-        batch_wait: 0,
-        strict_interval: 0,
+        batch_wait: DeltaPercent(0),
         ..honest
     }
 }

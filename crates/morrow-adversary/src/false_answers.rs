@@ -50,17 +50,18 @@ impl FalseAnswers {
                 Some(self.forge_chunk(member, height, position))
             }
             Message::RestartQuery { nonce } => Some(self.forge_restart_answer(member, nonce)),
-            Message::Probe(_) => Some(Message::ProbeEcho(u64::MAX)),
+            Message::Probe(_) => Some(Message::ProbeAcknowledgement(u64::MAX)),
             Message::GetProposal { view, .. } => self.proposal.as_deref().map(|old| {
                 Message::Proposal(Arc::new(Proposal {
                     view,
                     ..old.clone()
                 }))
             }),
-            Message::GetBatch { id, .. } => Some(Message::FetchedBatch(Arc::new(Batch {
+            Message::GetBatch(id) => Some(Message::FetchedBatch(Arc::new(Batch {
                 id,
                 parent: member.draw_digest(),
                 transfers: TransferList::default(),
+                parent_index: 0,
             }))),
             _ => None,
         };
@@ -70,7 +71,7 @@ impl FalseAnswers {
         member.count_action(match answer {
             Message::RestartAnswer(_) => "false-restart-answer",
             Message::Proposal(_) | Message::FetchedBatch(_) => "false-fetch-answer",
-            Message::ProbeEcho(_) => "false-probe-echo",
+            Message::ProbeAcknowledgement(_) => "false-probe-acknowledgement",
             _ => "false-block",
         });
         member.send_to(from, answer);

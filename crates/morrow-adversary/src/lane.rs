@@ -6,7 +6,7 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_types::{
     Batch, BatchId, DurableBlock, Fragment, HashedBatch, MerkleTree, Message, Proposal, Transfer,
-    TransferList, ValidatorIndex, hash_leaf,
+    TransferList, ValidatorIndex, get_first_index, get_max_index, hash_leaf,
 };
 
 use crate::member::Member;
@@ -34,6 +34,10 @@ impl HostileLane {
         }
     }
 
+    fn get_next_index(&self, member: &Member) -> u64 {
+        get_first_index(member.view).max(self.ordered_index + 1)
+    }
+
     /// Draws `count` ordered transfers, with repetition. It is empty before the first one is seen.
     pub fn draw_transfers(&self, member: &mut Member, count: usize) -> TransferList {
         let draws = (0..count).filter_map(|_| member.random.choice(&self.transfers));
@@ -53,7 +57,11 @@ impl HostileLane {
             digest: member.draw_digest(),
         };
         let append = |transfers| {
-            let batch = HashedBatch::new(parent.lane, parent.index + 1, parent.digest, transfers);
+            let batch = HashedBatch::new(
+                parent,
+                self.get_next_index(member).max(parent.index + 1),
+                transfers,
+            );
             parent = batch.batch.id;
             batch.batch
         };
@@ -64,8 +72,7 @@ impl HostileLane {
         self.create_chain(member, [transfers]).remove(0)
     }
 
-    /// Returns a shard at `index` of a next batch that does not exist. It has the lowest threshold,
-    /// which charges the fewest bytes to the lane.
+    /// Returns a shard at `index` of a next batch that does not exist.
     pub fn forge_next_fragment(
         &self,
         member: &mut Member,
@@ -73,8 +80,7 @@ impl HostileLane {
         byte_count: usize,
     ) -> Message {
         let mut fragment = create_fragment(member, member.index, index, byte_count);
-        fragment.batch_index = self.ordered_index + 1;
-        fragment.threshold = member.network.get_honest_threshold() as u16;
+        fragment.batch.index = self.get_next_index(member);
         Message::Fragment(Arc::new(fragment))
     }
 
@@ -82,7 +88,7 @@ impl HostileLane {
     pub fn get_missing_tip(&self, member: &Member, digest: Digest) -> BatchId {
         BatchId {
             lane: member.index,
-            index: self.ordered_index + 1,
+            index: self.get_next_index(member),
             digest,
         }
     }
@@ -92,7 +98,7 @@ impl HostileLane {
 pub(crate) fn get_data_lane(message: &Message) -> Option<ValidatorIndex> {
     match message {
         Message::Batch(batch) => Some(batch.id.lane),
-        Message::Fragment(fragment) => Some(fragment.lane),
+        Message::Fragment(fragment) => Some(fragment.batch.lane),
         _ => None,
     }
 }
@@ -115,7 +121,7 @@ pub(crate) fn alter_amount(transfers: &TransferList) -> TransferList {
     TransferList::decode(bytes.into()).unwrap_or_default()
 }
 
-/// Returns a well-formed shard at `index` of a batch that does not exist, with any valid threshold.
+/// Returns a well-formed shard at `index` of a batch that does not exist.
 pub(crate) fn forge_fragment(
     member: &mut Member,
     lane: ValidatorIndex,
@@ -136,12 +142,13 @@ fn create_fragment(
         member.draw_digest().0.repeat(byte_count / 32),
     );
     let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
-    let threshold = (member.random).usize(network.get_honest_threshold()..=network.quorum);
     Fragment {
-        lane,
-        batch_index: u64::MAX,
+        batch: BatchId {
+            lane,
+            index: get_max_index(member.view),
+            digest: member.draw_digest(),
+        },
         root: tree.get_root(),
-        threshold: threshold as u16,
         index,
         path: tree.get_path(index.as_usize()),
         data,

@@ -146,7 +146,7 @@ impl DelayObserver {
     }
 
     pub fn observe_message(&mut self, member: &Member, message: &Message) {
-        if let Message::ProbeEcho(sent_at_micros) = message {
+        if let Message::ProbeAcknowledgement(sent_at_micros) = message {
             let sent_at = Duration::from_micros(*sent_at_micros);
             (self.round_trips).push_front(member.now.monotonic.saturating_sub(sent_at));
             self.round_trips.truncate(ROUND_TRIP_COUNT);

@@ -1,21 +1,28 @@
 //! Builds and reads reports. No other module depends on their layout.
 
+use std::sync::Arc;
+
 use morrow_crypto::Digest;
-use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet};
+use morrow_types::{BatchId, Message, Report, ValidatorIndex, ValidatorSet};
 
 use crate::member::Member;
 
 /// With one more entry per validator, a report still fits in a control message.
-const MAX_REPORTED_IDS: usize = 1_024;
+const MAX_REPORTED_IDS: usize = 400;
 
 pub(crate) fn create_report(ids: impl IntoIterator<Item = BatchId>) -> Message {
-    Message::Report(ids.into_iter().collect())
+    let held: Vec<BatchId> = ids.into_iter().collect();
+    Message::Report(Arc::new(Report {
+        number: 0,
+        available: held.clone(),
+        held,
+    }))
 }
 
 /// Returns the batches that `message` reports, or `None` if it is not a report.
 pub(crate) fn read_report(message: &Message) -> Option<&[BatchId]> {
     match message {
-        Message::Report(ids) => Some(ids),
+        Message::Report(report) => Some(&report.held),
         _ => None,
     }
 }

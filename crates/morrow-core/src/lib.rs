@@ -1,41 +1,53 @@
 //! The Morrow validator as a state machine with no clock, socket, thread or OS randomness.
 //!
-//! A transfer passes through the modules in this order:
+//! A transfer passes through the components in this order:
 //!
 //! 1. `lanes` admits it, sends it to every validator in a batch, and tracks who holds the batch.
 //! 2. `consensus` finalizes a cut through the lanes. `tally` turns its votes into certificates.
-//! 3. `chain` expands the cut into a block, collects the stored votes, and answers the client.
+//! 3. `log` turns the cut into a block, collects the stored votes, and answers the client.
 //!
-//! `restart` decides when voting may resume, and `chain::sync` fetches blocks that were missed.
-//! [`Validator`] connects them, and [`Machine`] is the interface that a driver sees.
+//! [`Validator`] connects them, and [`Machine`] is the interface that a driver sees. Each module
+//! imports only from the rows below its own:
+//!
+//! ```text
+//! validator
+//! machine, status
+//! restart, health
+//! consensus
+//! lanes, tally
+//! log
+//! fetch, election
+//! policy
+//! io
+//! body
+//! ```
 
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
-mod chain;
+mod body;
 mod consensus;
-mod context;
 mod election;
 mod fetch;
 mod health;
-mod job;
-mod job_cache;
+mod io;
 mod lanes;
+mod log;
 mod machine;
-mod outbox;
-mod peers;
-mod probe;
+mod policy;
 mod restart;
 mod status;
 mod tally;
-mod timing;
 mod validator;
 
-pub use chain::{BodyInput, BodyOutput};
+pub use body::{BodyInput, BodyOutput};
 pub use election::elect_committee;
-pub use job::{Job, JobOutput, Priority, Work};
-pub use job_cache::{JobCache, NoCache};
-pub use lanes::encode_fragments;
-pub use machine::{Event, Input, Machine, Now, Output, Refusal, Ticket};
-pub use status::{PeerStatus, Status, VotingState};
-pub use timing::{GUARD_AGE, LATE_BLOCK_DELAY, Timing, scale_timeout};
+pub use io::{
+    AbandonCause, BatchStage, DeltaPercent, Event, FairQueue, Input, Job, JobCache, JobOutput,
+    NoCache, Now, Output, Priority, Refusal, Ticket, Timer, TokenBucket, ViewStage, Work,
+};
+pub use lanes::{LaneLimits, encode_fragments, get_shard_threshold};
+pub use machine::Machine;
+pub use policy::{GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};
+pub use restart::VotingState;
+pub use status::{PeerStatus, Status};
 pub use validator::{Config, Validator};

@@ -4,15 +4,40 @@
 use std::time::Duration;
 
 use morrow_types::{Message, Offense, RestartAnswer, Subject, ValidatorIndex, View};
+use serde::Serialize;
 
 use crate::consensus::Voter;
-use crate::context::Context;
 use crate::fetch::choose_peers;
-use crate::job::Task;
-use crate::{Event, VotingState};
+use crate::io::{Event, Io, Priority, Timer};
+use crate::policy::delays::{POLL_HEARTBEATS, ROUND_TRIP, get_heartbeat_period};
 
-/// How often a running validator asks one peer for its latest vote, to notice a second process.
-const TWIN_PROBE_PERIOD: Duration = Duration::from_secs(5);
+/// Whether the validator casts consensus votes, and if not, what it is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "state", rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum VotingState {
+    /// Waiting for peers to confirm that the vote log is current.
+    Starting {
+        answer_count: usize,
+        required_count: usize,
+    },
+    /// State was lost. Waiting for answers from validators that have not lost theirs.
+    Recovering {
+        answer_count: usize,
+        required_count: usize,
+    },
+    /// Waiting for the network to pass `floor`, up to which an earlier run may have voted.
+    Abstaining { floor: View },
+    /// Voting.
+    Voting,
+}
+
+/// The check of a vote that `reporter` says this validator has cast.
+pub(crate) struct OwnVoteOutcome {
+    reporter: ValidatorIndex,
+    subject: Subject,
+    is_valid: bool,
+}
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -35,32 +60,32 @@ pub(crate) struct Restart {
 }
 
 impl Restart {
-    pub fn new(context: &mut Context, voter: &mut Voter, is_forced: bool) -> Self {
-        let count = context.network.validator_count;
+    pub fn new(io: &mut Io, voter: &mut Voter, is_forced: bool) -> Self {
+        let count = io.network.validator_count;
         let mut restart = Self {
-            nonce: context.draw_bytes(),
+            nonce: io.draw_bytes(),
             answers: vec![None; count],
             is_checking: vec![false; count],
             resumed_in: None,
             has_twin: false,
             accepts_lost_votes: false,
-            query_at: context.now,
+            query_at: io.now,
         };
         if is_forced || voter.get_vote_floor().is_none() {
-            restart.begin_recovery(context, voter);
+            restart.begin_recovery(io, voter);
         }
         restart
     }
 
-    fn begin_recovery(&mut self, context: &mut Context, voter: &mut Voter) {
+    fn begin_recovery(&mut self, io: &mut Io, voter: &mut Voter) {
         if self.resumed_in.take().is_some() {
             // Earlier answers predate this run's votes.
-            self.nonce = context.draw_bytes();
+            self.nonce = io.draw_bytes();
             self.answers.fill(None);
-            self.query_at = context.now;
+            self.query_at = io.now;
         }
-        voter.mark_lost(context);
-        context.emit(Event::StateLost);
+        voter.mark_lost(io);
+        io.emit(Event::StateLost);
     }
 
     pub fn has_twin(&self) -> bool {
@@ -70,7 +95,7 @@ impl Restart {
     /// Returns whether the answer was recorded.
     pub fn receive_answer(
         &mut self,
-        context: &mut Context,
+        io: &mut Io,
         voter: &Voter,
         from: ValidatorIndex,
         answer: &RestartAnswer,
@@ -84,17 +109,25 @@ impl Restart {
             .clone()
             .filter(|vote| voter.is_unknown_vote(&vote.subject))
         {
-            if context
+            if io
                 .peers
-                .is_penalized(from, Offense::InvalidIdentity, context.now)
+                .is_penalized(from, Offense::InvalidIdentity, io.now)
             {
                 return false;
             }
             self.is_checking[from.as_usize()] = true;
-            context.start_job(Task::OwnVote {
-                reporter: from,
-                signer: context.index,
-                vote,
+            let signer = io.index;
+            io.start_job(Priority::Block, move |worker| {
+                worker.work.shares.single_identities = 1;
+                let statement = vote.subject.to_vote_statement(worker.network);
+                let is_valid = worker
+                    .verifier
+                    .verify_identity(signer.0, &statement, &vote.shares);
+                OwnVoteOutcome {
+                    reporter: from,
+                    subject: vote.subject,
+                    is_valid,
+                }
             });
         }
         let certified_view = answer
@@ -109,17 +142,15 @@ impl Restart {
         true
     }
 
-    pub fn complete_vote_check(
-        &mut self,
-        context: &mut Context,
-        voter: &mut Voter,
-        reporter: ValidatorIndex,
-        subject: Subject,
-        is_valid: bool,
-    ) {
+    pub fn complete_vote_check(&mut self, io: &mut Io, voter: &mut Voter, outcome: OwnVoteOutcome) {
+        let OwnVoteOutcome {
+            reporter,
+            subject,
+            is_valid,
+        } = outcome;
         self.is_checking[reporter.as_usize()] = false;
         if !is_valid {
-            context.blame(reporter, Offense::InvalidIdentity);
+            io.blame(reporter, Offense::InvalidIdentity);
         } else if voter.is_unknown_vote(&subject) {
             // An earlier run can have voted at most two views past what a quorum has certified.
             if let Some(view) = subject
@@ -127,9 +158,9 @@ impl Restart {
                 .filter(|view| self.resumed_in.is_some_and(|first| *view > first.plus(2)))
             {
                 self.has_twin = true;
-                context.emit(Event::TwinDetected { view });
+                io.emit(Event::TwinDetected { view });
             }
-            self.begin_recovery(context, voter);
+            self.begin_recovery(io, voter);
         }
     }
 
@@ -142,15 +173,14 @@ impl Restart {
             })
     }
 
-    pub fn get_state(&self, context: &Context, voter: &Voter, view: View) -> VotingState {
+    pub fn get_state(&self, io: &Io, voter: &Voter, view: View) -> VotingState {
         let count_answers = |is_lost| {
-            context
-                .network
+            io.network
                 .iter_validators()
                 .filter(|peer| self.is_counted(*peer, is_lost, view))
                 .count()
         };
-        let quorum = context.network.quorum;
+        let quorum = io.network.quorum;
         match voter.get_vote_floor() {
             None => VotingState::Recovering {
                 answer_count: count_answers(true),
@@ -166,7 +196,7 @@ impl Restart {
     }
 
     /// Enables the voter once enough peers have answered, and queries the others.
-    pub fn advance(&mut self, context: &mut Context, voter: &mut Voter, view: View) {
+    pub fn advance(&mut self, io: &mut Io, voter: &mut Voter, view: View) {
         if self.resumed_in.is_none()
             && let VotingState::Starting {
                 answer_count,
@@ -175,7 +205,7 @@ impl Restart {
             | VotingState::Recovering {
                 answer_count,
                 required_count,
-            } = self.get_state(context, voter, view)
+            } = self.get_state(io, voter, view)
             && answer_count >= required_count
         {
             // A vote in view v needs a certificate for v - 1, whose signers had synced one for
@@ -187,29 +217,32 @@ impl Restart {
             } else {
                 floor
             };
-            voter.enable(context, floor);
+            voter.enable(io, floor);
             self.resumed_in = Some(view);
-            self.query_at = context.now + TWIN_PROBE_PERIOD;
-            context.emit(Event::VotingResumed { floor });
+            self.query_at = io.now + get_heartbeat_period(&io.network) * POLL_HEARTBEATS;
+            io.emit(Event::VotingResumed { floor });
         }
-        if context.is_due(self.query_at) {
-            self.send_queries(context, voter.get_vote_floor().is_none(), view);
+        if io.poll_timer(Timer::RestartQuery, self.query_at) {
+            self.send_queries(io, voter.get_vote_floor().is_none(), view);
         }
     }
 
-    fn send_queries(&mut self, context: &mut Context, is_lost: bool, view: View) {
+    fn send_queries(&mut self, io: &mut Io, is_lost: bool, view: View) {
         let (peers, period) = if self.resumed_in.is_some() {
-            (choose_peers(context, None, 1), TWIN_PROBE_PERIOD)
+            (
+                choose_peers(io, None, 1),
+                get_heartbeat_period(&io.network) * POLL_HEARTBEATS,
+            )
         } else {
-            let peers = context.network.iter_validators();
-            let silent = peers
-                .filter(|peer| *peer != context.index && !self.is_counted(*peer, is_lost, view));
-            (silent.collect(), context.get_delay(200))
+            let peers = io.network.iter_validators();
+            let silent =
+                peers.filter(|peer| *peer != io.index && !self.is_counted(*peer, is_lost, view));
+            (silent.collect(), io.get_delay(ROUND_TRIP))
         };
         for peer in peers {
-            context.send(peer, Message::RestartQuery { nonce: self.nonce });
+            io.send(peer, Message::RestartQuery { nonce: self.nonce });
         }
-        self.query_at = context.now + period;
-        context.is_due(self.query_at);
+        self.query_at = io.now + period;
+        io.set_timer(Timer::RestartQuery, self.query_at);
     }
 }

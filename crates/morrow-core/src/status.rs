@@ -3,26 +3,9 @@
 use morrow_types::{Height, Offense, ValidatorIndex, View};
 use serde::Serialize;
 
-/// Whether the validator casts consensus votes, and if not, what it is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "state", rename_all = "kebab-case")]
-#[allow(missing_docs)]
-pub enum VotingState {
-    /// Waiting for peers to confirm that the vote log is current.
-    Starting {
-        answer_count: usize,
-        required_count: usize,
-    },
-    /// State was lost. Waiting for answers from validators that have not lost theirs.
-    Recovering {
-        answer_count: usize,
-        required_count: usize,
-    },
-    /// Waiting for the network to pass `floor`, up to which an earlier run may have voted.
-    Abstaining { floor: View },
-    /// Voting.
-    Voting,
-}
+use crate::io::Timer;
+use crate::policy::Mode;
+use crate::restart::VotingState;
 
 /// What the validator knows about one validator and its lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -37,9 +20,11 @@ pub struct PeerStatus {
     pub is_healthy: bool,
     /// Time since that claim arrived. A claim older than the connection may be from an earlier run.
     pub claim_age_ms: Option<u64>,
+    /// Whether its turns as a proposer are skipped here.
+    pub is_skipped: bool,
     /// Its offenses.
     pub offenses: Vec<Offense>,
-    /// The highest index of its lane that is in a sequenced block.
+    /// The highest index of its lane that a sequenced block has ordered or expired.
     pub lane_ordered_index: u64,
     /// The bytes of its lane that are held and not yet durable.
     pub lane_pending_bytes: usize,
@@ -56,6 +41,14 @@ pub struct Status {
     pub leader: ValidatorIndex,
     /// Whether the current view is guarded.
     pub is_guarded: bool,
+    /// How often the validator expects a block.
+    pub mode: Mode,
+    /// What timeouts add because this machine is short of CPU time.
+    pub backoff_ms: u64,
+    /// The congestion controller's limit on the upload of batches.
+    pub upload_bytes_per_second: usize,
+    /// The timer that expires next.
+    pub next_timer: Timer,
     /// Time since the current view was entered.
     pub view_duration_ms: u64,
     /// The highest view with a finalization.

@@ -63,6 +63,18 @@ impl Observer {
                 self.metrics.guarded_views.inc_by(u64::from(is_guarded));
                 self.record_stage(now, view, Stage::Enter);
             }
+            Event::View { view, stage } => tracing::trace!(view = view.0, ?stage, "view stage"),
+            Event::Batch { id, stage } => tracing::trace!(?id, ?stage, "batch stage"),
+            Event::ProposerListed {
+                proposer,
+                view,
+                end,
+            } => tracing::info!(
+                validator = proposer.0,
+                view = view.0,
+                until_view = end.0,
+                "proposer's turn was not finalized in time; its next turns are skipped"
+            ),
             Event::Certified(certificate) => self.observe_certificate(now, certificate.subject),
             Event::Sequenced { header, .. } => self.record_stage(now, header.view, Stage::Sequence),
             Event::Offense { validator, offense } => {

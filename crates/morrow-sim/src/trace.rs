@@ -175,7 +175,7 @@ pub(crate) const MESSAGE_LABELS: [&str; 31] = [
     "restart-query",
     "restart-answer",
     "probe",
-    "probe-echo",
+    "probe-acknowledgement",
 ];
 
 /// Returns the name of the certificate for `subject`.
@@ -255,9 +255,18 @@ pub(crate) fn describe_message(message: &Message) -> String {
                 batch.transfers.len()
             )
         }
-        Message::Fragment(fragment) => format!("lane={} index={}", fragment.lane, fragment.index),
-        Message::Report(ids) => ids.iter().map(describe_id).collect::<Vec<_>>().join(" "),
-        Message::GetBatch { id, .. } => describe_id(id),
+        Message::Fragment(fragment) => {
+            format!("lane={} index={}", fragment.batch.lane, fragment.index)
+        }
+        Message::GetReports => String::new(),
+        Message::Report(report) | Message::ReportSnapshot(report) => report
+            .held
+            .iter()
+            .chain(&report.available)
+            .map(describe_id)
+            .collect::<Vec<_>>()
+            .join(" "),
+        Message::GetBatch(id) => describe_id(id),
         Message::GetBlock { height, position } => format!("height={height} position={position}"),
         Message::BlockChunk(chunk) => {
             format!(
@@ -267,7 +276,7 @@ pub(crate) fn describe_message(message: &Message) -> String {
         }
         Message::BlockUnavailable(height) => format!("height={height}"),
         Message::RestartAnswer(answer) => format!("is_recovering={}", answer.is_recovering),
-        Message::Probe(time) | Message::ProbeEcho(time) => format!("sent_at_us={time}"),
+        Message::Probe(time) | Message::ProbeAcknowledgement(time) => format!("sent_at_us={time}"),
         Message::HealthQuery { claim, .. } | Message::HealthAnswer { claim, .. } => format!(
             "network_height={} is_whole={}",
             claim.network_height, claim.is_whole

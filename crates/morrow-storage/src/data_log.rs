@@ -116,9 +116,10 @@ impl Writer {
     fn append_batch(&mut self, batch: &Batch) -> Result<()> {
         let transfers = batch.transfers.as_bytes();
         let prefix = encode(&(batch.id, batch.parent, transfers.len() as u32));
-        let location = self
-            .segment
-            .append(FrameKind::Batch, &[&prefix, transfers])?;
+        let location = self.segment.append(
+            FrameKind::Batch,
+            &[&prefix, transfers, &encode(&batch.parent_index)],
+        )?;
         self.batches.insert(batch.id, location);
         Ok(())
     }
@@ -157,7 +158,7 @@ impl Writer {
         let is_old = |location: &Location| number - location.segment > MAX_BATCH_AGE_SEGMENTS;
         let old_batches = self.batches.extract_if(.., |_, location| is_old(location));
         for (_, location) in old_batches.collect::<Vec<_>>() {
-            if let Some(batch) = ignore_damage(self.store.read_value(FrameKind::Batch, location))? {
+            if let Some(batch) = ignore_damage(self.store.read_batch(location))? {
                 self.append_batch(&batch)?;
             }
         }

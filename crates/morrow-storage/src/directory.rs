@@ -12,8 +12,8 @@ use crate::error::{Result, ignore_damage};
 use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
 use crate::{Disk, DiskFile, DiskSpace, StorageError};
 
-/// The version of the files in a data directory.
-pub const STORAGE_FORMAT_VERSION: u32 = 1;
+/// The version of the files that this build writes in a data directory. It reads all earlier ones.
+pub const STORAGE_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"MORROWDB";
 pub(crate) const FILE_HEADER_BYTES: usize = 46 + CHECKSUM_BYTES;
@@ -105,7 +105,7 @@ impl Directory {
             return Ok(false);
         };
         let file = file.name.to_string();
-        if header.version != STORAGE_FORMAT_VERSION {
+        if !(1..=STORAGE_FORMAT_VERSION).contains(&header.version) {
             let version = header.version;
             return Err(StorageError::UnsupportedVersion { file, version });
         }

@@ -39,7 +39,7 @@ pub enum StorageError {
         expected: ValidatorIndex,
     },
     #[error(
-        "{file} has format version {version}; this build reads version {STORAGE_FORMAT_VERSION}"
+        "{file} has format version {version}; this build reads versions 1 to {STORAGE_FORMAT_VERSION}"
     )]
     UnsupportedVersion { file: String, version: u32 },
     /// The driver passes the height to the validator, which fetches the block again.

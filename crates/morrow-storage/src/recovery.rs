@@ -214,7 +214,7 @@ pub(crate) fn restore_batches(
     let mut batches = Vec::new();
     for (id, location) in std::mem::take(&mut replay.batches) {
         if is_unordered(&id, lane_indexes)
-            && let Some(batch) = ignore_damage(store.read_value(FrameKind::Batch, location))?
+            && let Some(batch) = ignore_damage(store.read_batch(location))?
         {
             replay.batches.insert(id, location);
             batches.push(Arc::new(batch));

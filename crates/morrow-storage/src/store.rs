@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
-use morrow_types::{Height, MerkleTree, Network};
+use morrow_types::{Batch, BatchId, Height, MerkleTree, Network};
 
 use crate::cache::Cache;
 use crate::catalog::Catalog;
@@ -199,6 +199,24 @@ impl Store {
         location: Location,
     ) -> Result<T> {
         self.read_frame(kind, location, |payload| T::try_from_slice(payload).ok())
+    }
+
+    /// A batch of format version 1 ends after its transfers, and follows the previous index.
+    pub fn read_batch(&self, location: Location) -> Result<Batch> {
+        self.read_frame(FrameKind::Batch, location, |mut payload| {
+            let (id, parent, transfers): (BatchId, _, _) =
+                BorshDeserialize::deserialize(&mut payload).ok()?;
+            let parent_index = match payload {
+                [] => id.index.checked_sub(1)?,
+                bytes => u64::try_from_slice(bytes).ok()?,
+            };
+            Some(Batch {
+                id,
+                parent,
+                transfers,
+                parent_index,
+            })
+        })
     }
 
     /// Returns the verified bytes of `extents`, with one read for each adjacent run.

@@ -8,7 +8,7 @@ use morrow_crypto::{Digest, hash_parts};
 use crate::{TransferKey, TransferList, ValidatorIndex, encode, hash_leaf};
 
 /// The limit on the transfer bytes of one batch.
-pub const MAX_BATCH_BYTES: usize = 512 * 1024;
+pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 /// Names one batch and, through the hash chain, its ancestors. In a cut it is a lane's tip.
 #[derive(
@@ -17,10 +17,21 @@ pub const MAX_BATCH_BYTES: usize = 512 * 1024;
 pub struct BatchId {
     /// The validator that owns the lane.
     pub lane: ValidatorIndex,
-    /// The position in the lane, from 1.
+    /// The position in the lane, which also gives the batch's lease. Indexes ascend with gaps.
     pub index: u64,
     /// Covers the lane, the index, the parent and the transfers.
     pub digest: Digest,
+}
+
+impl BatchId {
+    /// Returns the parent of the first batch of a chain. Its index counts as ordered.
+    pub fn create_root(lane: ValidatorIndex) -> Self {
+        Self {
+            lane,
+            index: 0,
+            digest: Digest::ZERO,
+        }
+    }
 }
 
 /// Transfers from one lane. Until it is hashed, `id.digest` is only the sender's claim.
@@ -28,17 +39,24 @@ pub struct BatchId {
 pub struct Batch {
     /// The batch's name.
     pub id: BatchId,
-    /// The digest of the batch at the previous index. Ignored once that index is ordered.
+    /// The digest of the previous batch. Ignored once `parent_index` is ordered.
     pub parent: Digest,
     /// The transfers, first in first out.
     pub transfers: TransferList,
+    /// The index of the previous batch, which is below this one's.
+    pub parent_index: u64,
 }
 
 impl Batch {
+    /// Returns the total length of the transfers.
+    pub fn get_byte_count(&self) -> usize {
+        self.transfers.as_bytes().len()
+    }
+
     /// Returns the id of the previous batch in the chain.
     pub fn get_parent_id(&self) -> BatchId {
         BatchId {
-            index: self.id.index.saturating_sub(1),
+            index: self.parent_index,
             digest: self.parent,
             ..self.id
         }
@@ -65,14 +83,18 @@ impl PartialEq for HashedBatch {
 }
 
 impl HashedBatch {
-    /// Builds the batch at `index` of `lane`.
-    pub fn new(lane: ValidatorIndex, index: u64, parent: Digest, transfers: TransferList) -> Self {
+    /// Builds the batch at `index` that follows `parent`.
+    pub fn new(parent: BatchId, index: u64, transfers: TransferList) -> Self {
         let leaves: Arc<[Digest]> = transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect();
         let keys = transfers
             .iter()
             .map(|transfer| transfer.compute_key())
             .collect();
-        let digest = hash_parts(&[&encode(&("morrow/v1/batch", lane, index, parent, &leaves))]);
+        let (lane, parent_index, parent) = (parent.lane, parent.index, parent.digest);
+        // Stored batches of format version 1 have consecutive indexes, and keep their digests.
+        let gap = (index.checked_sub(1) != Some(parent_index)).then(|| encode(&parent_index));
+        let contents = encode(&("morrow/v1/batch", lane, index, parent, &leaves));
+        let digest = hash_parts(&[&contents, &gap.unwrap_or_default()]);
         let batch = Batch {
             id: BatchId {
                 lane,
@@ -81,6 +103,7 @@ impl HashedBatch {
             },
             parent,
             transfers,
+            parent_index,
         };
         Self {
             batch: Arc::new(batch),
@@ -89,30 +112,26 @@ impl HashedBatch {
         }
     }
 
-    /// Hashes `batch`, and returns `None` if its claimed digest is wrong.
+    /// Hashes `batch`, and returns `None` if its claimed digest is wrong or its parent's index
+    /// is not below its own.
     pub fn from_batch(batch: &Batch) -> Option<Self> {
         let hashed = Self::new(
-            batch.id.lane,
+            batch.get_parent_id(),
             batch.id.index,
-            batch.parent,
             batch.transfers.clone(),
         );
-        (hashed.batch.id == batch.id).then_some(hashed)
+        (hashed.batch.id == batch.id && batch.parent_index < batch.id.index).then_some(hashed)
     }
 }
 
 /// One Reed-Solomon shard of an encoded [`Batch`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fragment {
-    /// The validator that owns the batch.
-    pub lane: ValidatorIndex,
-    /// The batch's index in its lane. It only tells the leader what to wait for.
-    pub batch_index: u64,
+    /// The owner's claim of which batch the shards restore.
+    pub batch: BatchId,
     /// The Merkle root over all n shards.
     pub root: Digest,
-    /// The number of shards that restore the batch, from f + 1 to the quorum.
-    pub threshold: u16,
-    /// The shard's index, which is also the validator that echoes it.
+    /// The shard's index, which is also the validator that forwards it.
     pub index: ValidatorIndex,
     /// The Merkle path of the shard.
     pub path: Vec<Digest>,

@@ -1,34 +1,10 @@
-//! Proposals, which consensus orders, and log headers, which sequencing derives from them.
+//! Log headers, which sequencing derives from finalized proposals.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{CertificateVerifier, CombinedSignature, Digest, ThresholdSignature};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Certificate, Height, Network, ProofError, Subject, View, hash_value};
-
-/// A leader's block: a cut through the lanes. It carries no transfer.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The view in which it is proposed.
-    pub view: View,
-    /// The view of the notarized parent.
-    pub parent_view: View,
-    /// The parent's digest.
-    pub parent: Digest,
-    /// The proposer's clock in Unix milliseconds.
-    pub timestamp_ms: u64,
-    /// `seed(view - 1)`.
-    pub seed: ThresholdSignature,
-    /// At most one tip per lane, in ascending lane order.
-    pub cut: Vec<BatchId>,
-}
-
-impl Proposal {
-    /// Computes the digest that votes name.
-    pub fn compute_digest(&self) -> Digest {
-        hash_value("morrow/v1/proposal", self)
-    }
-}
+use crate::{Certificate, Height, Network, ProofError, Subject, View, hash_value};
 
 /// The result of sequencing one finalized proposal.
 #[derive(

@@ -74,6 +74,14 @@ impl ValidatorSet {
         is_new
     }
 
+    /// Removes `index` and returns whether it was present.
+    pub fn remove(&mut self, index: ValidatorIndex) -> bool {
+        let was_present = self.contains(index);
+        self.words[index.as_usize() / 64] &= !(1 << (index.0 % 64));
+        self.count -= u16::from(was_present);
+        was_present
+    }
+
     /// Returns whether `index` is in the set.
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         let word = self.words.get(index.as_usize() / 64);
@@ -92,11 +100,15 @@ impl ValidatorSet {
 
     /// Iterates over the members in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        let set = *self;
-        (0..MAX_VALIDATORS as u16)
-            .map(ValidatorIndex)
-            .filter(move |index| set.contains(*index))
-            .take(set.len())
+        let (mut words, mut word_index) = (self.words, 0);
+        std::iter::from_fn(move || {
+            while *words.get(word_index)? == 0 {
+                word_index += 1;
+            }
+            let bit_index = words[word_index].trailing_zeros() as usize;
+            words[word_index] &= words[word_index] - 1;
+            Some(ValidatorIndex((word_index * 64 + bit_index) as u16))
+        })
     }
 }
 

@@ -11,9 +11,11 @@ mod file;
 mod genesis;
 mod header;
 mod ids;
+mod lease;
 mod merkle;
 mod message;
 mod network;
+mod proposal;
 mod receipt;
 mod record;
 mod transfer;
@@ -29,13 +31,15 @@ pub use file::{FileError, FileErrorCause, MAX_TEXT_FILE_BYTES, read_text_file};
 pub use genesis::{
     DevelopmentKeys, GENESIS_FORMAT_VERSION, Genesis, GenesisError, KeyOrigin, Member, Parameters,
 };
-pub use header::{CertifiedHeader, LogHeader, Proposal, hash_lane_indexes};
+pub use header::{CertifiedHeader, LogHeader, hash_lane_indexes};
 pub use ids::{Height, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorIndex, ValidatorSet, View};
+pub use lease::{MAX_OWNER_LEAD_VIEWS, get_first_index, get_max_index};
 pub use merkle::{MerkleTree, PathHasher, compute_path_root, hash_leaf};
 pub use message::{
-    Channel, HealthClaim, Message, Progress, RestartAnswer, RunId, WIRE_FORMAT_VERSION,
+    Channel, HealthClaim, Message, Progress, Report, RestartAnswer, RunId, WIRE_FORMAT_VERSION,
 };
 pub use network::{IdAge, MAX_ID_LEAD_MS, Network, get_fault_count, get_quorum};
+pub use proposal::{Proposal, ProposalVersion};
 pub use receipt::{ProofError, Receipt};
 pub use record::{Checkpoint, DataRecord, LogRecord, Restored, WindowBlock};
 pub use transfer::{

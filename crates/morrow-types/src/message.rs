@@ -74,6 +74,18 @@ pub struct HealthClaim {
     pub is_voting: bool,
 }
 
+/// A validator's unsigned statements about unordered batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// One more than in the sender's previous message. A snapshot has the latest message's number.
+    pub number: u64,
+    /// The sender has synced these batches and their unordered ancestors, and will keep them until
+    /// they are ordered or expire.
+    pub held: Vec<BatchId>,
+    /// The echoes: the sender knows that n - 2f honest validators hold each of these batches.
+    pub available: Vec<BatchId>,
+}
+
 /// A peer message. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
@@ -104,11 +116,15 @@ pub enum Message {
     Batch(Arc<Batch>),
     /// From the lane's owner to the validator at the fragment's index, and from that one to all.
     Fragment(Arc<Fragment>),
-    /// The sender has synced these batches and their unordered ancestors, and will keep them.
-    Report(Arc<[BatchId]>),
-    /// Asks for a reported or finalized batch, and for up to `ancestor_count` batches before it.
-    GetBatch { id: BatchId, ancestor_count: u8 },
-    /// Answers `GetBatch`, once for each batch, newest first.
+    /// The sender's new statements about batches.
+    Report(Arc<Report>),
+    /// Asks for a snapshot, because a `Report` was lost or one side has restarted.
+    GetReports,
+    /// Answers `GetReports` with all statements that are still in force.
+    ReportSnapshot(Arc<Report>),
+    /// Asks for an available or finalized batch.
+    GetBatch(BatchId),
+    /// Answers `GetBatch`.
     FetchedBatch(Arc<Batch>),
     /// Asks for the transfers of a durable block, from `position` on.
     GetBlock { height: Height, position: u32 },
@@ -120,10 +136,10 @@ pub enum Message {
     RestartQuery { nonce: [u8; 16] },
     /// Answers `RestartQuery`.
     RestartAnswer(Arc<RestartAnswer>),
-    /// Follows data on the bulk channel. It holds the sender's monotonic time in microseconds.
+    /// Follows data on the bulk channel. It holds the sender's monotonic time in nanoseconds.
     Probe(u64),
     /// Answers `Probe`.
-    ProbeEcho(u64),
+    ProbeAcknowledgement(u64),
     /// Gives the sender's claim and asks for the recipient's. `sent_at_ns` is monotonic time.
     HealthQuery {
         claim: Arc<HealthClaim>,
@@ -151,6 +167,7 @@ impl Message {
             Self::Batch(_)
             | Self::Fragment(_)
             | Self::FetchedBatch(_)
+            | Self::ReportSnapshot(_)
             | Self::BlockChunk(_)
             | Self::Probe(_) => Channel::Bulk,
             _ => Channel::Control,
@@ -172,7 +189,9 @@ impl Message {
             Self::Batch(_) => "batch",
             Self::Fragment(_) => "fragment",
             Self::Report(_) => "report",
-            Self::GetBatch { .. } => "get-batch",
+            Self::GetReports => "get-reports",
+            Self::ReportSnapshot(_) => "report-snapshot",
+            Self::GetBatch(_) => "get-batch",
             Self::FetchedBatch(_) => "fetched-batch",
             Self::GetBlock { .. } => "get-block",
             Self::BlockChunk(_) => "block-chunk",
@@ -180,7 +199,7 @@ impl Message {
             Self::RestartQuery { .. } => "restart-query",
             Self::RestartAnswer(_) => "restart-answer",
             Self::Probe(_) => "probe",
-            Self::ProbeEcho(_) => "probe-echo",
+            Self::ProbeAcknowledgement(_) => "probe-acknowledgement",
             Self::HealthQuery { .. } => "health-query",
             Self::HealthAnswer { .. } => "health-answer",
             Self::TwinChallenge(_) => "twin-challenge",

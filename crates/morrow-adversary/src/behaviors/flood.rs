@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{
-    BatchId, DurableBlock, Height, Message, Progress, Proposal, Subject, ValidatorIndex,
-    ValidatorSet, View,
+    BatchId, DurableBlock, Height, Message, Progress, Proposal, ProposalVersion, Subject,
+    ValidatorIndex, ValidatorSet, View,
 };
 
 use super::Attack;
@@ -64,10 +64,7 @@ impl Flood {
                 height,
                 position: 0,
             },
-            9 => Message::GetBatch {
-                id: draw_tip(member),
-                ancestor_count: u8::MAX,
-            },
+            9 => Message::GetBatch(draw_tip(member)),
             10 => Message::RestartQuery { nonce: [rank; 16] },
             11 => create_report((0..TIPS_PER_REPORT).map(|_| draw_tip(member))),
             12 => {
@@ -84,9 +81,10 @@ impl Flood {
                 digest,
             },
             15 => Message::Probe(view.0),
-            16 => Message::ProbeEcho(view.0),
+            16 => Message::ProbeAcknowledgement(view.0),
             _ => {
                 let proposal = Arc::new(Proposal {
+                    version: ProposalVersion::V2,
                     view: view.plus(1),
                     parent_view: View(0),
                     parent: digest,
@@ -122,14 +120,13 @@ impl Attack for Flood {
         !self.answers.answer_request(member, from, message)
     }
 
-    /// An echo is preceded by a copy with another threshold.
+    /// An echo is preceded by a copy with another batch digest.
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
         if let Message::Fragment(fragment) = &message
-            && fragment.lane != member.index
+            && fragment.batch.lane != member.index
         {
             let mut copy = Arc::clone(fragment);
-            let (lowest, quorum) = (member.network.get_honest_threshold(), member.network.quorum);
-            Arc::make_mut(&mut copy).threshold = member.random.usize(lowest..=quorum) as u16;
+            Arc::make_mut(&mut copy).batch.digest = member.draw_digest();
             member.count_action("false-threshold");
             member.send(to, Message::Fragment(copy));
         }

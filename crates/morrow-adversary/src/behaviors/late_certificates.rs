@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Event, GUARD_AGE, scale_timeout};
+use morrow_core::{DeltaPercent, Event, GUARD_AGE, scale_timeout};
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, View};
 
 use super::Attack;
@@ -88,8 +88,12 @@ impl LateCertificates {
             }
             (Subject::Endorse { view, rank, .. }, Tactic::StaleCandidate) => {
                 if let Some(&proposed_at) = self.proposal_times.get(&(view, rank)) {
-                    let timeout =
-                        scale_timeout(member.deadlines.guard_close_timeout, GUARD_AGE, rank);
+                    let timeout = scale_timeout(
+                        DeltaPercent(member.deadlines.guard_close_timeout),
+                        GUARD_AGE,
+                        rank,
+                    )
+                    .0;
                     let wait = self.get_wait(member, timeout, Parameter::CandidateTimePercent);
                     member.count_action("stale-candidate");
                     self.release_certificate(member, proposed_at + wait, certificate);

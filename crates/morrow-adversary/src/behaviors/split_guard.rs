@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Event, GUARD_AGE, scale_timeout};
+use morrow_core::{DeltaPercent, Event, GUARD_AGE, scale_timeout};
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, View};
 
 use crate::Parameter;
@@ -144,7 +144,7 @@ impl GuardAttack {
                 0 => member.deadlines.guard_close_timeout,
                 _ => member.deadlines.guard_vote_window,
             };
-            let window = scale_timeout(deadline, age, rank.1);
+            let window = scale_timeout(DeltaPercent(deadline), age, rank.1).0;
             let margin = member.random.u32(3..8);
             let time = entered_at + member.get_delay(window.saturating_sub(margin));
             member.count_action("candidate-at-deadline");

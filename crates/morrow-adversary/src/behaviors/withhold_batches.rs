@@ -151,8 +151,7 @@ fn report_falsely(member: &mut Member, tip: BatchId) {
 
 /// Half of the shards come from each of two batches, so a validator decodes either or neither.
 fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()> {
-    let [first, second] =
-        batches.map(|batch| encode_fragments(&member.network, batch, member.network.quorum));
+    let [first, second] = batches.map(|batch| encode_fragments(&member.network, batch));
     let mut fragments = first?;
     for (fragment, other) in fragments
         .iter_mut()
@@ -177,9 +176,8 @@ fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()>
 
 /// A minimal quorum is told the true threshold, and the others a higher one.
 fn send_mixed_thresholds(member: &mut Member, batch: &Batch, quorum: ValidatorSet) -> Option<()> {
-    let threshold = member.network.get_honest_threshold();
-    for mut fragment in encode_fragments(&member.network, batch, threshold)? {
-        fragment.threshold += u16::from(!quorum.contains(fragment.index));
+    for mut fragment in encode_fragments(&member.network, batch)? {
+        fragment.batch.index += u64::from(!quorum.contains(fragment.index));
         send_fragment(member, fragment);
     }
     Some(())

@@ -21,89 +21,88 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::{Message, Subject};
 
-use super::{Consensus, Offer};
-use crate::context::Context;
-use crate::lanes::Lanes;
-use crate::timing::GUARD_AGE;
-
-/// What a rank can take beyond its close timeout, in percent of Δ: entry skew and one delay.
-const RANK_SLACK: u32 = 200;
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct Guard {
-    is_started: bool,
-    rank: u8,
-    entered_at: Duration,
-}
+use super::state::Consensus;
+use super::view::{Guard, Offer};
+use crate::io::{AbandonCause, DeltaPercent, Io, Timer, ViewStage};
+use crate::lanes::LaneTable;
+use crate::policy::delays::ROUND_TRIP;
+use crate::policy::{GUARD_AGE, Policy, get_rank_count, scale_timeout};
 
 impl Consensus {
-    pub(super) fn advance_guarded(&mut self, context: &mut Context, lanes: &Lanes) {
-        let rank_count = Self::get_rank_count(context);
+    pub(super) fn advance_guarded(&mut self, io: &mut Io, policy: &Policy, lanes: &LaneTable) {
+        let rank_count = get_rank_count(&io.network);
         let Some(mut guard) = self.current.guard else {
             return;
         };
-        let latest_start =
-            self.current.entered_at + context.get_delay(context.timing.guard_start_delay);
+        let latest_start = self.current.entered_at + io.get_delay(policy.timing.guard_start_delay);
         if !guard.is_started {
-            if self.get_age() > GUARD_AGE && !context.is_due(latest_start) {
+            if self.get_age() > GUARD_AGE && !io.poll_timer(Timer::RankTimeout, latest_start) {
                 return;
             }
-            (guard.is_started, guard.entered_at) = (true, context.now);
+            (guard.is_started, guard.entered_at) = (true, io.now);
         }
-        while guard.rank < rank_count && self.finish_rank(context, guard) {
-            (guard.rank, guard.entered_at) = (guard.rank + 1, context.now);
+        while guard.rank < rank_count && self.finish_rank(io, policy, guard) {
+            (guard.rank, guard.entered_at) = (guard.rank + 1, io.now);
         }
         self.current.guard = Some(guard);
-        let final_timeout =
-            self.scale_delay(context, context.timing.guard_final_timeout, rank_count - 1);
+        let final_timeout = self.scale_delay(io, policy.timing.guard_final_timeout, rank_count - 1);
         let nullify_at = if guard.rank < rank_count {
-            self.run_rank(context, lanes, guard);
-            // Bounds the view even if lost messages keep a rank from ending.
-            let rank_timeout = context.timing.guard_close_timeout + RANK_SLACK;
+            self.run_rank(io, policy, lanes, guard);
+            // Bounds the view even if lost messages keep a rank from ending. Beyond its close
+            // timeout, a rank can take the entry skew and one delay.
+            let rank_timeout = DeltaPercent(policy.timing.guard_close_timeout.0 + ROUND_TRIP.0);
             let total: Duration = (0..rank_count)
-                .map(|rank| self.scale_delay(context, rank_timeout, rank))
+                .map(|rank| self.scale_delay(io, rank_timeout, rank))
                 .sum();
             latest_start + total + final_timeout
         } else {
             guard.entered_at + final_timeout
         };
-        if context.is_due(nullify_at) {
-            self.nullify(context);
+        if io.poll_timer(Timer::ViewTimeout, nullify_at) {
+            self.nullify(io, AbandonCause::Timeout(Timer::ViewTimeout));
         }
     }
 
     /// Votes for a timely candidate, and returns whether the rank has ended.
-    fn finish_rank(&mut self, context: &mut Context, guard: Guard) -> bool {
+    fn finish_rank(&mut self, io: &mut Io, policy: &Policy, guard: Guard) -> bool {
         let (view, rank) = (self.current.view, guard.rank);
         let Some(proposal) = self.store.get_candidate(view, rank) else {
             return self.store.is_certified(Subject::Close { view, rank });
         };
-        let vote_window = self.scale_delay(context, context.timing.guard_vote_window, rank);
-        if context.now <= guard.entered_at + vote_window {
-            self.voter
-                .cast(context, Subject::Notarize { view, proposal });
+        let vote_window = self.scale_delay(io, policy.timing.guard_vote_window, rank);
+        if io.now <= guard.entered_at + vote_window {
+            self.notarize(io, proposal);
         }
         true
     }
 
-    fn run_rank(&mut self, context: &mut Context, lanes: &Lanes, guard: Guard) {
+    fn run_rank(&mut self, io: &mut Io, policy: &Policy, lanes: &LaneTable, guard: Guard) {
         let (view, rank) = (self.current.view, guard.rank);
         let member = self.current.committee[usize::from(rank)];
-        if member == context.index {
-            self.propose_in_rank(context, lanes, rank);
+        if member == io.index {
+            self.propose_in_rank(io, lanes, rank);
         }
         let close = Subject::Close { view, rank };
-        if let Some(&proposal) = self.current.offers.get(&rank)
+        let skip_cause = self.get_skip_cause(io, member);
+        if let Some(&(proposal, arrived_at)) = self.current.offers.get(&rank)
+            && skip_cause.is_none()
             && self.voter.can_cast(&close)
             && self.voter.can_cast(&Subject::Endorse {
                 view,
                 rank,
                 proposal,
             })
-            && self.is_justified(context, lanes, rank, &proposal)
+            && self.is_justified(
+                io,
+                policy,
+                lanes,
+                rank,
+                &proposal,
+                arrived_at.max(guard.entered_at),
+            )
         {
             self.voter.cast(
-                context,
+                io,
                 Subject::Endorse {
                     view,
                     rank,
@@ -114,31 +113,55 @@ impl Consensus {
         let has_endorsed = self.voter.iter_votes(view).any(
             |vote| matches!(vote.subject, Subject::Endorse { rank: other, .. } if other == rank),
         );
-        let timeout = match has_endorsed {
-            true => context.timing.guard_close_timeout,
-            false if context.is_inactive(member) => 0,
-            false => context.timing.guard_vote_window,
+        let (timeout, cause) = match (has_endorsed, skip_cause) {
+            (false, Some(cause)) => (DeltaPercent(0), cause),
+            (false, None) => (
+                policy.timing.guard_vote_window,
+                AbandonCause::Timeout(Timer::RankTimeout),
+            ),
+            (true, _) => (
+                policy.timing.guard_close_timeout,
+                AbandonCause::Timeout(Timer::RankTimeout),
+            ),
         };
-        if context.is_due(guard.entered_at + self.scale_delay(context, timeout, rank)) {
-            self.voter.cast(context, close);
+        if io.poll_timer(
+            Timer::RankTimeout,
+            guard.entered_at + self.scale_delay(io, timeout, rank),
+        ) && self.voter.cast(io, close)
+        {
+            self.emit_stage(
+                io,
+                ViewStage::Abandoned {
+                    rank,
+                    proposer: member,
+                    cause,
+                },
+            );
         }
+        // An honest member's candidate comes within the vote window, and two rounds of votes follow.
+        let vote_window = self.scale_delay(io, policy.timing.guard_vote_window, rank);
+        self.watch_turn(
+            io,
+            policy,
+            member,
+            guard.entered_at + vote_window + io.get_delay(ROUND_TRIP),
+        );
     }
 
-    fn propose_in_rank(&mut self, context: &mut Context, lanes: &Lanes, rank: u8) {
+    fn scale_delay(&self, io: &Io, timeout: DeltaPercent, rank: u8) -> Duration {
+        io.get_delay(scale_timeout(timeout, self.get_age(), rank))
+    }
+
+    fn propose_in_rank(&mut self, io: &mut Io, lanes: &LaneTable, rank: u8) {
         let view = self.current.view;
         match (0..rank)
             .rev()
             .find_map(|earlier| self.store.get_candidate(view, earlier))
         {
-            None => self.propose(context, lanes, rank),
+            None => self.propose(io, lanes, rank),
             Some(digest) => {
-                if self.receive_offer(
-                    context,
-                    lanes,
-                    context.index,
-                    Offer::from_candidate(view, rank, digest),
-                ) {
-                    context.broadcast_after_sync(Message::Repropose { view, rank, digest });
+                if self.receive_offer(io, io.index, Offer::from_candidate(view, rank, digest)) {
+                    io.broadcast_after_sync(Message::Repropose { view, rank, digest });
                 }
             }
         }
@@ -147,10 +170,12 @@ impl Consensus {
     /// A proposal may pass over an earlier rank only if that rank has a closure.
     fn is_justified(
         &mut self,
-        context: &mut Context,
-        lanes: &Lanes,
+        io: &mut Io,
+        policy: &Policy,
+        lanes: &LaneTable,
         rank: u8,
         digest: &Digest,
+        arrived_at: Duration,
     ) -> bool {
         let view = self.current.view;
         for earlier in (0..rank).rev() {
@@ -160,11 +185,11 @@ impl Consensus {
             if !self.store.is_certified(Subject::Close {
                 view,
                 rank: earlier,
-            }) && context.timing.requires_closures
+            }) && policy.timing.requires_closures
             {
                 return false;
             }
         }
-        self.check_proposal(context, lanes, digest)
+        self.check_proposal(io, policy, lanes, digest, arrived_at)
     }
 }

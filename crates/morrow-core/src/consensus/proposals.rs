@@ -1,59 +1,24 @@
 //! Making, receiving and checking proposals.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::Digest;
-use morrow_types::{Message, Offense, Proposal, Subject, ValidatorIndex, View};
+use morrow_types::{Message, Offense, Proposal, ProposalVersion, Subject, ValidatorIndex, View};
 
-use super::Consensus;
-use super::pace::BlockTiming;
-use crate::context::Context;
-use crate::lanes::Lanes;
-
-/// A claim by the validator at `rank` that `digest` should be the block of `view`.
-pub(crate) struct Offer {
-    rank: u8,
-    pub(super) view: View,
-    content: OfferContent,
-}
-
-enum OfferContent {
-    Proposal(Arc<Proposal>),
-    /// The block of an earlier rank's candidate, whose endorsements stand in for its contents.
-    Candidate(Digest),
-}
-
-impl Offer {
-    pub fn from_proposal(rank: u8, proposal: Arc<Proposal>) -> Self {
-        Self {
-            rank,
-            view: proposal.view,
-            content: OfferContent::Proposal(proposal),
-        }
-    }
-
-    pub fn from_candidate(view: View, rank: u8, digest: Digest) -> Self {
-        Self {
-            rank,
-            view,
-            content: OfferContent::Candidate(digest),
-        }
-    }
-}
+use super::state::Consensus;
+use super::view::{Offer, OfferContent};
+use crate::io::{Io, ViewStage};
+use crate::lanes::LaneTable;
+use crate::policy::Policy;
 
 impl Consensus {
     /// Keeps the first offer of each rank, and returns whether this one was kept.
-    pub fn receive_offer(
-        &mut self,
-        context: &mut Context,
-        lanes: &Lanes,
-        from: ValidatorIndex,
-        offer: Offer,
-    ) -> bool {
+    pub fn receive_offer(&mut self, io: &mut Io, from: ValidatorIndex, offer: Offer) -> bool {
         if let OfferContent::Proposal(proposal) = &offer.content
-            && !is_well_formed(context, proposal)
+            && !is_well_formed(io, proposal)
         {
-            context.blame(from, Offense::MalformedMessage);
+            io.blame(from, Offense::MalformedMessage);
             return false;
         }
         if offer.view > self.current.view {
@@ -64,7 +29,7 @@ impl Consensus {
             // The certificate overtook the proposal.
             return match offer.content {
                 OfferContent::Proposal(proposal) => {
-                    self.receive_fetched_proposal(context, lanes, from, proposal)
+                    self.receive_fetched_proposal(io, from, proposal)
                 }
                 OfferContent::Candidate(_) => false,
             };
@@ -78,55 +43,38 @@ impl Consensus {
         let digest = match offer.content {
             OfferContent::Candidate(digest) => digest,
             OfferContent::Proposal(proposal) => {
-                lanes.repeat_old_reports(context, &proposal.cut);
                 let digest = proposal.compute_digest();
-                let timing = self.store_proposal(context, lanes, digest, proposal);
-                self.pace.observe_proposal(timing);
+                self.store.insert_proposal(digest, proposal);
                 digest
             }
         };
-        self.current.offers.insert(rank, digest);
+        self.current.offers.insert(rank, (digest, io.now));
+        self.emit_stage(
+            io,
+            ViewStage::Proposed {
+                rank,
+                proposer: from,
+            },
+        );
         true
     }
 
-    pub(super) fn store_proposal(
-        &mut self,
-        context: &Context,
-        lanes: &Lanes,
-        digest: Digest,
-        proposal: Arc<Proposal>,
-    ) -> BlockTiming {
-        let timing = BlockTiming::new(
-            context,
-            &proposal,
-            self.pace.get_interval_ms(context),
-            !lanes.omits_overdue_tip(context, &proposal.cut),
-        );
-        self.store.insert_proposal(digest, proposal, timing);
-        timing
-    }
-
     /// Proposes a new block as the member at `rank`, once.
-    pub(super) fn propose(&mut self, context: &mut Context, lanes: &Lanes, rank: u8) {
+    pub(super) fn propose(&mut self, io: &mut Io, lanes: &LaneTable, rank: u8) {
         if self.current.offers.contains_key(&rank) {
             return;
         }
         let Some(proposal) = self
             .find_own_proposal(rank)
-            .or_else(|| self.build_proposal(context, lanes))
+            .or_else(|| self.build_proposal(io, lanes))
         else {
             return;
         };
-        context.broadcast_after_sync(Message::Propose {
+        io.broadcast_after_sync(Message::Propose {
             rank,
             proposal: Arc::clone(&proposal),
         });
-        self.receive_offer(
-            context,
-            lanes,
-            context.index,
-            Offer::from_proposal(rank, proposal),
-        );
+        self.receive_offer(io, io.index, Offer::from_proposal(rank, proposal));
     }
 
     /// Returns what this validator proposed at `rank` before a restart, which it also voted for.
@@ -147,30 +95,20 @@ impl Consensus {
         self.store.get_proposal(view, &digest).cloned()
     }
 
-    fn build_proposal(&mut self, context: &mut Context, lanes: &Lanes) -> Option<Arc<Proposal>> {
-        let (view, seed) = self.store.get_next_view();
-        let mut parent_view = view.minus(1);
-        let parent = loop {
-            if let Some(parent) = self.store.get_notarized(parent_view) {
-                break parent;
-            }
-            if !self
-                .store
-                .is_certified(Subject::Nullify { view: parent_view })
-            {
-                self.fetch_certificates(context, parent_view, None);
-                return None;
-            }
-            parent_view = parent_view.minus(1);
-        };
-        let (timestamp_ms, cut) = (context.unix_ms, lanes.build_cut());
+    fn build_proposal(&mut self, io: &mut Io, lanes: &LaneTable) -> Option<Arc<Proposal>> {
+        let (parent_view, parent) = self
+            .store
+            .find_parent()
+            .map_err(|view| self.fetch_certificates(io, view, None))
+            .ok()?;
         Some(Arc::new(Proposal {
-            view,
+            version: ProposalVersion::V2,
+            view: self.current.view,
             parent_view,
             parent,
-            timestamp_ms,
-            seed,
-            cut,
+            timestamp_ms: io.unix_ms,
+            seed: self.store.get_seed(parent_view)?,
+            cut: lanes.build_cut(),
         }))
     }
 
@@ -178,31 +116,29 @@ impl Consensus {
     /// that every certified proposal survives a power loss. A `false` can later become `true`.
     pub(super) fn check_proposal(
         &mut self,
-        context: &mut Context,
-        lanes: &Lanes,
+        io: &mut Io,
+        policy: &Policy,
+        lanes: &LaneTable,
         digest: &Digest,
+        arrived_at: Duration,
     ) -> bool {
-        let (view, seed) = self.store.get_next_view();
+        let view = self.current.view;
         let Some(proposal) = self.store.get_proposal(view, digest).cloned() else {
             return false;
         };
-        let is_valid = proposal.seed == seed
-            && context
-                .network
-                .accepts_timestamp(&proposal, context.unix_ms)
-            && self.check_ancestry(context, &proposal)
-            && proposal
-                .cut
-                .iter()
-                .all(|tip| lanes.accepts_tip(context, tip));
+        let is_valid = proposal.version == ProposalVersion::V2
+            && io.network.accepts_timestamp(&proposal, io.unix_ms)
+            && self.check_ancestry(io, &proposal)
+            && self.store.get_seed(proposal.parent_view) == Some(proposal.seed)
+            && self.check_cut(io, policy, lanes, &proposal, arrived_at);
         if is_valid {
-            self.store.log_proposal(context, view, digest);
+            self.store.log_proposal(io, view, digest);
         }
         is_valid
     }
 
     /// The parent must be notarized, and every view between it and the proposal nullified.
-    fn check_ancestry(&mut self, context: &mut Context, proposal: &Proposal) -> bool {
+    fn check_ancestry(&mut self, io: &mut Io, proposal: &Proposal) -> bool {
         if proposal.parent_view < self.store.get_finalized_view() {
             return false;
         }
@@ -214,13 +150,13 @@ impl Consensus {
             .find(|view| !self.store.is_certified(Subject::Nullify { view: *view }))
             .or(parent.is_none().then_some(proposal.parent_view));
         if let Some(view) = missing {
-            self.fetch_certificates(context, view, Some(self.get_leader()));
+            self.fetch_certificates(io, view, Some(self.get_leader()));
         }
         missing.is_none() && parent == Some(proposal.parent)
     }
 }
 
-fn is_well_formed(context: &Context, proposal: &Proposal) -> bool {
+fn is_well_formed(io: &Io, proposal: &Proposal) -> bool {
     proposal.parent_view < proposal.view
         && proposal
             .cut
@@ -228,5 +164,5 @@ fn is_well_formed(context: &Context, proposal: &Proposal) -> bool {
         && proposal
             .cut
             .last()
-            .is_none_or(|tip| context.network.contains(tip.lane))
+            .is_none_or(|tip| io.network.contains(tip.lane))
 }

@@ -3,11 +3,14 @@
 //! A validator announces `Ready` when it expects a proposal, or when f + 1 others do. A leader
 //! proposes once it has announced. A voter starts its timeout on a quorum, which contains f + 1
 //! honest announcements, so an honest leader proposes within Δ of any honest voter's start. This
-//! holds whatever each validator's own reason was, so the pace needs no agreement.
+//! holds whatever each validator's own reason was, so the schedule needs no agreement.
+//!
+//! A notarize vote counts as `Ready`. A leader that proposes early therefore starts its own timeout,
+//! and cannot hold an old cut back until the tick.
 
 use morrow_types::{Message, ValidatorIndex, View};
 
-use crate::context::Context;
+use crate::io::Io;
 
 pub(super) struct Readiness {
     /// The highest view that each validator has announced.
@@ -54,15 +57,23 @@ impl Readiness {
         self.own >= view
     }
 
-    pub fn announce(&mut self, context: &mut Context, view: View) {
-        if !self.has_sent(view) {
-            self.own = view;
-            self.record(context.index, view);
-            self.resend(context);
-        }
+    /// Records that a message which implies `Ready(view)` is on its way to every peer.
+    pub fn record_own(&mut self, own_index: ValidatorIndex, view: View) {
+        self.own = self.own.max(view);
+        self.record(own_index, view);
     }
 
-    pub fn resend(&self, context: &mut Context) {
-        context.broadcast_after_sync(Message::Ready(self.own));
+    /// Returns whether the announcement is new.
+    pub fn announce(&mut self, io: &mut Io, view: View) -> bool {
+        let is_new = !self.has_sent(view);
+        if is_new {
+            self.record_own(io.index, view);
+            self.resend(io);
+        }
+        is_new
+    }
+
+    pub fn resend(&self, io: &mut Io) {
+        io.broadcast_after_sync(Message::Ready(self.own));
     }
 }

@@ -7,13 +7,10 @@ use std::sync::Arc;
 use morrow_crypto::{Digest, ThresholdSignature};
 use morrow_types::{Certificate, LogRecord, Proposal, Subject, View};
 
-use super::pace::BlockTiming;
-use crate::context::Context;
+use crate::io::Io;
 
 struct StoredProposal {
     proposal: Arc<Proposal>,
-    /// Absent for a proposal from the vote log.
-    timing: Option<BlockTiming>,
     is_logged: bool,
 }
 
@@ -24,15 +21,17 @@ pub(crate) struct ViewStore {
     ended: (View, ThresholdSignature),
     /// The highest finalized view and its proposal.
     finalized: (View, Digest),
+    initial_seed: ThresholdSignature,
 }
 
 impl ViewStore {
-    pub(super) fn restore(context: &Context, log: &[LogRecord]) -> Self {
+    pub(super) fn restore(io: &Io, log: &[LogRecord]) -> Self {
         let mut store = Self {
             certificates: BTreeMap::new(),
             proposals: BTreeMap::new(),
-            ended: (View(0), context.network.initial_seed),
-            finalized: (View(0), context.network.id),
+            ended: (View(0), io.network.initial_seed),
+            finalized: (View(0), io.network.id),
+            initial_seed: io.network.initial_seed,
         };
         for record in log {
             match record {
@@ -42,7 +41,6 @@ impl ViewStore {
                 LogRecord::Proposal(proposal) => {
                     let stored = StoredProposal {
                         proposal: Arc::clone(proposal),
-                        timing: None,
                         is_logged: true,
                     };
                     store
@@ -73,8 +71,26 @@ impl ViewStore {
         (self.ended.0.plus(1), self.ended.1)
     }
 
-    pub(super) fn get_finalized(&self) -> (View, Digest) {
-        self.finalized
+    /// Returns the seed of a view whose certificate is held.
+    pub(super) fn get_seed(&self, view: View) -> Option<ThresholdSignature> {
+        let seed = self
+            .iter_certificates(view..=view)
+            .find_map(|certificate| certificate.signature.seed);
+        seed.or((view == View(0)).then_some(self.initial_seed))
+    }
+
+    /// Returns the notarized block that a new one extends, or the view whose certificate is missing.
+    pub(super) fn find_parent(&self) -> Result<(View, Digest), View> {
+        let mut view = self.ended.0;
+        loop {
+            if let Some(parent) = self.get_notarized(view) {
+                return Ok((view, parent));
+            }
+            if !self.is_certified(Subject::Nullify { view }) {
+                return Err(view);
+            }
+            view = view.minus(1);
+        }
     }
 
     pub fn get_finalized_view(&self) -> View {
@@ -147,16 +163,10 @@ impl ViewStore {
         })
     }
 
-    pub(super) fn insert_proposal(
-        &mut self,
-        digest: Digest,
-        proposal: Arc<Proposal>,
-        timing: BlockTiming,
-    ) {
+    pub(super) fn insert_proposal(&mut self, digest: Digest, proposal: Arc<Proposal>) {
         let key = (proposal.view, digest);
         self.proposals.entry(key).or_insert(StoredProposal {
             proposal,
-            timing: Some(timing),
             is_logged: false,
         });
     }
@@ -167,19 +177,15 @@ impl ViewStore {
             .map(|stored| &stored.proposal)
     }
 
-    pub(super) fn get_block_timing(&self, view: View, digest: &Digest) -> Option<BlockTiming> {
-        self.proposals.get(&(view, *digest))?.timing
-    }
-
     /// Writes a held proposal to the vote log, once.
-    pub(super) fn log_proposal(&mut self, context: &mut Context, view: View, digest: &Digest) {
+    pub(super) fn log_proposal(&mut self, io: &mut Io, view: View, digest: &Digest) {
         if let Some(stored) = self
             .proposals
             .get_mut(&(view, *digest))
             .filter(|stored| !stored.is_logged)
         {
             stored.is_logged = true;
-            context.write_log(LogRecord::Proposal(Arc::clone(&stored.proposal)));
+            io.write_log(LogRecord::Proposal(Arc::clone(&stored.proposal)));
         }
     }
 

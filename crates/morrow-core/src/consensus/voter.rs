@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use morrow_types::{LogRecord, Message, Subject, View, Vote};
 
-use crate::context::Context;
+use crate::io::Io;
 
 pub(crate) struct Voter {
     /// Every vote of this and earlier runs, from `prune_floor` on.
@@ -17,7 +17,7 @@ pub(crate) struct Voter {
 }
 
 impl Voter {
-    pub(super) fn restore(context: &Context, log: &[LogRecord]) -> Self {
+    pub(super) fn restore(io: &Io, log: &[LogRecord]) -> Self {
         let mut voter = Self {
             votes: BTreeMap::new(),
             vote_floor: None,
@@ -39,7 +39,7 @@ impl Voter {
                     .votes
                     .entry(view)
                     .or_default()
-                    .push(context.sign_vote(*subject));
+                    .push(io.sign_vote(*subject));
             }
         }
         voter
@@ -50,16 +50,16 @@ impl Voter {
     }
 
     /// Stops voting until `enable`, also across a restart.
-    pub fn mark_lost(&mut self, context: &mut Context) {
+    pub fn mark_lost(&mut self, io: &mut Io) {
         self.is_enabled = false;
         self.vote_floor = None;
-        context.write_log(LogRecord::VoteFloor(None));
+        io.write_log(LogRecord::VoteFloor(None));
     }
 
     /// Allows votes in views above `floor`.
-    pub fn enable(&mut self, context: &mut Context, floor: View) {
+    pub fn enable(&mut self, io: &mut Io, floor: View) {
         if self.vote_floor != Some(floor) {
-            context.write_log(LogRecord::VoteFloor(Some(floor)));
+            io.write_log(LogRecord::VoteFloor(Some(floor)));
         }
         self.vote_floor = Some(floor);
         self.is_enabled = true;
@@ -94,29 +94,29 @@ impl Voter {
 
     /// Logs and signs a vote unless it repeats or contradicts one, and returns whether it did.
     /// The vote leaves once it and all earlier records, its view's certificate among them, are synced.
-    pub(super) fn cast(&mut self, context: &mut Context, subject: Subject) -> bool {
+    pub(super) fn cast(&mut self, io: &mut Io, subject: Subject) -> bool {
         let Some(view) = subject.get_view().filter(|_| self.can_cast(&subject)) else {
             return false;
         };
-        context.write_log(LogRecord::Vote(subject));
-        let vote = context.sign_vote(subject);
+        io.write_log(LogRecord::Vote(subject));
+        let vote = io.sign_vote(subject);
         self.votes.entry(view).or_default().push(vote.clone());
-        context.broadcast_after_sync(Message::Vote(vote));
+        io.broadcast_after_sync(Message::Vote(vote));
         true
     }
 
     /// Repeats the logged votes of `view`. It never makes a new one.
-    pub(super) fn resend(&self, context: &mut Context, view: View) {
+    pub(super) fn resend(&self, io: &mut Io, view: View) {
         for vote in self.iter_votes(view) {
-            context.broadcast_after_sync(Message::Vote(vote.clone()));
+            io.broadcast_after_sync(Message::Vote(vote.clone()));
         }
     }
 
-    pub(super) fn prune(&mut self, context: &mut Context, floor: View) {
+    pub(super) fn prune(&mut self, io: &mut Io, floor: View) {
         if floor > self.prune_floor {
             self.prune_floor = floor;
             self.votes = self.votes.split_off(&floor);
-            context.write_log(LogRecord::PruneFloor(floor));
+            io.write_log(LogRecord::PruneFloor(floor));
         }
     }
 }

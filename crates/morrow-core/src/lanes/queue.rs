@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use morrow_types::{MAX_BATCH_BYTES, Transfer};
 
-use crate::Ticket;
+use crate::io::Ticket;
 
 /// The limit on all queued bytes. A client may queue only as much as remains free, so one client
 /// gets half of it, and a new client always finds room.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// What a congested client may always queue, so that batches stay full.
-const MIN_CONGESTED_BYTES: usize = 2 * MAX_BATCH_BYTES;
+const MIN_CONGESTED_BYTES: usize = MAX_BATCH_BYTES;
 const PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

@@ -1,90 +1,211 @@
-//! When reports are sent. Each broadcast costs n^2 messages across the network, so they are rare,
-//! and only the leader, who needs them first, gets them promptly.
+//! Broadcasts this validator's reports and echoes, and notices gaps in those of its peers.
+//!
+//! A statement is broadcast once. Messages are numbered, and a peer that misses one asks for a
+//! snapshot, so nothing is repeated on a timer. Each broadcast costs n^2 messages across the
+//! network, so statements wait for each other unless a block is near.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{BatchId, Message, ValidatorIndex};
+use morrow_types::{BatchId, Message, Report, ValidatorIndex};
 
-use super::Schedule;
-use crate::context::{Context, Load};
+use super::limits::{LaneLimits, STATEMENT_BYTES};
+use super::schedule::LaneSchedule;
+use super::table::LaneTable;
+use crate::io::{FairQueue, Io, Timer, TokenBucket};
+use crate::policy::delays::{MAX_REPORT_DELAY, REPORT_BURST, RESEND_PERIOD, get_report_gap};
 
-/// The most entries in one report, which keeps it below the control channel's message limit.
-const MAX_REPORT_ENTRIES: usize = 1024;
-/// From this much unreported data, owners' windows depend on prompt reports.
-const LARGE_BACKLOG_BYTES: usize = 1 << 20;
+/// The most statements of each kind in one message, which fits the control channel's limit.
+const MAX_STATEMENT_COUNT: usize = 700;
 
-#[derive(Default)]
+/// The numbered messages from one peer.
+#[derive(Clone, Copy, Default)]
+struct Stream {
+    /// The highest number up to which nothing is missing.
+    complete: Option<u64>,
+    /// The first and the last number of the latest run of consecutive messages.
+    run: Option<(u64, u64)>,
+    next_request_at: Duration,
+    next_answer_at: Duration,
+}
+
+impl Stream {
+    fn has_gap(&self) -> bool {
+        self.run.is_some_and(|(first, _)| {
+            // Numbers start at a random value, so those of an earlier process are far away.
+            let overlap = self
+                .complete
+                .map(|complete| complete.wrapping_sub(first).wrapping_add(1));
+            overlap.is_none_or(|overlap| overlap > u64::from(u32::MAX))
+        })
+    }
+}
+
 pub(super) struct Reporter {
-    /// Not yet broadcast.
-    pending: Vec<BatchId>,
-    pending_bytes: usize,
-    pending_since: Duration,
-    leader: ValidatorIndex,
-    /// How many of `pending` that leader has received.
-    leader_count: usize,
-    leader_sent_at: Duration,
-    broadcast_at: Duration,
+    /// Lanes take turns, so that one with many small batches delays only its own reports.
+    reports: FairQueue<BatchId>,
+    /// Echoes are not limited, because an honest leader's cut depends on their promptness. Each
+    /// needs the reports of most honest validators, so they are at most twice as frequent.
+    echoes: Vec<BatchId>,
+    report_budget: TokenBucket,
+    /// The latest time at which the pending statements leave.
+    due_at: Duration,
+    sent_at: Duration,
+    /// The number of the latest message.
+    number: u64,
+    streams: Vec<Stream>,
 }
 
 impl Reporter {
-    pub fn push(&mut self, context: &Context, id: BatchId, byte_count: usize) {
-        if self.pending.is_empty() {
-            self.pending_since = context.now;
+    pub fn new(io: &mut Io) -> Self {
+        Self {
+            reports: FairQueue::new(io.network.validator_count),
+            echoes: Vec::new(),
+            report_budget: TokenBucket::default(),
+            due_at: Duration::MAX,
+            sent_at: Duration::ZERO,
+            number: u64::from_le_bytes(io.draw_bytes()),
+            streams: vec![Stream::default(); io.network.validator_count],
         }
-        self.pending.push(id);
-        self.pending_bytes += byte_count;
     }
 
-    pub fn poll(&mut self, context: &mut Context, schedule: &Schedule) {
-        if self.pending.is_empty() {
-            return;
+    pub fn push_report(&mut self, io: &Io, id: BatchId) {
+        self.reports.push(id.lane.as_usize(), 1, id);
+        self.due_at = self.due_at.min(io.now + io.get_delay(MAX_REPORT_DELAY));
+    }
+
+    pub fn push_echo(&mut self, io: &Io, id: BatchId) {
+        self.echoes.push(id);
+        self.due_at = self.due_at.min(io.now + io.get_delay(MAX_REPORT_DELAY));
+    }
+
+    /// Lets the pending statements wait only for the least gap between messages.
+    pub fn expedite(&mut self) {
+        if self.due_at != Duration::MAX {
+            self.due_at = Duration::ZERO;
         }
-        if std::mem::replace(&mut self.leader, schedule.leader) != schedule.leader {
-            self.leader_count = 0;
+    }
+
+    pub fn has_pending_echo(&self, id: &BatchId) -> bool {
+        self.echoes.contains(id)
+    }
+
+    /// Drops the pending reports that `is_needed` rejects.
+    pub fn retain_reports(&mut self, is_needed: impl FnMut(&BatchId) -> bool) {
+        self.reports.retain(is_needed);
+    }
+
+    /// Broadcasts the statements that are due, and returns them.
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        limits: &LaneLimits,
+        schedule: &LaneSchedule,
+    ) -> Option<Arc<Report>> {
+        if self.reports.is_empty() && self.echoes.is_empty() {
+            self.due_at = Duration::MAX;
+            return None;
         }
-        // While a timeout may be running, no report reaches the leader before the voters.
-        let broadcast_at = if schedule.is_urgent && self.leader_count > 0 {
-            context.now
-        } else if schedule.is_urgent {
-            self.broadcast_at + context.get_delay(20)
-        } else if context.load == Load::Heavy || self.pending_bytes >= LARGE_BACKLOG_BYTES {
-            self.broadcast_at + context.get_delay(50)
-        } else {
-            self.pending_since
-                + schedule
-                    .flush_period
-                    .map_or(context.get_delay(context.timing.report_delay), |period| {
-                        period / 2
-                    })
-        };
-        if context.is_due(broadcast_at) {
-            self.broadcast(context);
-        } else if !schedule.is_urgent
-            && self.leader_count < self.pending.len()
-            && schedule.leader != context.index
+        let burst = io.get_delay(REPORT_BURST);
+        let mut send_at = self.due_at.min(schedule.get_prompt_time(io));
+        if self.echoes.len() <= MAX_STATEMENT_COUNT {
+            send_at = send_at.max(self.sent_at + get_report_gap(&io.network));
+        }
+        if self.echoes.is_empty() {
+            send_at = send_at.max(self.report_budget.get_ready_time(burst));
+        }
+        if !io.poll_timer(Timer::Report, send_at) {
+            return None;
+        }
+        let (mut held, cost) = (Vec::new(), STATEMENT_BYTES * io.network.validator_count);
+        while held.len() < MAX_STATEMENT_COUNT
+            && self.report_budget.get_ready_time(burst) <= io.now
+            && let Some((_, id)) = self.reports.pop()
         {
-            let window_start = schedule.proposal_at.unwrap_or_default().saturating_sub(
-                schedule
-                    .flush_period
-                    .unwrap_or(context.get_delay(context.timing.flush_lead)),
-            );
-            if context.is_due(window_start.max(self.leader_sent_at + context.get_delay(5))) {
-                for ids in self.pending[self.leader_count..].chunks(MAX_REPORT_ENTRIES) {
-                    context.send(schedule.leader, Message::Report(ids.into()));
-                }
-                self.leader_count = self.pending.len();
-                self.leader_sent_at = context.now;
+            self.report_budget
+                .charge(io.now, cost, limits.report_bytes_per_second);
+            held.push(id);
+        }
+        let echo_count = self.echoes.len().min(MAX_STATEMENT_COUNT);
+        let available = self.echoes.drain(..echo_count).collect();
+        if self.reports.is_empty() && self.echoes.is_empty() {
+            self.due_at = Duration::MAX;
+        }
+        Some(self.broadcast(io, held, available))
+    }
+
+    fn broadcast(
+        &mut self,
+        io: &mut Io,
+        held: Vec<BatchId>,
+        available: Vec<BatchId>,
+    ) -> Arc<Report> {
+        (self.number, self.sent_at) = (self.number.wrapping_add(1), io.now);
+        let report = Arc::new(Report {
+            number: self.number,
+            held,
+            available,
+        });
+        io.broadcast(Message::Report(Arc::clone(&report)));
+        report
+    }
+
+    /// Returns every statement of this validator that is still in force.
+    pub fn build_snapshot(&self, table: &LaneTable) -> Report {
+        Report {
+            number: self.number,
+            held: table
+                .iter_lanes()
+                .flat_map(|lane| lane.store.iter_reported())
+                .collect(),
+            available: table
+                .iter_lanes()
+                .flat_map(|lane| lane.availability.iter_available())
+                .collect(),
+        }
+    }
+
+    pub fn record_message(&mut self, io: &mut Io, from: ValidatorIndex, number: u64) {
+        let run = &mut self.streams[from.as_usize()].run;
+        *run = match *run {
+            Some((first, last)) if number.wrapping_sub(last) <= 1 => Some((first, number)),
+            _ => Some((number, number)),
+        };
+        self.request_snapshot(io, from);
+    }
+
+    pub fn record_snapshot(&mut self, from: ValidatorIndex, number: u64) {
+        self.streams[from.as_usize()].complete = Some(number);
+    }
+
+    /// Returns whether `peer` gets a snapshot. It may ask twice as often as an honest peer does.
+    pub fn record_request(&mut self, io: &Io, peer: ValidatorIndex) -> bool {
+        let next_answer_at = &mut self.streams[peer.as_usize()].next_answer_at;
+        let is_allowed = io.now >= *next_answer_at;
+        if is_allowed {
+            *next_answer_at = io.now + io.get_delay(RESEND_PERIOD) / 2;
+        }
+        is_allowed
+    }
+
+    fn request_snapshot(&mut self, io: &mut Io, peer: ValidatorIndex) {
+        let stream = &mut self.streams[peer.as_usize()];
+        if stream.has_gap() && io.now >= stream.next_request_at && !io.is_inactive(peer) {
+            stream.next_request_at = io.now + io.get_delay(RESEND_PERIOD);
+            io.send(peer, Message::GetReports);
+        }
+    }
+
+    /// Repeats unanswered requests. An empty message shows peers a loss of the previous ones.
+    pub fn maintain(&mut self, io: &mut Io, table: &LaneTable) {
+        for peer in io.network.iter_validators() {
+            self.request_snapshot(io, peer);
+        }
+        if io.now >= self.sent_at + io.get_delay(RESEND_PERIOD) && self.due_at == Duration::MAX {
+            let snapshot = self.build_snapshot(table);
+            if !snapshot.held.is_empty() || !snapshot.available.is_empty() {
+                self.broadcast(io, Vec::new(), Vec::new());
             }
         }
-    }
-
-    pub fn broadcast(&mut self, context: &mut Context) {
-        for ids in self.pending.chunks(MAX_REPORT_ENTRIES) {
-            context.broadcast(Message::Report(ids.into()));
-            self.broadcast_at = context.now;
-        }
-        self.pending.clear();
-        self.pending_bytes = 0;
-        self.leader_count = 0;
     }
 }

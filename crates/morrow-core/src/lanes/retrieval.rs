@@ -1,152 +1,169 @@
-//! Fetching batches that their owner did not deliver, and serving them.
+//! Fetches available batches that their owner did not deliver.
 //!
-//! A hostile leader can get a long chain finalized that only one honest validator holds, among
-//! f others that falsely report it. No receipt is issued until it is fetched, so neither finding
-//! that holder nor following the chain may take many round trips.
+//! Nothing else is fetched, so junk causes no request. An available batch has n - 2f honest holders,
+//! but f others may report it and never answer, so holders are ranked by their earlier answers.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use morrow_types::{Batch, BatchId, MAX_BATCH_BYTES, Message, Offense, ValidatorIndex};
+use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet};
 
-use super::Lanes;
-use super::intake::Source;
-use crate::context::Context;
+use super::congestion::MAX_QUEUED_ANSWERS;
+use crate::io::{Io, Timer};
+use crate::policy::delays::{FETCH_DELAY, FETCH_TIMEOUT, MAX_FETCH_TIMEOUT};
 
-/// The limit on outstanding batch requests that no finalized block needs.
-const MAX_FETCH_COUNT: usize = 1024;
-/// How long a batch may be queued behind earlier ones from its owner, in percent of Δ.
-const OWNER_QUEUE_DELAY: u32 = 500;
-/// An answer takes no further ancestor once it has this many bytes.
-const ANSWER_BYTES: usize = 1 << 20;
-/// What each batch counts toward that beside its transfers, so that empty ones are limited too.
-const BATCH_OVERHEAD_BYTES: usize = 4 << 10;
-
-fn get_answer_cost(batch: &Batch) -> usize {
-    batch.transfers.as_bytes().len() + BATCH_OVERHEAD_BYTES
+struct Request {
+    /// Validators that have reported the batch.
+    holders: ValidatorSet,
+    /// Every peer that was asked. A late answer still counts.
+    asked: ValidatorSet,
+    /// The peers of the latest attempt, and its time.
+    awaited: Vec<ValidatorIndex>,
+    asked_at: Duration,
+    due_at: Duration,
+    attempt_count: u32,
 }
 
-impl Lanes {
-    /// Returns the answer to `GetBatch`.
-    pub fn list_chain(&self, mut id: BatchId, ancestor_count: u8) -> Vec<Arc<Batch>> {
-        let (mut chain, mut byte_count) = (Vec::new(), 0);
-        while chain.len() <= usize::from(ancestor_count)
-            && byte_count < ANSWER_BYTES
-            && let Some(lane) = self.lanes.get(id.lane.as_usize())
-            && let Some(held) = lane.get_held(&id)
-        {
-            id = held.hashed.batch.get_parent_id();
-            byte_count += get_answer_cost(&held.hashed.batch);
-            chain.push(Arc::clone(&held.hashed.batch));
-        }
-        chain
-    }
+#[derive(Clone, Copy)]
+struct Holder {
+    /// A moving average, which each timeout raises.
+    response_time: Duration,
+    open_request_count: usize,
+}
 
-    /// Takes a requested batch, or the parent of the previous one from the same peer.
-    pub fn receive_fetched_batch(
-        &mut self,
-        context: &mut Context,
-        from: ValidatorIndex,
-        batch: Arc<Batch>,
-    ) {
-        let answer = &mut self.answers[from.as_usize()];
-        let byte_count = match answer.take() {
-            Some((id, byte_count)) if id == batch.id && byte_count < ANSWER_BYTES => byte_count,
-            _ if self.fetcher.contains(&batch.id) => 0,
-            _ => return,
+pub(super) struct Retrieval {
+    requests: BTreeMap<BatchId, Request>,
+    holders: Vec<Holder>,
+    /// No request is due before this.
+    due_at: Duration,
+}
+
+impl Retrieval {
+    pub fn new(io: &Io) -> Self {
+        // An untried peer ranks below every one that has answered, and above every one that has not.
+        let holder = Holder {
+            response_time: io.get_delay(FETCH_TIMEOUT),
+            open_request_count: 0,
         };
-        let next = (batch.get_parent_id(), byte_count + get_answer_cost(&batch));
-        if batch.transfers.as_bytes().len() <= MAX_BATCH_BYTES
-            && !context
-                .peers
-                .is_penalized(from, Offense::InvalidBatch, context.now)
-            && self.intake.push(context, batch, Source::Peer(from))
-        {
-            *answer = Some(next);
-            self.intake.expedite();
-            self.intake.start_jobs(context, &self.lanes, &self.schedule);
+        Self {
+            requests: BTreeMap::new(),
+            holders: vec![holder; io.network.validator_count],
+            due_at: Duration::MAX,
         }
     }
 
-    /// Continues down the chains that lack `parent`. Its own reports may be lost, so the tips'
-    /// reports vouch for it. `supplier` has just sent its child, which a finalized block needs.
-    pub(super) fn fetch_ancestors(
-        &mut self,
-        context: &mut Context,
-        parent: BatchId,
-        supplier: Option<ValidatorIndex>,
-    ) {
-        let lane = &self.lanes[parent.lane.as_usize()];
-        if lane.needs(&parent) {
-            if let Some(supplier) = supplier {
-                return self
-                    .fetcher
-                    .request_urgently(context, parent, None, Some(supplier));
-            }
-            for tip in lane.list_vouched_tips(parent.lane, context.network.get_honest_threshold()) {
-                self.fetch_vouched(context, tip);
-            }
+    /// Schedules the first attempt for `id` at `time`, or moves it there if that is earlier.
+    pub fn request_batch(&mut self, id: BatchId, holders: ValidatorSet, time: Duration) {
+        let request = self.requests.entry(id).or_insert(Request {
+            holders,
+            asked: ValidatorSet::default(),
+            awaited: Vec::new(),
+            asked_at: time,
+            due_at: time,
+            attempt_count: 0,
+        });
+        if holders.len() > request.holders.len() {
+            request.holders = holders;
         }
+        if request.attempt_count == 0 {
+            request.due_at = request.due_at.min(time);
+        }
+        self.due_at = self.due_at.min(request.due_at);
     }
 
-    /// If f + 1 validators report `tip`, fetches the highest batch of its chain that is not held.
-    pub(super) fn fetch_vouched(&mut self, context: &mut Context, tip: BatchId) {
-        let lane = &self.lanes[tip.lane.as_usize()];
-        let holders = lane.get_reporters(&tip);
-        if holders.len() < context.network.get_honest_threshold() || self.is_behind {
-            return;
-        }
-        let Err(missing) = lane.collect_chain(tip) else {
+    pub fn has_asked(&self, id: &BatchId, peer: ValidatorIndex) -> bool {
+        self.requests
+            .get(id)
+            .is_some_and(|request| request.asked.contains(peer))
+    }
+
+    /// Ends the request for `id`, which `source` has supplied.
+    pub fn complete_request(&mut self, io: &Io, id: &BatchId, source: Option<ValidatorIndex>) {
+        let Some(request) = self.requests.remove(id) else {
             return;
         };
-        let has_room = holders.len() >= context.network.quorum || lane.has_room_for_vouched();
-        if has_room && !self.is_full() && self.fetcher.iter_keys().len() < MAX_FETCH_COUNT {
-            // The owner's copy is usually on its way, and can take long if earlier ones still arrive.
-            let arrival = self.arrivals[tip.lane.as_usize()];
-            let queue_delay = context.get_delay(OWNER_QUEUE_DELAY);
-            let is_queued = arrival.index < missing.index
-                && arrival.index > 0
-                && context.now < arrival.time + queue_delay;
-            let delay = match self.owner.throttle.is_congested(context) {
-                true => queue_delay * 3,
-                false if is_queued => queue_delay,
-                false => context.get_delay(50),
-            };
-            self.fetcher.request(context, missing, Some(holders), delay);
+        for peer in request.awaited {
+            let holder = &mut self.holders[peer.as_usize()];
+            holder.open_request_count -= 1;
+            if Some(peer) == source {
+                holder.response_time = (holder.response_time * 3 + (io.now - request.asked_at)) / 4;
+            }
         }
     }
 
-    pub fn poll_fetcher(&mut self, context: &mut Context) {
-        let (intake, dispersal, lanes) = (&self.intake, &self.dispersal, &self.lanes);
-        let dispersal_wait = context.get_delay(150);
-        let (answers, answer_wait) = (&self.answers, context.get_delay(20));
-        // Otherwise each batch of an answer would cause another request for the rest of it.
-        let is_in_answer = |id: &BatchId| {
-            answers
-                .iter()
-                .flatten()
-                .any(|(next, byte_count)| next == id && *byte_count < ANSWER_BYTES)
-        };
-        // A copy that is being verified or assembled makes the request unnecessary.
-        let estimate_bytes = |id: &BatchId, age: Duration| {
-            let is_arriving = intake.contains(id)
-                || (age < answer_wait && is_in_answer(id))
-                || (age < dispersal_wait && dispersal.is_assembling(id.lane));
-            (!is_arriving).then(|| lanes[id.lane.as_usize()].estimate_batch_bytes())
-        };
-        // One missing batch is the common case. Two in a row suggest that more are.
-        let to_message = |id: BatchId, has_supplier| {
-            let first_index = lanes[id.lane.as_usize()].ordered_index.saturating_add(1);
-            let count = if has_supplier {
-                id.index.saturating_sub(first_index)
-            } else {
-                0
-            };
-            Message::GetBatch {
-                id,
-                ancestor_count: count.try_into().unwrap_or(u8::MAX),
+    pub fn retain_requests(&mut self, io: &Io, is_needed: impl Fn(&BatchId) -> bool) {
+        let obsolete: Vec<BatchId> = self
+            .requests
+            .keys()
+            .copied()
+            .filter(|id| !is_needed(id))
+            .collect();
+        for id in obsolete {
+            self.complete_request(io, &id, None);
+        }
+    }
+
+    /// Sends the attempts that are due. One for which `is_arriving` is true is postponed.
+    pub fn poll(&mut self, io: &mut Io, is_arriving: impl Fn(&BatchId) -> bool) {
+        if self.requests.is_empty() || !io.poll_timer(Timer::Fetch, self.due_at) {
+            return;
+        }
+        self.due_at = Duration::MAX;
+        for (id, request) in &mut self.requests {
+            if request.due_at <= io.now {
+                request.due_at = io.now + io.get_delay(FETCH_DELAY) / 2;
+                if !is_arriving(id) {
+                    request.send_attempt(io, *id, &mut self.holders);
+                }
             }
-        };
-        self.fetcher.poll_sized(context, estimate_bytes, to_message);
+            self.due_at = self.due_at.min(request.due_at);
+        }
+        io.set_timer(Timer::Fetch, self.due_at);
+    }
+}
+
+impl Request {
+    /// The first attempt asks one holder, and each later one asks two and waits longer.
+    fn send_attempt(&mut self, io: &mut Io, id: BatchId, holders: &mut [Holder]) {
+        let (timeout, max_timeout) = (io.get_delay(FETCH_TIMEOUT), io.get_delay(MAX_FETCH_TIMEOUT));
+        for peer in self.awaited.drain(..) {
+            let holder = &mut holders[peer.as_usize()];
+            holder.open_request_count -= 1;
+            holder.response_time = (holder.response_time + max_timeout).min(max_timeout * 4);
+        }
+        // Whoever fetched the batch also serves it, so some attempts go beyond the known holders.
+        let asks_anyone =
+            self.holders.len() < io.network.get_honest_threshold() || self.attempt_count % 3 == 2;
+        let first_peer = io.draw_index(holders.len());
+        for _ in 0..=self.attempt_count.min(1) {
+            let peers = (0..holders.len())
+                .map(|offset| ValidatorIndex(((first_peer + offset) % holders.len()) as u16));
+            let candidates = peers.filter(|peer| {
+                *peer != io.index
+                    && (asks_anyone || self.holders.contains(*peer))
+                    && !self.awaited.contains(peer)
+                    && !io.is_inactive(*peer)
+                    && holders[peer.as_usize()].open_request_count < MAX_QUEUED_ANSWERS / 2
+            });
+            let get_rank = |peer: &ValidatorIndex| {
+                let holder = holders[peer.as_usize()];
+                (
+                    self.asked.contains(*peer),
+                    holder.response_time * (8 + holder.open_request_count as u32),
+                )
+            };
+            let Some(peer) = candidates.min_by_key(get_rank) else {
+                break;
+            };
+            holders[peer.as_usize()].open_request_count += 1;
+            self.asked.insert(peer);
+            self.awaited.push(peer);
+            io.send(peer, Message::GetBatch(id));
+        }
+        if !self.awaited.is_empty() {
+            self.asked_at = io.now;
+            self.attempt_count = self.attempt_count.saturating_add(1);
+            self.due_at = io.now + timeout.saturating_mul(self.attempt_count).min(max_timeout);
+        }
     }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use morrow_types::{Certificate, Offense, Subject, ValidatorIndex};
 
-use crate::context::Context;
-use crate::job::Task;
+use super::jobs::start_certificate_check;
+use crate::io::Io;
 
 /// The limit on one peer's waiting certificates. It holds the longest answer to a request.
 const MAX_QUEUED_CERTIFICATES: usize = 96;
@@ -28,16 +28,11 @@ impl CertificateInbox {
         }
     }
 
-    pub fn push(
-        &mut self,
-        context: &mut Context,
-        source: ValidatorIndex,
-        certificate: Arc<Certificate>,
-    ) {
+    pub fn push(&mut self, io: &mut Io, source: ValidatorIndex, certificate: Arc<Certificate>) {
         // Valid certificates are unique, so the copies from honest peers share one check.
-        if context
+        if io
             .peers
-            .is_penalized(source, Offense::ForgedCertificate, context.now)
+            .is_penalized(source, Offense::ForgedCertificate, io.now)
             || self.running.values().any(|running| *running == certificate)
         {
             return;
@@ -45,7 +40,7 @@ impl CertificateInbox {
         let queue = &mut self.queues[source.as_usize()];
         if let Entry::Vacant(entry) = self.running.entry(source) {
             entry.insert(Arc::clone(&certificate));
-            context.start_job(Task::Certificate(source, certificate));
+            start_certificate_check(io, source, certificate);
         } else if queue.len() < MAX_QUEUED_CERTIFICATES {
             queue.push_back(certificate);
         }
@@ -54,20 +49,20 @@ impl CertificateInbox {
     /// Ends the running check of `source`, and starts its next one.
     pub fn complete(
         &mut self,
-        context: &mut Context,
+        io: &mut Io,
         source: ValidatorIndex,
         is_valid: bool,
         is_needed: impl Fn(&Subject) -> bool,
     ) {
         self.running.remove(&source);
         if !is_valid {
-            context.blame(source, Offense::ForgedCertificate);
+            io.blame(source, Offense::ForgedCertificate);
         }
         while !self.running.contains_key(&source)
             && let Some(certificate) = self.queues[source.as_usize()].pop_front()
         {
             if is_needed(&certificate.subject) {
-                self.push(context, source, certificate);
+                self.push(io, source, certificate);
             }
         }
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use morrow_crypto::{RoundProgress, ShareCollector, ShareOutcome};
 use morrow_types::{Certificate, Height, Subject, ValidatorIndex, ValidatorSet, View, Vote};
 
-use crate::context::Context;
-use crate::job::Task;
+use super::jobs::start_share_check;
+use crate::io::Io;
+use crate::policy::delays::ROUND_TRIP;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
@@ -70,21 +71,18 @@ pub(super) struct Round {
     /// Peers' certificates that wait for the running job, at most one per peer.
     deferred: Vec<(ValidatorIndex, Arc<Certificate>)>,
     opened_at: Duration,
-    /// When the running job that combines was started.
-    combining_since: Option<Duration>,
     job_count: usize,
     is_closed: bool,
 }
 
 impl Round {
-    pub fn new(context: &Context, is_closed: bool) -> Self {
+    pub fn new(io: &Io, is_closed: bool) -> Self {
         Self {
             voters: ValidatorSet::default(),
-            votes: vec![None; context.network.validator_count],
+            votes: vec![None; io.network.validator_count],
             collectors: Vec::new(),
             deferred: Vec::new(),
-            opened_at: context.now,
-            combining_since: None,
+            opened_at: io.now,
             job_count: 0,
             is_closed,
         }
@@ -95,14 +93,14 @@ impl Round {
     }
 
     /// Adds the first vote of `signer`, and returns whether a quorum is ready to be checked.
-    pub fn add_vote(&mut self, context: &Context, signer: ValidatorIndex, vote: Vote) -> bool {
+    pub fn add_vote(&mut self, io: &Io, signer: ValidatorIndex, vote: Vote) -> bool {
         let position = self
             .collectors
             .iter()
             .position(|(subject, _)| *subject == vote.subject);
         let position = position.unwrap_or_else(|| {
-            let statement = vote.subject.to_vote_statement(&context.network);
-            let mut collector = ShareCollector::new(statement, context.network.quorum);
+            let statement = vote.subject.to_vote_statement(&io.network);
+            let mut collector = ShareCollector::new(statement, io.network.quorum);
             if self.is_closed {
                 collector.close();
             }
@@ -113,50 +111,45 @@ impl Round {
         collector.add(
             signer.0,
             Arc::clone(&vote.shares),
-            context.peers.is_suspect(signer),
+            io.peers.is_suspect(signer),
         );
         self.voters.insert(signer);
         self.votes[signer.as_usize()] = Some(vote);
         collector.has_job()
     }
 
-    pub fn start_combining(&mut self, context: &mut Context) {
+    pub fn start_combining(&mut self, io: &mut Io) {
         for (subject, collector) in &mut self.collectors {
             if collector.has_job()
-                && let Some(job) = collector.take_job(context.draw_bytes())
+                && let Some(job) = collector.take_job(io.draw_bytes())
             {
                 self.job_count += 1;
-                self.combining_since = Some(context.now);
-                context.start_job(Task::Shares(*subject, job));
+                start_share_check(io, *subject, job);
             }
         }
     }
 
     /// Waits 2Δ from the round's first vote, so that one batch covers all late votes.
-    pub fn start_late_jobs(&mut self, context: &mut Context) {
-        if !self.is_closed || context.now < self.opened_at + context.get_delay(200) {
+    pub fn start_late_jobs(&mut self, io: &mut Io) {
+        if !self.is_closed || io.now < self.opened_at + io.get_delay(ROUND_TRIP) {
             return;
         }
         for (subject, collector) in &mut self.collectors {
             if collector.has_late_job()
-                && let Some(job) = collector.take_late_job(context.draw_bytes())
+                && let Some(job) = collector.take_late_job(io.draw_bytes())
             {
                 self.job_count += 1;
-                context.start_job(Task::Shares(*subject, job));
+                start_share_check(io, *subject, job);
             }
         }
     }
 
     pub fn complete_job(
         &mut self,
-        context: &mut Context,
         subject: &Subject,
         outcome: ShareOutcome,
     ) -> Option<RoundProgress> {
         self.job_count = self.job_count.saturating_sub(1);
-        if let Some(started_at) = self.combining_since.take_if(|_| !outcome.is_late()) {
-            context.record_share_job(started_at);
-        }
         let (_, collector) = self
             .collectors
             .iter_mut()

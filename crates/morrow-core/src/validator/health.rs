@@ -6,22 +6,14 @@ use std::time::Duration;
 use morrow_crypto::SignedShares;
 use morrow_types::{HealthClaim, Message, RunId, ValidatorIndex};
 
-use super::Validator;
-use crate::chain::Chain;
-use crate::context::Context;
-use crate::health::{HealthMonitor, HealthPeriods, LocalState, create_twin_statement};
-use crate::job::Task;
-use crate::{Event, Now, VotingState};
+use super::state::Validator;
+use crate::health::{LocalState, create_twin_statement};
+use crate::io::{Event, Now, Priority, Timer};
+use crate::restart::VotingState;
 
-pub(super) fn create_monitor(context: &Context, chain: &Chain, now: Now) -> HealthMonitor {
-    let retry = context.get_resend_period();
-    let periods = HealthPeriods {
-        heartbeat: context.get_heartbeat_period(),
-        retry,
-        // A tick comes at least once per resend period.
-        max_input_gap: retry + context.get_block_interval() * chain.sync.max_live_lag as u32,
-    };
-    HealthMonitor::new(&context.network, periods, now)
+/// The check of a signature of this validator's key which says that this run is not the signer's.
+pub(super) struct TwinOutcome {
+    pub is_valid: bool,
 }
 
 fn create_query(claim: HealthClaim, now: Duration) -> Message {
@@ -33,13 +25,13 @@ fn create_query(claim: HealthClaim, now: Duration) -> Message {
 
 impl Validator {
     pub(super) fn is_caught_up(&self, now: Now) -> bool {
-        self.chain.is_caught_up() && self.health.is_height_confirmed(now)
+        self.log.is_caught_up() && self.health.is_height_confirmed(now)
     }
 
     /// The count is never 0 while the validator may be behind by an unknown number of blocks.
     pub(super) fn count_missing_blocks(&self, now: Now) -> u64 {
-        let sync = &self.chain.sync;
-        let lag = sync.network_height.minus(self.chain.get_synced_height().0);
+        let sync = &self.log.sync;
+        let lag = sync.network_height.minus(self.log.get_synced_height().0);
         let recent_count = if self.is_caught_up(now) {
             0
         } else {
@@ -50,7 +42,7 @@ impl Validator {
 
     /// Returns the latest claim of `peer`, unless it is inactive.
     pub(super) fn get_peer_claim(&self, peer: ValidatorIndex) -> Option<HealthClaim> {
-        (self.health.get_claim(peer)).filter(|_| !self.context.is_inactive(peer))
+        (self.health.get_claim(peer)).filter(|_| !self.io.is_inactive(peer))
     }
 
     fn is_recovering(&self) -> bool {
@@ -60,7 +52,7 @@ impl Validator {
     fn create_claim(&self) -> HealthClaim {
         HealthClaim {
             run_id: self.twin.run_id,
-            network_height: self.chain.sync.network_height,
+            network_height: self.log.sync.network_height,
             is_recovering: self.is_recovering(),
             is_whole: self.count_missing_blocks(self.health.get_input_time()) == 0,
             is_voting: self.get_voting_state() == VotingState::Voting,
@@ -68,53 +60,59 @@ impl Validator {
     }
 
     pub(super) fn advance_health(&mut self) {
-        let durable_at = self.chain.get_durable_at().unwrap_or(self.started_at);
+        let durable_at = self.log.get_durable_at().unwrap_or(self.started_at);
         self.health.set_local_state(LocalState {
-            synced_height: self.chain.get_synced_height(),
+            synced_height: self.log.get_synced_height(),
             is_recovering: self.is_recovering(),
-            next_block_at: durable_at + self.context.get_block_interval(),
+            next_block_at: durable_at + self.io.get_block_interval(),
         });
         self.abandon_pruned_history();
         let claim = self.create_claim();
         let is_caught_up = self.is_caught_up(self.health.get_input_time());
-        let context = &mut self.context;
+        let io = &mut self.io;
         for peer in self
             .twin
-            .poll_watched_peers(context.now, |time| context.is_due(time))
+            .poll_watched_peers(io.now, |time| io.poll_timer(Timer::HealthQuery, time))
         {
-            context.send(peer, create_query(claim, context.now));
+            io.send(peer, create_query(claim, io.now));
         }
-        if context.is_due(self.health.get_query_time(&claim, is_caught_up)) {
-            self.health.record_query(context.now, claim);
-            context.broadcast(create_query(claim, context.now));
-            context.is_due(self.health.get_query_time(&claim, is_caught_up));
+        if io.poll_timer(
+            Timer::HealthQuery,
+            self.health.get_query_time(&claim, is_caught_up),
+        ) {
+            self.health.record_query(io.now, claim);
+            io.broadcast(create_query(claim, io.now));
+            io.set_timer(
+                Timer::HealthQuery,
+                self.health.get_query_time(&claim, is_caught_up),
+            );
         }
     }
 
     /// Call on the first message from `peer`. Queries sent before its connection opened are lost.
     pub(super) fn query_new_peer(&mut self, peer: ValidatorIndex) {
-        let query = create_query(self.create_claim(), self.context.now);
-        self.context.send(peer, query);
+        let query = create_query(self.create_claim(), self.io.now);
+        self.io.send(peer, query);
     }
 
     /// A whole validator refuses only blocks that it has pruned. Blocks that were lost everywhere
     /// leave no honest validator whole, so they stay missing.
     fn abandon_pruned_history(&mut self) {
-        if !self.chain.sync.history.has_refusals() {
+        if !self.log.sync.history.has_refusals() {
             return;
         }
-        let network = &self.context.network;
+        let network = &self.io.network;
         let claims = (network.iter_validators()).filter_map(|peer| self.get_peer_claim(peer));
         if claims.filter(|claim| claim.is_whole).count() >= network.get_honest_threshold() {
-            (self.chain.sync.history).abandon_refused(network.validator_count - 1);
+            (self.log.sync.history).abandon_refused(network.validator_count - 1);
         }
     }
 
     fn record_claim(&mut self, from: ValidatorIndex, claim: &HealthClaim) {
         self.health.record_claim(from, *claim);
-        for message in self.twin.record_run(from, claim.run_id, self.context.now) {
-            if (self.context.peers).charge_request(from, 0, self.context.now) {
-                self.context.send(from, message);
+        for message in self.twin.record_run(from, claim.run_id, self.io.now) {
+            if (self.io.peers).charge_request(from, self.io.now) {
+                self.io.send(from, message);
             }
         }
     }
@@ -127,7 +125,7 @@ impl Validator {
     ) -> Message {
         self.record_claim(from, claim);
         if let Some(certificate) = self.get_certificate_above(claim.network_height) {
-            self.context.send(from, certificate);
+            self.io.send(from, certificate);
         }
         Message::HealthAnswer {
             claim: Arc::new(self.create_claim()),
@@ -148,7 +146,7 @@ impl Validator {
         let now = self.health.get_input_time();
         let was_confirmed = self.health.is_height_confirmed(now);
         let queried_at = Duration::from_nanos(query_sent_at_ns);
-        if query_run_id == self.twin.run_id && queried_at <= self.context.now {
+        if query_run_id == self.twin.run_id && queried_at <= self.io.now {
             self.health.record_answer(from, queried_at, claim);
         }
         !was_confirmed && self.health.is_height_confirmed(now)
@@ -159,9 +157,9 @@ impl Validator {
         from: ValidatorIndex,
         run_id: RunId,
     ) -> Option<Message> {
-        let context = &self.context;
-        (self.twin.admit_challenge(from, run_id, context.now)).then(|| {
-            let statement = create_twin_statement(&context.network, context.index, run_id);
+        let io = &self.io;
+        (self.twin.admit_challenge(from, run_id, io.now)).then(|| {
+            let statement = create_twin_statement(&io.network, io.index, run_id);
             let shares = Arc::new(self.signer.sign(&statement));
             Message::TwinProof { run_id, shares }
         })
@@ -173,9 +171,18 @@ impl Validator {
         run_id: RunId,
         shares: Arc<SignedShares>,
     ) {
-        let context = &mut self.context;
-        if self.twin.receive_proof(from, run_id, &shares, context.now) {
-            context.start_job(Task::TwinProof(context.index, run_id, shares));
+        let io = &mut self.io;
+        if self.twin.receive_proof(from, run_id, &shares, io.now) {
+            let signer = io.index;
+            io.start_job(Priority::Block, move |worker| {
+                worker.work.shares.single_identities = 1;
+                let statement = create_twin_statement(worker.network, signer, run_id);
+                TwinOutcome {
+                    is_valid: worker
+                        .verifier
+                        .verify_identity(signer.0, &statement, &shares),
+                }
+            });
         }
     }
 
@@ -183,7 +190,7 @@ impl Validator {
     pub(super) fn complete_twin_check(&mut self, is_valid: bool) {
         if is_valid && !std::mem::replace(&mut self.twin.has_proof, true) {
             let view = self.consensus.get_view();
-            self.context.emit(Event::TwinDetected { view });
+            self.io.emit(Event::TwinDetected { view });
         }
     }
 }

@@ -6,118 +6,121 @@ use morrow_types::{
     Certificate, Height, Message, Progress, RestartAnswer, Subject, ValidatorIndex, Vote,
 };
 
-use super::Validator;
-use crate::Output;
+use super::state::Validator;
 use crate::consensus::Offer;
+use crate::io::Output;
+
+/// Which components a message may enable to take another step. Most only add to a count.
+pub(super) enum Followup {
+    Nothing,
+    Lanes,
+    Everything,
+}
 
 impl Validator {
-    /// Returns whether the message can enable another step. Most cannot: they only add to a count
-    /// or start a job.
-    pub(super) fn receive_message(&mut self, from: ValidatorIndex, message: Message) -> bool {
-        if self
-            .context
-            .peers
-            .get_silence(from, self.context.now)
-            .is_none()
-        {
+    pub(super) fn receive_message(&mut self, from: ValidatorIndex, message: Message) -> Followup {
+        if self.io.peers.get_silence(from, self.io.now).is_none() {
             self.query_new_peer(from);
         }
-        let (context, consensus, lanes) = (&mut self.context, &mut self.consensus, &mut self.lanes);
-        context.peers.record_message(from, context.now);
-        match message {
-            Message::Vote(vote) => return self.receive_vote(from, vote),
-            Message::Certificate(certificate) => self.receive_certificate(from, certificate),
+        let (io, consensus, lanes) = (&mut self.io, &mut self.consensus, &mut self.lanes);
+        let downloads = &mut self.log.sync.downloads;
+        io.peers.record_message(from, io.now);
+        let has_progress = match message {
+            Message::Vote(vote) => self.receive_vote(from, vote),
+            Message::Certificate(certificate) => {
+                self.receive_certificate(from, certificate);
+                false
+            }
             Message::Propose { rank, proposal } => {
-                return consensus.receive_offer(
-                    context,
-                    lanes,
-                    from,
-                    Offer::from_proposal(rank, proposal),
-                );
+                consensus.receive_offer(io, from, Offer::from_proposal(rank, proposal))
             }
             Message::Repropose { view, rank, digest } => {
-                return consensus.receive_offer(
-                    context,
-                    lanes,
-                    from,
-                    Offer::from_candidate(view, rank, digest),
-                );
+                consensus.receive_offer(io, from, Offer::from_candidate(view, rank, digest))
             }
-            Message::Proposal(proposal) => {
-                return consensus.receive_fetched_proposal(context, lanes, from, proposal);
+            Message::Proposal(proposal) => consensus.receive_fetched_proposal(io, from, proposal),
+            Message::Ready(view) => consensus.receive_ready(io, from, view),
+            Message::Report(report) => lanes.receive_report(io, from, &report, false),
+            Message::ReportSnapshot(report) => lanes.receive_report(io, from, &report, true),
+            Message::Batch(batch) => {
+                lanes.receive_batch(io, consensus.get_view(), from, batch);
+                return Followup::Lanes;
             }
-            Message::Ready(view) => return consensus.receive_ready(context, from, view),
-            Message::Report(ids) => return lanes.receive_report(context, from, &ids),
-            Message::Batch(batch) => lanes.receive_batch(context, from, batch),
-            Message::Fragment(fragment) => lanes.receive_fragment(context, from, fragment),
-            Message::FetchedBatch(batch) => lanes.receive_fetched_batch(context, from, batch),
-            Message::BlockChunk(chunk) => {
-                return self
-                    .chain
-                    .sync
-                    .downloads
-                    .receive_chunk(context, from, chunk);
+            Message::Fragment(fragment) => {
+                match lanes.receive_fragment(io, consensus.get_view(), from, fragment) {
+                    true => return Followup::Lanes,
+                    false => false,
+                }
             }
-            Message::BlockUnavailable(height) => {
-                return self.chain.sync.downloads.receive_unavailable(from, height);
+            Message::FetchedBatch(batch) => {
+                lanes.receive_fetched_batch(io, from, batch);
+                return Followup::Lanes;
             }
+            Message::ProbeAcknowledgement(sent_at_ns) => {
+                lanes.receive_probe_acknowledgement(io, from, sent_at_ns)
+            }
+            Message::BlockChunk(chunk) => downloads.receive_chunk(io, from, chunk),
+            Message::BlockUnavailable(height) => downloads.receive_unavailable(from, height),
             Message::HealthAnswer {
                 claim,
                 query_run_id,
                 query_sent_at_ns,
-            } => return self.receive_health_answer(from, &claim, query_run_id, query_sent_at_ns),
-            Message::TwinProof { run_id, shares } => self.receive_twin_proof(from, run_id, shares),
+            } => self.receive_health_answer(from, &claim, query_run_id, query_sent_at_ns),
+            Message::TwinProof { run_id, shares } => {
+                self.receive_twin_proof(from, run_id, shares);
+                false
+            }
             Message::RestartAnswer(answer) => {
-                let is_current =
-                    self.restart
-                        .receive_answer(context, &consensus.voter, from, &answer);
+                let is_current = self
+                    .restart
+                    .receive_answer(io, &consensus.voter, from, &answer);
                 if let Some(certificate) = &answer.certificate {
                     self.receive_certificate(from, Arc::clone(certificate));
                 }
-                return is_current;
+                is_current
             }
-            Message::ProbeEcho(sent_at) => return context.receive_echo(from, sent_at),
-            request => self.answer_request(from, request),
+            request => {
+                self.answer_request(from, request);
+                return Followup::Lanes;
+            }
+        };
+        if has_progress {
+            Followup::Everything
+        } else {
+            Followup::Nothing
         }
-        false
     }
 
+    /// The link authenticates the sender, so some effects of a vote precede the check of its shares.
     fn receive_vote(&mut self, from: ValidatorIndex, vote: Vote) -> bool {
         let subject = vote.subject;
-        self.tally.add_vote(&mut self.context, from, vote);
-        // The link authenticates the sender, so these votes count before their shares are checked.
-        subject
-            == Subject::Nullify {
-                view: self.consensus.get_view(),
+        self.tally.add_vote(&mut self.io, from, vote);
+        match subject {
+            Subject::Notarize { view, .. } => self.consensus.receive_ready(&self.io, from, view),
+            Subject::Nullify { view } => {
+                view == self.consensus.get_view()
+                    && self.tally.get_voters(&subject).len()
+                        == self.io.network.get_honest_threshold()
             }
-            && self.tally.get_voters(&subject).len() == self.context.network.get_honest_threshold()
+            _ => false,
+        }
     }
 
     fn receive_certificate(&mut self, from: ValidatorIndex, certificate: Arc<Certificate>) {
-        if !matches!(certificate.subject, Subject::Stored { height, .. } if !self.chain.needs_certificate(height))
+        if !matches!(certificate.subject, Subject::Stored { height, .. } if !self.log.needs_certificate(height))
         {
-            self.tally
-                .add_certificate(&mut self.context, from, certificate);
+            self.tally.add_certificate(&mut self.io, from, certificate);
         }
     }
 
     fn answer_request(&mut self, from: ValidatorIndex, request: Message) {
-        let (context, consensus) = (&mut self.context, &self.consensus);
-        let batches = match request {
-            Message::GetBatch { id, ancestor_count } => self.lanes.list_chain(id, ancestor_count),
-            _ => Vec::new(),
-        };
-        let byte_count = batches
-            .iter()
-            .map(|batch| batch.transfers.as_bytes().len())
-            .sum();
-        if !context.peers.charge_request(from, byte_count, context.now) {
+        let (io, consensus) = (&mut self.io, &self.consensus);
+        if !io.peers.charge_request(from, io.now) {
             return;
         }
         let response = match request {
             Message::Heartbeat(progress) => self.answer_heartbeat(from, &progress),
             Message::GetCertificates { first, last } => {
-                return consensus.answer_certificate_request(context, from, first, last);
+                return consensus.answer_certificate_request(io, from, first, last);
             }
             Message::GetProposal { view, digest } => consensus
                 .store
@@ -130,7 +133,9 @@ impl Validator {
                     height,
                     position,
                 };
-                return context.answer_in_bulk(from, |context| context.outputs.push_back(output));
+                return self
+                    .lanes
+                    .answer_from_storage(io, from, |io| io.push_output(output));
             }
             Message::RestartQuery { nonce } => {
                 let answer = RestartAnswer {
@@ -145,32 +150,27 @@ impl Validator {
                 Some(self.answer_health_query(from, &claim, sent_at_ns))
             }
             Message::TwinChallenge(run_id) => self.answer_twin_challenge(from, run_id),
-            Message::Probe(sent_at) => Some(Message::ProbeEcho(sent_at)),
-            _ if batches.is_empty() => None,
-            _ => {
-                return context.answer_in_bulk(from, |context| {
-                    for batch in batches {
-                        context.send(from, Message::FetchedBatch(batch));
-                    }
-                });
-            }
+            Message::Probe(sent_at_ns) => Some(Message::ProbeAcknowledgement(sent_at_ns)),
+            Message::GetBatch(id) => return self.lanes.answer_batch_request(io, from, id),
+            Message::GetReports => return self.lanes.answer_snapshot_request(io, from),
+            _ => None,
         };
         if let Some(response) = response {
-            self.context.send(from, response);
+            self.io.send(from, response);
         }
     }
 
     /// Sends the consensus certificates that `from` lacks, and returns the durability certificate.
     fn answer_heartbeat(&mut self, from: ValidatorIndex, progress: &Progress) -> Option<Message> {
         self.consensus
-            .answer_heartbeat(&mut self.context, from, progress);
+            .answer_heartbeat(&mut self.io, from, progress);
         self.get_certificate_above(progress.durable_height)
     }
 
     /// Returns the latest durability certificate if its block is above `height`.
     pub(super) fn get_certificate_above(&self, height: Height) -> Option<Message> {
         let durable = self
-            .chain
+            .log
             .get_durable_header()
             .filter(|durable| durable.header.height > height)?;
         Some(Message::Certificate(Arc::new(durable.to_certificate())))

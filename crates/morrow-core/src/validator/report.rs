@@ -5,15 +5,16 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::Subject;
 
-use super::Validator;
-use crate::{Now, PeerStatus, Status};
+use super::state::Validator;
+use crate::io::Now;
+use crate::status::{PeerStatus, Status};
 
 impl Validator {
     pub(super) fn build_status(&self, clocks: Now) -> Status {
-        let (now, history) = (clocks.monotonic, &self.chain.sync.history);
+        let (now, history) = (clocks.monotonic, &self.log.sync.history);
         let is_network_height_known = self.health.is_network_height_known(clocks);
         let missing_block_count = self.count_missing_blocks(clocks);
-        let (context, view) = (&self.context, self.consensus.get_view());
+        let (io, view) = (&self.io, self.consensus.get_view());
         let get_age_ms = |time: Duration| now.saturating_sub(time).as_millis() as u64;
         let voters = [
             Subject::Notarize {
@@ -30,11 +31,12 @@ impl Validator {
         ]
         .map(|subject| self.tally.get_voters(&subject));
         let stored_voters = self
-            .chain
+            .log
             .get_awaited_subject()
             .map(|subject| self.tally.get_voters(&subject));
-        let peers = context.network.iter_validators().map(|peer| PeerStatus {
-            silent_ms: context
+        let ordered_indexes = self.lanes.get_table().list_ordered_indexes();
+        let peers = io.network.iter_validators().map(|peer| PeerStatus {
+            silent_ms: io
                 .peers
                 .get_silence(peer, now)
                 .map(|silence| silence.as_millis() as u64),
@@ -45,34 +47,39 @@ impl Validator {
                     .get_peer_claim(peer)
                     .is_some_and(|claim| claim.is_voting && claim.is_whole),
             claim_age_ms: self.health.get_claim_time(peer).map(get_age_ms),
-            offenses: context.peers.get_offenses(peer),
-            lane_ordered_index: self.lanes.get_ordered_index(peer),
-            lane_pending_bytes: self.lanes.get_held_bytes(peer),
+            is_skipped: self.consensus.is_listed(peer),
+            offenses: io.peers.get_offenses(peer),
+            lane_ordered_index: ordered_indexes[peer.as_usize()],
+            lane_pending_bytes: self.lanes.get_table().get_held_bytes(peer),
         });
         let peers: Vec<PeerStatus> = peers.collect();
         Status {
-            index: context.index,
+            index: io.index,
             view,
             leader: self.consensus.get_leader(),
             is_guarded: self.consensus.is_guarded(),
+            mode: self.policy.get_mode(io),
+            backoff_ms: self.policy.get_backoff(io).as_millis() as u64,
+            upload_bytes_per_second: self.lanes.get_upload_limit(),
+            next_timer: io.get_next_timer().1,
             view_duration_ms: get_age_ms(self.consensus.get_entered_at()),
             finalized_view: self.consensus.store.get_finalized_view(),
-            finalized_height: self.chain.get_sequenced_height(),
-            durable_height: self.chain.get_durable_height(),
-            durable_age_ms: self.chain.get_durable_at().map(get_age_ms),
-            network_height: self.chain.sync.network_height,
+            finalized_height: self.log.get_sequenced_height(),
+            durable_height: self.log.get_durable_height(),
+            durable_age_ms: self.log.get_durable_at().map(get_age_ms),
+            network_height: self.log.sync.network_height,
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
             is_whole: missing_block_count == 0,
             missing_block_count,
-            unavailable_block_count: history.count_refused(context.network.quorum - 1),
+            unavailable_block_count: history.count_refused(io.network.quorum - 1),
             pruned_block_count: history.get_pruned_count(),
             healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),
             has_twin: self.restart.has_twin() || self.twin.has_proof,
-            pending_transfer_count: self.lanes.get_pending_transfer_count(),
-            window_key_count: self.chain.get_window_key_count(),
-            offenders: context
+            pending_transfer_count: self.lanes.count_pending_transfers(),
+            window_key_count: self.log.get_window_key_count(),
+            offenders: io
                 .network
                 .iter_validators()
                 .filter(|peer| !peers[peer.as_usize()].offenses.is_empty())

@@ -25,7 +25,7 @@ fn run_load(cluster: &mut Cluster, milliseconds: u64) -> Vec<usize> {
 fn lane_pauses_without_echoes_resumes_at_a_lower_rate_and_recovers() {
     let mut cluster = Cluster::start_all(4);
     run_load(&mut cluster, 3000);
-    cluster.set_filter(|_, _, message| !matches!(message, Message::ProbeEcho(_)));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::ProbeAcknowledgement(_)));
     run_load(&mut cluster, 1000);
     assert_eq!(run_load(&mut cluster, 1000).len(), 0);
     cluster.heal();

@@ -171,7 +171,11 @@ impl<'a> Checkers<'a> {
                 }
                 self.views.set_vote_floor(observer, Some(floor));
             }
-            Event::TwinDetected { .. } | Event::ArithmeticFault { .. } => {}
+            Event::View { .. }
+            | Event::Batch { .. }
+            | Event::ProposerListed { .. }
+            | Event::TwinDetected { .. }
+            | Event::ArithmeticFault { .. } => {}
             Event::Diverged { height } => {
                 let message = format!(
                     "validator {observer} sequenced another header at height {height} than a quorum certified"

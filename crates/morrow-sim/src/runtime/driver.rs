@@ -214,6 +214,8 @@ impl World<'_, '_> {
             Event::EnteredView { view, leader, .. } => view.0 << 16 | u64::from(leader.0),
             Event::Certified(certificate) => self.trace.hash_value(&certificate.subject).0,
             Event::Sequenced { digest, .. } => self.trace.hash_value(digest).0,
+            Event::View { view, .. } => view.0,
+            Event::Batch { id, .. } => id.index,
             _ => self.trace.hash_value(&describe_event(event)).0,
         };
         self.trace
@@ -330,6 +332,15 @@ fn describe_event(event: &Event) -> String {
                 offense.get_name()
             )
         }
+        Event::View { view, stage } => format!("view-stage view={view} {stage:?}"),
+        Event::Batch { id, stage } => {
+            format!("batch-stage lane={} index={} {stage:?}", id.lane, id.index)
+        }
+        Event::ProposerListed {
+            proposer,
+            view,
+            end,
+        } => format!("listed proposer={proposer} view={view} end={end}"),
         Event::StateLost => "state-lost".to_owned(),
         Event::VotingResumed { floor } => format!("voting-resumed floor={floor}"),
         Event::TwinDetected { view } => format!("twin-detected view={view}"),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use morrow_core::{BodyInput, BodyOutput, JobCache, encode_fragments};
+use morrow_core::{BodyInput, BodyOutput, JobCache, encode_fragments, get_shard_threshold};
 use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, Fragment, HashedBatch, Network, ValidatorSet};
 
@@ -35,8 +35,8 @@ pub(super) struct SharedJobCache<'a> {
     keys: &'a Keys,
     now: Micros,
     batches: BTreeMap<BatchId, BatchEntry>,
-    /// By claimed Merkle root and threshold.
-    codewords: BTreeMap<(Digest, u16), Codeword>,
+    /// By claimed Merkle root.
+    codewords: BTreeMap<Digest, Codeword>,
     /// Newest first.
     bodies: VecDeque<(BodyInput, BodyOutput)>,
 }
@@ -116,13 +116,11 @@ impl JobCache for SharedJobCache<'_> {
         fragments: &[Arc<Fragment>],
         decode: &dyn Fn() -> Option<Batch>,
     ) -> Option<Batch> {
-        let Fragment {
-            root, threshold, ..
-        } = **fragments.first()?;
-        if let Some(codeword) = self.codewords.get_mut(&(root, threshold)) {
+        let root = fragments.first()?.root;
+        if let Some(codeword) = self.codewords.get_mut(&root) {
             codeword.used_at = self.now;
             let mut indexes = ValidatorSet::default();
-            let is_hit = fragments.len() >= threshold.into()
+            let is_hit = fragments.len() >= get_shard_threshold(&self.keys.network)
                 && fragments
                     .iter()
                     .all(|fragment| codeword.contains(fragment) && indexes.insert(fragment.index));
@@ -133,13 +131,13 @@ impl JobCache for SharedJobCache<'_> {
             };
         }
         let batch = decode()?;
-        let fragments = encode_fragments(&self.keys.network, &batch, threshold.into());
+        let fragments = encode_fragments(&self.keys.network, &batch);
         let codeword = Codeword {
             batch: batch.clone(),
             fragments: fragments.unwrap_or_default(),
             used_at: self.now,
         };
-        self.codewords.insert((root, threshold), codeword);
+        self.codewords.insert(root, codeword);
         Some(batch)
     }
 

@@ -1,6 +1,6 @@
 //! Starts and stops processes.
 
-use morrow_core::{Config, Machine, Validator};
+use morrow_core::{Config, LaneLimits, Machine, Validator};
 use morrow_storage::Opened;
 use morrow_types::Restored;
 
@@ -121,8 +121,11 @@ impl World<'_, '_> {
             return adversary.create_machine(self.keys, config, restored, now);
         }
         let signer = self.keys.signers[state.validator.as_usize()].clone();
-        let validator = Validator::new(config, signer, restored, now);
-        let validator = validator.with_timing(self.scenario.timing.unwrap_or_default());
+        let (timing, limits) = (
+            self.scenario.timing.unwrap_or_default(),
+            LaneLimits::new(&config.network),
+        );
+        let validator = Validator::with_rules(config, signer, restored, now, timing, limits);
         match state.role {
             Role::Twin => Box::new(Twin(validator)),
             _ => Box::new(validator),

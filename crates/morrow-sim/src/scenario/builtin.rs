@@ -1,7 +1,6 @@
 //! The named scenarios. The seed picks the faulty validators and the fault schedule.
 
 use morrow_adversary::Behavior;
-use morrow_core::Timing;
 use morrow_types::{MAX_MEMO_BYTES, get_fault_count};
 use serde::Serialize;
 
@@ -184,14 +183,8 @@ fn draw_chaos_settings(builder: &mut ScheduleBuilder) {
     scenario.protocol.block_interval_ms = [1_000, 1_000, 500, 200][random.usize(..4)];
     scenario.protocol.transfer_lifetime_ms = [300_000, 8_000][random.usize(..2)];
     (scenario.load.stale_percent, scenario.load.invalid_percent) = (5, 3);
-    // Validators then divide their work as under a heavy load, which no run could afford.
-    let is_heavy_load = random.u8(..3) == 0;
-    scenario.timing = is_heavy_load.then(|| Timing {
-        heavy_load_bytes_per_second: 0,
-        ..Timing::default()
-    });
     // Rare, because such a run costs as much as a hundred others.
-    if random.u8(..100) < if is_heavy_load { 4 } else { 1 } {
+    if random.u8(..100) < 2 {
         let burst_size = BURST_UPLOAD_BYTES / (scenario.validators * MAX_MEMO_BYTES);
         scenario.load.memo_bytes = MAX_MEMO_BYTES;
         scenario.load.burst_size = burst_size as u64;

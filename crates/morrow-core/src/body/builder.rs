@@ -1,0 +1,121 @@
+//! Places the transfers of a cut's batches in a block.
+
+use std::sync::Arc;
+
+use morrow_crypto::Digest;
+use morrow_types::{
+    BatchId, BlockBody, BlockPart, ClockState, HashedBatch, IdAge, MerkleTree, Network, TransferKey,
+};
+
+use super::window::DuplicateWindow;
+
+/// What sequencing did with one transfer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Placement {
+    At(u32),
+    /// Storage must answer: a duplicate, or an id that no block can order now or soon.
+    Dropped,
+    /// A block can order it soon.
+    TooEarly,
+}
+
+#[derive(Default)]
+struct BodyBuilder {
+    parts: Vec<BlockPart>,
+    keys: Vec<TransferKey>,
+    leaves: Vec<Digest>,
+    byte_count: usize,
+}
+
+impl BodyBuilder {
+    /// Appends the transfer at `index` of a batch, and returns its position.
+    fn push(&mut self, hashed: &HashedBatch, index: usize, byte_count: usize) -> u32 {
+        let (position, batch) = (self.keys.len() as u32, Some(hashed.batch.id));
+        match self.parts.last_mut() {
+            Some(part) if part.range.end == index && part.batch == batch => part.range.end += 1,
+            _ => {
+                let transfers = hashed.batch.transfers.clone();
+                self.parts.push(BlockPart {
+                    batch,
+                    transfers,
+                    range: index..index + 1,
+                    first_position: position,
+                });
+            }
+        }
+        self.keys.push(hashed.keys[index]);
+        self.leaves.push(hashed.leaves[index]);
+        self.byte_count += byte_count;
+        position
+    }
+}
+
+/// Everything that determines a block's transfers. Equal inputs yield equal outputs.
+#[derive(Clone, PartialEq)]
+pub struct BodyInput {
+    pub(crate) timestamp_ms: u64,
+    pub(crate) clock: ClockState,
+    pub(crate) batches: Vec<Arc<HashedBatch>>,
+    pub(crate) window: DuplicateWindow,
+}
+
+/// A block's transfers, and the duplicate window after them.
+#[derive(Clone)]
+pub struct BodyOutput {
+    pub(crate) body: BlockBody,
+    pub(crate) byte_count: usize,
+    /// The highest creation time of an ordered id.
+    pub(crate) last_created_ms: u64,
+    pub(crate) placements: Arc<[(BatchId, Vec<Placement>)]>,
+    pub(crate) window: DuplicateWindow,
+}
+
+impl BodyInput {
+    pub(crate) fn count_transfers(&self) -> usize {
+        self.batches.iter().map(|hashed| hashed.keys.len()).sum()
+    }
+
+    /// Orders the transfers that are within their lifetime and not in the window.
+    pub fn build_body(mut self, network: &Network) -> BodyOutput {
+        let (timestamp_ms, clock) = (self.timestamp_ms, &self.clock);
+        self.window.expire(network, timestamp_ms);
+        let has_room = !self.window.is_full(network, timestamp_ms);
+        // A lane sends a transfer that was too early again with every block. One that was admitted
+        // under a wrong clock would take up the lane for as long as that clock was ahead.
+        let retry_until_ms = timestamp_ms.saturating_add(network.get_step_budget_ms());
+        let mut last_created_ms = 0;
+        let mut builder = BodyBuilder::default();
+        builder.keys.reserve(self.count_transfers());
+        builder.leaves.reserve(self.count_transfers());
+        let mut placements = Vec::new();
+        for hashed in &self.batches {
+            let transfers = hashed.batch.transfers.iter().enumerate();
+            let placed = transfers.map(|(index, transfer)| {
+                let created_ms = transfer.get_id().get_created_ms();
+                let get_age = |time_ms| clock.get_id_age(network, created_ms, time_ms);
+                match get_age(timestamp_ms) {
+                    IdAge::TooEarly if get_age(retry_until_ms) != IdAge::TooEarly => {
+                        Placement::TooEarly
+                    }
+                    IdAge::Current if has_room && self.window.insert(&hashed.keys[index]) => {
+                        last_created_ms = created_ms.max(last_created_ms);
+                        Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))
+                    }
+                    _ => Placement::Dropped,
+                }
+            });
+            placements.push((hashed.batch.id, placed.collect()));
+        }
+        BodyOutput {
+            body: BlockBody {
+                parts: builder.parts,
+                keys: builder.keys,
+                tree: MerkleTree::new(builder.leaves),
+            },
+            byte_count: builder.byte_count,
+            last_created_ms,
+            placements: placements.into(),
+            window: self.window,
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a cut may hold, and what it must.
+//!
+//! *It may hold* only available tips, and tips that order nothing new.
+//!
+//! *It must hold* every batch that the voter confirmed 3.2Δ before the proposal arrived, unless an
+//! ancestor of the proposal orders it. An honest cut always does. The voter's quorum of echoes
+//! includes f + 1 honest ones, so within Δ the batch is available at every honest validator, within
+//! 1.2Δ each has echoed it, and within 2.2Δ the leader has confirmed it. A proposal that arrives
+//! more than Δ after that was built after that.
+
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{BatchId, Proposal, View};
+
+use super::state::Consensus;
+use crate::io::Io;
+use crate::lanes::LaneTable;
+use crate::log::MAX_PENDING_BLOCKS;
+use crate::policy::Policy;
+
+/// Every lane's index after a chain of proposals.
+struct Coverage {
+    lane_indexes: Vec<u64>,
+    /// False if a proposal of the chain is missing, so that the indexes may be too low.
+    is_complete: bool,
+}
+
+impl Coverage {
+    fn apply_cut(&mut self, cut: &[BatchId]) {
+        for tip in cut {
+            let index = &mut self.lane_indexes[tip.lane.as_usize()];
+            *index = tip.index.max(*index);
+        }
+    }
+
+    fn contains(&self, id: &BatchId) -> bool {
+        id.index <= self.lane_indexes[id.lane.as_usize()]
+    }
+}
+
+impl Consensus {
+    /// Returns what is ordered or expired before a block of the current view with this parent.
+    fn compute_coverage(&self, io: &Io, lanes: &LaneTable, mut parent: (View, Digest)) -> Coverage {
+        let expired_index = io.network.get_expired_index(self.current.view);
+        let indexes = lanes.list_ordered_indexes().into_iter();
+        let mut coverage = Coverage {
+            lane_indexes: indexes.map(|index| index.max(expired_index)).collect(),
+            is_complete: false,
+        };
+        for _ in 0..=MAX_PENDING_BLOCKS {
+            coverage.is_complete = parent.0 <= lanes.get_ordered_view();
+            let Some(proposal) = self
+                .store
+                .get_proposal(parent.0, &parent.1)
+                .filter(|_| !coverage.is_complete)
+            else {
+                break;
+            };
+            coverage.apply_cut(&proposal.cut);
+            parent = (proposal.parent_view, proposal.parent);
+        }
+        coverage
+    }
+
+    pub(super) fn check_cut(
+        &self,
+        io: &Io,
+        policy: &Policy,
+        lanes: &LaneTable,
+        proposal: &Proposal,
+        arrived_at: Duration,
+    ) -> bool {
+        let mut coverage =
+            self.compute_coverage(io, lanes, (proposal.parent_view, proposal.parent));
+        if !proposal
+            .cut
+            .iter()
+            .all(|tip| coverage.contains(tip) || lanes.is_available(tip))
+        {
+            return false;
+        }
+        coverage.apply_cut(&proposal.cut);
+        let min_age = io.get_delay(policy.timing.inclusion_age) + policy.get_backoff(io);
+        let oldest_omitted = lanes.find_oldest_confirmed(io, |id| !coverage.contains(id));
+        !coverage.is_complete
+            || !self.restricts_proposers()
+            || oldest_omitted.is_none_or(|oldest| arrived_at < oldest.confirmed_at + min_age)
+    }
+
+    /// Returns the earliest time from which a batch was expected that the notarized chain lacks.
+    pub(super) fn find_unordered_expectation(
+        &self,
+        io: &Io,
+        lanes: &LaneTable,
+    ) -> Option<Duration> {
+        let coverage = self.compute_coverage(io, lanes, self.store.find_parent().ok()?);
+        let oldest =
+            lanes.find_oldest_confirmed(io, |id| coverage.is_complete && !coverage.contains(id))?;
+        Some(oldest.expected_at)
+    }
+}

@@ -1,0 +1,61 @@
+//! Ordinary views: one leader proposes, and a timeout ends its turn.
+
+use morrow_types::Subject;
+
+use super::state::Consensus;
+use crate::io::{AbandonCause, Io, Timer, ViewStage};
+use crate::lanes::LaneTable;
+use crate::policy::delays::ROUND_TRIP;
+use crate::policy::{Policy, scale_timeout};
+
+impl Consensus {
+    pub(super) fn advance_ordinary(&mut self, io: &mut Io, policy: &Policy, lanes: &LaneTable) {
+        let (view, leader) = (self.current.view, self.get_leader());
+        if let Some(cause) = self.get_skip_cause(io, leader) {
+            return self.nullify(io, cause);
+        }
+        if leader == io.index
+            && !self.current.offers.contains_key(&0)
+            && self.should_propose(io, lanes)
+        {
+            self.propose(io, lanes, 0);
+            self.current.opened_at.get_or_insert(io.now);
+        }
+        if let Some(&(proposal, arrived_at)) = self.current.offers.get(&0)
+            && self.voter.can_cast(&Subject::Notarize { view, proposal })
+            && self.voter.can_cast(&Subject::Nullify { view })
+            && self.check_proposal(io, policy, lanes, &proposal, arrived_at)
+        {
+            self.notarize(io, proposal);
+        }
+        if self.current.started_at.is_none() && self.readiness.get_count() >= io.network.quorum {
+            self.current.started_at = Some(io.now);
+            self.emit_stage(io, ViewStage::TimeoutStarted);
+        }
+        let Some(started_at) = self.current.started_at else {
+            return;
+        };
+        let timeout_at =
+            started_at + io.get_delay(scale_timeout(policy.timing.view_timeout, self.get_age(), 0));
+        // An honest leader's block is notarized by the timeout, and finalized one delay later.
+        self.watch_turn(
+            io,
+            policy,
+            leader,
+            timeout_at + io.get_delay(ROUND_TRIP) / 2,
+        );
+        if io.poll_timer(Timer::ViewTimeout, timeout_at + policy.get_backoff(io)) {
+            self.nullify(io, AbandonCause::Timeout(Timer::ViewTimeout));
+        }
+    }
+
+    /// The leader proposes as soon as it can include the last batches before the tick, and at the
+    /// latest when it is ready itself.
+    fn should_propose(&self, io: &Io, lanes: &LaneTable) -> bool {
+        self.readiness.has_sent(self.current.view)
+            || self
+                .schedule
+                .get_due_tick()
+                .is_some_and(|tick| !lanes.is_awaiting_batches(io, tick))
+    }
+}

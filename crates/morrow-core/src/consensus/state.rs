@@ -1,0 +1,335 @@
+//! One epoch's consensus state, and the steps from view to view.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{Certificate, LogRecord, Message, Subject, ValidatorIndex, View};
+
+use super::ready::Readiness;
+use super::schedule::ProposalSchedule;
+use super::skip_list::{SkipList, Turn};
+use super::store::ViewStore;
+use super::view::{CurrentView, Offer};
+use super::voter::Voter;
+use crate::fetch::Fetcher;
+use crate::io::{AbandonCause, Event, Io, Timer, ViewStage};
+use crate::lanes::LaneTable;
+use crate::policy::delays::ROUND_TRIP;
+use crate::policy::{GUARD_AGE, Mode, Policy, get_rank_count};
+
+pub(crate) struct Consensus {
+    pub(super) current: CurrentView,
+    pub store: ViewStore,
+    pub voter: Voter,
+    pub(super) schedule: ProposalSchedule,
+    pub(super) readiness: Readiness,
+    pub(super) skip_list: SkipList,
+    /// Each peer's latest offer for a view that this validator has not reached.
+    pub(super) early_offers: BTreeMap<ValidatorIndex, Offer>,
+    pub(super) proposal_fetcher: Fetcher<(View, Digest)>,
+    pub(super) certificate_fetcher: Fetcher<(View, View)>,
+}
+
+impl Consensus {
+    pub fn new(io: &mut Io, policy: &Policy, log: &[LogRecord]) -> Self {
+        let store = ViewStore::restore(io, log);
+        let mut consensus = Self {
+            current: CurrentView::new(io, &store),
+            store,
+            voter: Voter::restore(io, log),
+            schedule: ProposalSchedule::new(io.now),
+            readiness: Readiness::new(io.network.validator_count),
+            skip_list: SkipList::new(io.network.validator_count),
+            early_offers: BTreeMap::new(),
+            proposal_fetcher: Fetcher::new(),
+            certificate_fetcher: Fetcher::new(),
+        };
+        consensus.announce_view(io, policy);
+        consensus
+    }
+
+    pub fn get_view(&self) -> View {
+        self.current.view
+    }
+
+    pub fn get_leader(&self) -> ValidatorIndex {
+        self.current.committee[0]
+    }
+
+    pub fn get_entered_at(&self) -> Duration {
+        self.current.entered_at
+    }
+
+    pub fn is_guarded(&self) -> bool {
+        self.current.guard.is_some()
+    }
+
+    pub fn is_listed(&self, proposer: ValidatorIndex) -> bool {
+        self.skip_list.is_listed(proposer, self.current.view)
+    }
+
+    /// Returns whether a proposal is expected now and has not arrived.
+    pub fn is_block_due(&self) -> bool {
+        self.is_guarded()
+            || (!self.current.offers.contains_key(&0)
+                && (self.schedule.get_due_tick().is_some()
+                    || self.readiness.has_sent(self.current.view)))
+    }
+
+    pub(super) fn get_age(&self) -> u64 {
+        self.current.view.0 - self.store.get_finalized_view().0
+    }
+
+    /// Returns whether the skip list and the inclusion rule apply. Both rest on local judgement, so
+    /// the last view of the five-view bound must not depend on them.
+    pub(super) fn restricts_proposers(&self) -> bool {
+        self.get_age() <= GUARD_AGE
+    }
+
+    /// Returns why the turn of `proposer` ends at once, if it does.
+    pub(super) fn get_skip_cause(&self, io: &Io, proposer: ValidatorIndex) -> Option<AbandonCause> {
+        if self.restricts_proposers() && self.is_listed(proposer) {
+            Some(AbandonCause::Listed)
+        } else {
+            io.is_inactive(proposer).then_some(AbandonCause::Inactive)
+        }
+    }
+
+    /// Lists `proposer` unless the current view or a later one is finalized by `deadline`.
+    pub(super) fn watch_turn(
+        &mut self,
+        io: &Io,
+        policy: &Policy,
+        proposer: ValidatorIndex,
+        deadline: Duration,
+    ) {
+        // A validator that has not started yet has stalled nothing on purpose.
+        let has_started = io.peers.get_silence(proposer, io.now).is_some();
+        if has_started && self.restricts_proposers() && self.get_skip_cause(io, proposer).is_none()
+        {
+            self.skip_list.watch_turn(Turn {
+                view: self.current.view,
+                proposer,
+                deadline: deadline + policy.get_backoff(io),
+            });
+        }
+    }
+
+    /// Returns whether the count of ready validators has reached a threshold.
+    pub fn receive_ready(&mut self, io: &Io, from: ValidatorIndex, view: View) -> bool {
+        self.readiness.record(from, view)
+            && [io.network.get_honest_threshold(), io.network.quorum]
+                .contains(&self.readiness.get_count())
+    }
+
+    /// Call when f + 1 validators have voted nullify in the current view.
+    pub fn abandon_view(&mut self) {
+        self.current.is_abandoned = true;
+    }
+
+    /// Applies a verified consensus certificate that was not held before.
+    pub fn apply_certificate(
+        &mut self,
+        io: &mut Io,
+        policy: &Policy,
+        certificate: Arc<Certificate>,
+    ) {
+        let Some(view) = certificate.subject.get_view() else {
+            return;
+        };
+        self.store.insert_certificate(Arc::clone(&certificate));
+        io.write_log(LogRecord::Certificate(Arc::clone(&certificate)));
+        io.broadcast_after_sync(Message::Certificate(Arc::clone(&certificate)));
+        self.certificate_fetcher.retain(|(_, last)| *last != view);
+        if let Subject::Notarize { proposal, .. } | Subject::Finalize { proposal, .. } =
+            certificate.subject
+        {
+            self.fetch_proposal(io, view, proposal);
+        }
+        // A later view's certificate can overtake this one, and a quorum may need this vote.
+        if let Subject::Notarize { proposal, .. } = certificate.subject
+            && view.plus(1) < self.current.view
+        {
+            self.voter.cast(io, Subject::Finalize { view, proposal });
+        }
+        if !certificate.subject.ends_view() || view < self.current.view {
+            return;
+        }
+        self.leave_view(io, policy, view);
+        self.current = CurrentView::new(io, &self.store);
+        self.announce_view(io, policy);
+        let view = self.current.view;
+        let reached: Vec<_> = self
+            .early_offers
+            .extract_if(.., |_, offer| offer.view <= view)
+            .collect();
+        for (from, offer) in reached {
+            self.receive_offer(io, from, offer);
+        }
+    }
+
+    /// Judges the current view, which a certificate for `ended_view` ends or passes over.
+    fn leave_view(&mut self, io: &Io, policy: &Policy, ended_view: View) {
+        let (is_current, leader) = (ended_view == self.current.view, self.get_leader());
+        let round_trip = io.get_delay(ROUND_TRIP);
+        if self.store.get_notarized(ended_view).is_some() {
+            let opened_at = self
+                .current
+                .opened_at
+                .filter(|_| is_current)
+                .unwrap_or(io.now);
+            let deadline = io.now + round_trip;
+            self.schedule
+                .serve_ticks(io, ended_view, opened_at, deadline + policy.get_backoff(io));
+            if is_current && !self.is_guarded() {
+                self.skip_list.end_listing(leader, ended_view);
+                self.watch_turn(io, policy, leader, deadline);
+            }
+        } else if !self.is_guarded()
+            && self
+                .current
+                .started_at
+                .is_none_or(|time| io.now < time + round_trip / 2)
+        {
+            // Other validators skip this leader. Copying their entries would keep them alive for ever.
+            self.skip_list.cancel_turns(self.current.view);
+        }
+    }
+
+    fn announce_view(&mut self, io: &mut Io, policy: &Policy) {
+        self.readiness.enter_view(self.current.view);
+        self.update_guard(io, policy);
+        let (view, leader, is_guarded) = (self.current.view, self.get_leader(), self.is_guarded());
+        io.emit(Event::EnteredView {
+            view,
+            leader,
+            is_guarded,
+        });
+    }
+
+    fn update_guard(&mut self, io: &Io, policy: &Policy) {
+        if self.get_age() >= GUARD_AGE && get_rank_count(&io.network) > 0 {
+            self.current.guard.get_or_insert_default();
+        } else if self.current.guard.take().is_some() {
+            self.skip_list.cancel_turns(self.current.view);
+            if !policy.timing.restarts_timer_after_guard {
+                self.current.started_at = Some(self.current.entered_at);
+            }
+        }
+    }
+
+    /// Takes every step that the state and the time allow. It is idempotent.
+    pub fn advance(&mut self, io: &mut Io, policy: &Policy, lanes: &LaneTable) {
+        let (previous, finalized_view) =
+            (self.current.view.minus(1), self.store.get_finalized_view());
+        if let Some(proposal) = self.store.get_notarized(previous)
+            && previous > finalized_view
+        {
+            self.voter.cast(
+                io,
+                Subject::Finalize {
+                    view: previous,
+                    proposal,
+                },
+            );
+        }
+        self.update_guard(io, policy);
+        self.update_schedule(io, policy, lanes);
+        self.update_readiness(io, policy);
+        if self.is_guarded() {
+            self.advance_guarded(io, policy, lanes);
+        } else {
+            self.advance_ordinary(io, policy, lanes);
+        }
+        if self.current.is_abandoned {
+            self.nullify(io, AbandonCause::Peers);
+        }
+        self.skip_list.update(io, &policy.timing, finalized_view);
+    }
+
+    /// A block is due at every tick of the current mode. It is also due at the next short tick if the
+    /// latest block left out a batch that belonged in it, so a censor gains no whole interval.
+    fn update_schedule(&mut self, io: &mut Io, policy: &Policy, lanes: &LaneTable) {
+        self.schedule
+            .check_finalization(io, self.store.get_finalized_view());
+        let short_ticks = policy.get_ticks(io, Mode::ShortInterval);
+        let Some(tick) = self.schedule.poll_tick(io, &short_ticks) else {
+            return;
+        };
+        // The phase may have changed a little since `tick` was computed.
+        let (ticks, tolerance) = (
+            policy.get_ticks(io, policy.get_mode(io)),
+            short_ticks.get_period() / 2,
+        );
+        let is_overdue = |expected_at| ticks.get_next_tick(expected_at) < tick;
+        if ticks.get_next_tick(tick.saturating_sub(tolerance)) <= io.now.max(tick + tolerance)
+            || (self.schedule.get_due_tick().is_none()
+                && self
+                    .find_unordered_expectation(io, lanes)
+                    .is_some_and(is_overdue))
+        {
+            self.schedule.add_due_tick(tick);
+        }
+    }
+
+    fn update_readiness(&mut self, io: &mut Io, policy: &Policy) {
+        // A punctual proposal arrives first, and the vote for it saves n^2 messages.
+        let wait = io.get_delay(policy.timing.batch_wait) + policy.get_backoff(io);
+        let is_due = self
+            .schedule
+            .get_due_tick()
+            .is_some_and(|tick| io.poll_timer(Timer::Ready, tick + wait));
+        // The echo makes a quorum of `Ready` at one honest validator reach all of them.
+        if (is_due || self.readiness.get_count() >= io.network.get_honest_threshold())
+            && self.readiness.announce(io, self.current.view)
+        {
+            self.emit_stage(io, ViewStage::Ready);
+        }
+        if self.readiness.has_sent(self.current.view)
+            || self.is_guarded()
+            || self.current.offers.contains_key(&0)
+        {
+            self.current.opened_at.get_or_insert(io.now);
+        }
+    }
+
+    /// Votes notarize, which also announces `Ready`. A nullify vote has released this validator's
+    /// share of the view's seed, so after one it votes for no cut, which could then suit that seed.
+    pub(super) fn notarize(&mut self, io: &mut Io, proposal: Digest) {
+        let view = self.current.view;
+        if self.voter.can_cast(&Subject::Nullify { view })
+            && self.voter.cast(io, Subject::Notarize { view, proposal })
+        {
+            self.readiness.record_own(io.index, view);
+            self.emit_stage(io, ViewStage::Voted);
+        }
+    }
+
+    pub(super) fn nullify(&mut self, io: &mut Io, cause: AbandonCause) {
+        let view = self.current.view;
+        if !self.voter.cast(io, Subject::Nullify { view }) {
+            return;
+        }
+        self.emit_stage(
+            io,
+            ViewStage::Abandoned {
+                rank: 0,
+                proposer: self.get_leader(),
+                cause,
+            },
+        );
+        // Announcing the next view now saves it one message delay.
+        if self.readiness.has_sent(view) && self.schedule.get_due_tick().is_some() {
+            self.readiness.announce(io, view.plus(1));
+        }
+    }
+
+    pub(super) fn emit_stage(&self, io: &mut Io, stage: ViewStage) {
+        io.emit(Event::View {
+            view: self.current.view,
+            stage,
+        });
+    }
+}

@@ -1,0 +1,86 @@
+//! The state of the current view, and the proposals that it is offered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{Proposal, ValidatorIndex, View};
+
+use super::store::ViewStore;
+use crate::election::elect_committee;
+use crate::io::Io;
+use crate::policy::get_rank_count;
+
+/// A claim by the validator at `rank` that `digest` should be the block of `view`.
+pub(crate) struct Offer {
+    pub(super) rank: u8,
+    pub(super) view: View,
+    pub(super) content: OfferContent,
+}
+
+pub(super) enum OfferContent {
+    Proposal(Arc<Proposal>),
+    /// The block of an earlier rank's candidate, whose endorsements stand in for its contents.
+    Candidate(Digest),
+}
+
+impl Offer {
+    pub fn from_proposal(rank: u8, proposal: Arc<Proposal>) -> Self {
+        Self {
+            rank,
+            view: proposal.view,
+            content: OfferContent::Proposal(proposal),
+        }
+    }
+
+    pub fn from_candidate(view: View, rank: u8, digest: Digest) -> Self {
+        Self {
+            rank,
+            view,
+            content: OfferContent::Candidate(digest),
+        }
+    }
+}
+
+/// The progress through the ranks of a guarded view.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Guard {
+    pub is_started: bool,
+    pub rank: u8,
+    pub entered_at: Duration,
+}
+
+/// What is reset on entering a view.
+pub(super) struct CurrentView {
+    pub view: View,
+    pub entered_at: Duration,
+    /// The validator at each rank. Rank 0 is the leader.
+    pub committee: Vec<ValidatorIndex>,
+    /// The first proposal of each rank, and when it arrived.
+    pub offers: BTreeMap<u8, (Digest, Duration)>,
+    /// When this validator was first ready for a proposal, or had one.
+    pub opened_at: Option<Duration>,
+    /// When a quorum was ready. The view timeout runs from here.
+    pub started_at: Option<Duration>,
+    pub guard: Option<Guard>,
+    /// Whether f + 1 validators voted nullify, so that at least one honest validator did.
+    pub is_abandoned: bool,
+}
+
+impl CurrentView {
+    pub fn new(io: &Io, store: &ViewStore) -> Self {
+        let (view, seed) = store.get_next_view();
+        let size = usize::from(get_rank_count(&io.network).max(1));
+        Self {
+            view,
+            entered_at: io.now,
+            committee: elect_committee(&seed, io.network.validator_count, size),
+            offers: BTreeMap::new(),
+            opened_at: None,
+            started_at: None,
+            guard: None,
+            is_abandoned: false,
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! What passes between a validator and its driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{
+    BatchId, Certificate, DataRecord, DurableBlock, Height, LogHeader, LogRecord, Message, Offense,
+    Subject, Transfer, ValidatorIndex, View,
+};
+
+use super::job::{Job, JobOutput};
+use super::timer::Timer;
+
+/// The driver's two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin. It never decreases, and all timers use it.
+    pub monotonic: Duration,
+    /// The wall clock, which may jump. Only timestamps use it.
+    pub unix_ms: u64,
+}
+
+/// The driver's name for one submission. Each gets exactly one answer, unless the process stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// The bits from here up are the index of the client. Clients take turns in the own lane.
+    pub const CLIENT_SHIFT: u32 = 56;
+    /// The number of clients that tickets can tell apart.
+    pub const MAX_CLIENT_COUNT: usize = 1 << (u64::BITS - Self::CLIENT_SHIFT);
+
+    pub(crate) fn get_client(self) -> u8 {
+        (self.0 >> Self::CLIENT_SHIFT) as u8
+    }
+}
+
+/// Something that happened outside the validator.
+#[allow(missing_docs)]
+pub enum Input {
+    /// A message from an authenticated peer, never from the validator itself.
+    Message {
+        from: ValidatorIndex,
+        message: Message,
+    },
+    /// A peer sent bytes that do not decode or that exceed a limit.
+    Malformed { from: ValidatorIndex },
+    /// Transfers from clients. Their signatures are not yet verified.
+    Submit(Vec<(Ticket, Transfer)>),
+    /// The result of a [`Job`]. Jobs may finish in any order.
+    JobDone(JobOutput),
+    /// The first `count` [`Output::WriteLog`] records of this run are synced.
+    LogSynced { count: u64 },
+    /// The first `count` [`Output::WriteData`] records of this run are synced and readable.
+    DataSynced { count: u64 },
+    /// Storage found that a stored block is damaged.
+    BlockDamaged(Height),
+    /// The deadline was reached. A tick at any other time is harmless.
+    Tick,
+}
+
+/// Why a submission was not admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The signature is invalid. Final.
+    InvalidSignature,
+    /// The lane's queue is full. Retryable.
+    Overloaded,
+    /// The validator is catching up. Retryable.
+    Behind,
+    /// The id's creation time is too far ahead of the validator's clock. Retryable.
+    TooEarly,
+}
+
+/// Something that the driver must do.
+#[allow(missing_docs)]
+pub enum Output {
+    /// Send to one peer, in order on the message's channel.
+    Send {
+        to: ValidatorIndex,
+        message: Message,
+    },
+    /// Send to every peer.
+    Broadcast(Message),
+    /// Append to the vote log, sync, then answer with [`Input::LogSynced`].
+    WriteLog(LogRecord),
+    /// Append to the data log, sync, then answer with [`Input::DataSynced`].
+    WriteData(DataRecord),
+    /// Run on a worker, then answer with [`Input::JobDone`].
+    Job(Job),
+    /// Send `to` the stored chunk, or `BlockUnavailable`. The driver may drop this under load.
+    ServeBlock {
+        to: ValidatorIndex,
+        height: Height,
+        position: u32,
+    },
+    /// The next block of the log is durable. Heights ascend, with a gap after a long absence.
+    /// `receipts` holds the tickets that it answers, each with its position in the block.
+    Durable {
+        block: Arc<DurableBlock>,
+        receipts: Vec<(Ticket, u32)>,
+    },
+    /// The transfer is a duplicate or is past its lifetime. Answer from storage: a receipt, a
+    /// conflict or expired, and busy if storage cannot yet tell.
+    Lookup { ticket: Ticket, transfer: Transfer },
+    /// Answer the ticket with a refusal.
+    Refuse { ticket: Ticket, refusal: Refusal },
+    /// For logs, metrics and checkers. The validator does not depend on it.
+    Event(Event),
+}
+
+/// A step that observers may want to know about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Event {
+    /// The validator entered a view.
+    EnteredView {
+        view: View,
+        leader: ValidatorIndex,
+        is_guarded: bool,
+    },
+    /// A step of the current view.
+    View { view: View, stage: ViewStage },
+    /// A step of a batch.
+    Batch { id: BatchId, stage: BatchStage },
+    /// The turn of `proposer` in `view` was not finalized in time. It is skipped until view `end`.
+    ProposerListed {
+        proposer: ValidatorIndex,
+        view: View,
+        end: View,
+    },
+    /// The validator formed or verified a certificate of any kind, once per run.
+    Certified(Arc<Certificate>),
+    /// A finalized proposal was sequenced. A restart repeats this for blocks not yet durable.
+    Sequenced { header: LogHeader, digest: Digest },
+    /// The first offense of this kind by this validator in this run.
+    Offense {
+        validator: ValidatorIndex,
+        offense: Offense,
+    },
+    /// The vote log is missing, damaged or older than a vote that a peer holds.
+    StateLost,
+    /// The restart protocol is complete. The validator votes in views above `floor`.
+    VotingResumed { floor: View },
+    /// A valid vote of this validator that this process did not cast: another process has its key.
+    TwinDetected { view: View },
+    /// A quorum of verified shares combined to an invalid certificate, which was discarded. This
+    /// machine's hardware or arithmetic is faulty. The validator relies on its peers' certificates.
+    ArithmeticFault { subject: Subject },
+    /// A quorum certified another header than the one sequenced here. More than f validators are
+    /// faulty, or this one is. The driver must stop the process.
+    Diverged { height: Height },
+}
+
+/// A step of the current view, for explaining where its time went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum ViewStage {
+    /// The validator expects the proposal, and has told its peers.
+    Ready,
+    /// A quorum is ready, so the view timeout runs.
+    TimeoutStarted,
+    /// The proposal of the validator at `rank` has arrived.
+    Proposed { rank: u8, proposer: ValidatorIndex },
+    /// The validator voted notarize.
+    Voted,
+    /// The validator voted to end the turn of the validator at `rank`.
+    Abandoned {
+        rank: u8,
+        proposer: ValidatorIndex,
+        cause: AbandonCause,
+    },
+}
+
+/// Why a validator voted nullify, or closed a rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AbandonCause {
+    /// This timer expired.
+    Timeout(Timer),
+    /// The proposer has missed two heartbeats.
+    Inactive,
+    /// The proposer is on the skip list.
+    Listed,
+    /// f + 1 validators have voted nullify.
+    Peers,
+}
+
+/// A step of a batch. All but `Fetched` are about the own lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum BatchStage {
+    /// Its signatures are checked. `queue_time` has passed since the submission queue was empty.
+    Created {
+        queue_time: Duration,
+        transfer_count: usize,
+    },
+    /// It was sent again.
+    Retransmitted,
+    /// A quorum holds it.
+    Available,
+    /// A leader with the same statements would propose it.
+    Proposable,
+    /// Its transfers are queued again, because it expired or its block was downloaded whole.
+    Requeued,
+    /// Its owner did not deliver it, and `holder` did.
+    Fetched { holder: ValidatorIndex },
+}

@@ -1,0 +1,22 @@
+//! The bottom layer: inputs and outputs, jobs, timers and budgets. It knows no component.
+
+mod context;
+mod fair_queue;
+mod interface;
+mod job;
+mod job_cache;
+mod outbox;
+mod peers;
+mod timer;
+mod token_bucket;
+
+pub(crate) use self::context::Io;
+pub use self::fair_queue::FairQueue;
+pub use self::interface::{
+    AbandonCause, BatchStage, Event, Input, Now, Output, Refusal, Ticket, ViewStage,
+};
+pub(crate) use self::job::Worker;
+pub use self::job::{Job, JobOutput, Priority, Work};
+pub use self::job_cache::{JobCache, NoCache};
+pub use self::timer::{DeltaPercent, Timer};
+pub use self::token_bucket::TokenBucket;

@@ -1,0 +1,48 @@
+//! Named timers, and durations that scale with Δ.
+
+use serde::{Deserialize, Serialize};
+
+/// A duration in percent of Δ, the delay bound in genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct DeltaPercent(pub u32);
+
+/// What a validator can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Timer {
+    /// The periodic repair of lost messages.
+    Maintenance,
+    /// The end of the longest allowed silence.
+    Heartbeat,
+    /// The next query of the restart protocol.
+    RestartQuery,
+    /// The next query of the peers' health.
+    HealthQuery,
+    /// The release of a finalization that waits for another broadcast.
+    HeldFinalization,
+    /// The next time at which a block can become due.
+    BlockTick,
+    /// The end of the leader's wait for batches.
+    Ready,
+    /// The nullify vote.
+    ViewTimeout,
+    /// The start or the end of a rank in a guarded view.
+    RankTimeout,
+    /// The time by which a proposer's turn must be finalized.
+    ProposerDeadline,
+    /// The next flush of the own lane.
+    Flush,
+    /// The start of a verification job that is not full.
+    Verification,
+    /// The next report.
+    Report,
+    /// The congestion controller's next transmission.
+    Transmission,
+    /// The congestion controller's next probe.
+    Probe,
+    /// The next attempt to fetch a proposal, a certificate or a batch.
+    Fetch,
+    /// The next attempt to download a block.
+    Download,
+}

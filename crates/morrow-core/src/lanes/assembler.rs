@@ -1,0 +1,143 @@
+//! Collects the fragments of erasure-coded batches, and decodes them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{Batch, BatchId, Fragment, ValidatorSet};
+
+use super::dispersal::{FRAGMENT_OVERHEAD_BYTES, get_shard_threshold};
+use super::erasure::decode_shards;
+use super::outcome::{AssemblyKey, LaneOutcome};
+use crate::io::{Io, Priority, Worker};
+use crate::policy::delays::RESEND_PERIOD;
+
+/// The limit on fragments that wait for their batch's admission, which each sender gets an equal
+/// part of. An honest sender's part holds what it can forward to all in one second.
+const UNADMITTED_POOL_BYTES: usize = 256 << 20;
+
+enum Charge {
+    /// Only forwarded shards have arrived, which anyone can invent. Their senders pay until then.
+    Senders { expires_at: Duration },
+    /// The owner has sent this validator's shard, so the batch has a slot in its lane.
+    Lane,
+}
+
+struct Assembly {
+    charge: Charge,
+    indexes: ValidatorSet,
+    /// Emptied when decoding starts.
+    fragments: Vec<Arc<Fragment>>,
+    is_decoded: bool,
+}
+
+pub(super) struct Assembler {
+    assemblies: BTreeMap<AssemblyKey, Assembly>,
+    /// By sender.
+    unadmitted_bytes: Vec<usize>,
+}
+
+fn get_charge(fragment: &Fragment) -> usize {
+    fragment.data.len() + FRAGMENT_OVERHEAD_BYTES
+}
+
+impl Assembly {
+    fn refund_senders(&self, unadmitted_bytes: &mut [usize]) {
+        if matches!(self.charge, Charge::Senders { .. }) {
+            for fragment in &self.fragments {
+                unadmitted_bytes[fragment.index.as_usize()] -= get_charge(fragment);
+            }
+        }
+    }
+}
+
+impl Assembler {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            assemblies: BTreeMap::new(),
+            unadmitted_bytes: vec![0; validator_count],
+        }
+    }
+
+    /// Returns whether a forwarded fragment is worth checking.
+    pub fn needs_fragment(&self, fragment: &Fragment) -> bool {
+        let sender_limit = UNADMITTED_POOL_BYTES / self.unadmitted_bytes.len();
+        let has_room = self.unadmitted_bytes[fragment.index.as_usize()] < sender_limit;
+        self.assemblies
+            .get(&AssemblyKey::new(fragment))
+            .map_or(has_room, |assembly| {
+                !assembly.is_decoded
+                    && !assembly.indexes.contains(fragment.index)
+                    && (has_room || matches!(assembly.charge, Charge::Lane))
+            })
+    }
+
+    /// Adds a checked fragment, and starts decoding at the threshold. That many shards include an
+    /// honest validator's, so they come from the owner even if this validator's own is missing.
+    pub fn insert(&mut self, io: &mut Io, fragment: Arc<Fragment>) {
+        let key = AssemblyKey::new(&fragment);
+        if fragment.index == io.index {
+            // The slot pays for one assembly, however many roots the owner names.
+            let is_replaced = |other: &AssemblyKey, assembly: &mut Assembly| {
+                *other != key && matches!(assembly.charge, Charge::Lane)
+            };
+            (self
+                .assemblies
+                .extract_if(key.get_batch_range(), is_replaced))
+            .for_each(drop);
+        }
+        let assembly = self.assemblies.entry(key).or_insert_with(|| Assembly {
+            charge: Charge::Senders {
+                expires_at: io.now + io.get_delay(RESEND_PERIOD),
+            },
+            indexes: ValidatorSet::default(),
+            fragments: Vec::new(),
+            is_decoded: false,
+        });
+        if fragment.index == io.index {
+            assembly.refund_senders(&mut self.unadmitted_bytes);
+            assembly.charge = Charge::Lane;
+        }
+        if assembly.is_decoded || !assembly.indexes.insert(fragment.index) {
+            return;
+        }
+        if matches!(assembly.charge, Charge::Senders { .. }) {
+            self.unadmitted_bytes[fragment.index.as_usize()] += get_charge(&fragment);
+        }
+        assembly.fragments.push(fragment);
+        if assembly.fragments.len() >= get_shard_threshold(&io.network) {
+            assembly.refund_senders(&mut self.unadmitted_bytes);
+            assembly.is_decoded = true;
+            let fragments = std::mem::take(&mut assembly.fragments);
+            io.start_job(Priority::Block, move |worker| {
+                LaneOutcome::Decoded(key, decode_fragments(worker, &fragments))
+            });
+        }
+    }
+
+    /// Drops the assemblies that have expired, and those whose batch `is_unordered` rejects.
+    pub fn expire(&mut self, now: Duration, is_unordered: impl Fn(&BatchId) -> bool) {
+        let is_obsolete = |key: &AssemblyKey, assembly: &mut Assembly| match assembly.charge {
+            Charge::Senders { expires_at } => now >= expires_at,
+            Charge::Lane => !is_unordered(&key.batch),
+        };
+        for (_, assembly) in self.assemblies.extract_if(.., is_obsolete) {
+            assembly.refund_senders(&mut self.unadmitted_bytes);
+        }
+    }
+}
+
+fn decode_fragments(worker: &mut Worker, fragments: &[Arc<Fragment>]) -> Option<Batch> {
+    let shard_count = worker.network.validator_count;
+    worker.work.hashed_bytes += fragments
+        .iter()
+        .map(|fragment| fragment.data.len())
+        .sum::<usize>();
+    worker.cache.decode_batch(fragments, &|| {
+        let shards = fragments
+            .iter()
+            .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
+        let bytes = decode_shards(fragments.len(), shard_count, &shards.collect())?;
+        borsh::BorshDeserialize::deserialize(&mut bytes.as_slice()).ok()
+    })
+}

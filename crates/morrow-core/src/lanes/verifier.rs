@@ -1,0 +1,165 @@
+//! Verifies received batches. Signatures are pooled across lanes, which share the CPU time equally.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{Batch, BatchId, ValidatorIndex};
+
+use super::admission::verify_transfers;
+use super::outcome::{BatchOutcome, LaneOutcome};
+use super::schedule::LaneSchedule;
+use super::table::LaneTable;
+use crate::io::{FairQueue, Io, Priority, Timer, Worker};
+use crate::policy::delays::MAX_POOLING_DELAY;
+
+/// A job takes batches until it has this many transfer bytes. Larger pools gain little.
+const JOB_BYTES: usize = 256 << 10;
+/// The limit on running jobs. Beyond the first, a job starts only when it would be full.
+const MAX_JOB_COUNT: usize = 8;
+
+struct Entry {
+    batch: Arc<Batch>,
+    /// The peer that answered a request, or `None` for the owner's own copy.
+    holder: Option<ValidatorIndex>,
+    needs_signature_check: bool,
+}
+
+pub(super) struct BatchVerifier {
+    queue: FairQueue<Entry>,
+    /// Queued or running. A forged copy from one source must not hide another source's.
+    pending: BTreeSet<(BatchId, Option<ValidatorIndex>)>,
+    queued_bytes: usize,
+    /// When the queued batches stop waiting for a fuller pool.
+    start_at: Duration,
+    job_count: usize,
+    /// The running jobs that were not full.
+    partial_job_count: usize,
+}
+
+impl BatchVerifier {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            queue: FairQueue::new(validator_count),
+            pending: BTreeSet::new(),
+            queued_bytes: 0,
+            start_at: Duration::ZERO,
+            job_count: 0,
+            partial_job_count: 0,
+        }
+    }
+
+    pub fn is_pending(&self, id: &BatchId) -> bool {
+        (self.pending.range((*id, None)..).next()).is_some_and(|(other, _)| other == id)
+    }
+
+    /// Ends the wait for a fuller pool, because a block may need a queued batch.
+    pub fn expedite(&mut self) {
+        self.start_at = Duration::ZERO;
+    }
+
+    /// A batch from a `holder` was requested, so an honest validator has checked its signatures.
+    pub fn push(&mut self, io: &Io, batch: Arc<Batch>, holder: Option<ValidatorIndex>) {
+        if !self.pending.insert((batch.id, holder)) {
+            return;
+        }
+        if self.queue.is_empty() {
+            self.start_at = io.now + io.get_delay(MAX_POOLING_DELAY);
+        }
+        let (lane, byte_count) = (batch.id.lane, batch.get_byte_count());
+        self.queued_bytes += byte_count;
+        let entry = Entry {
+            batch,
+            holder,
+            needs_signature_check: holder.is_none(),
+        };
+        self.queue.push(lane.as_usize(), byte_count as u64, entry);
+    }
+
+    /// Drops the queued batches that `table` no longer needs.
+    pub fn drop_obsolete(&mut self, table: &LaneTable) {
+        self.queue.retain(|entry| {
+            let is_needed = table.needs_batch(&entry.batch.id);
+            if !is_needed {
+                self.queued_bytes -= entry.batch.get_byte_count();
+                self.pending.remove(&(entry.batch.id, entry.holder));
+            }
+            is_needed
+        });
+    }
+
+    /// A signature costs a third less in a full pool, so batches wait for others while that
+    /// cannot make them miss the next block.
+    fn is_job_due(&self, io: &mut Io, schedule: &LaneSchedule) -> bool {
+        self.job_count < MAX_JOB_COUNT
+            && (self.queued_bytes >= JOB_BYTES
+                || (self.partial_job_count == 0
+                    && io.poll_timer(
+                        Timer::Verification,
+                        self.start_at.min(schedule.get_prompt_time(io)),
+                    )))
+    }
+
+    pub fn start_jobs(&mut self, io: &mut Io, table: &LaneTable, schedule: &LaneSchedule) {
+        while !self.queue.is_empty() && self.is_job_due(io, schedule) {
+            let (mut entries, mut byte_count) = (Vec::new(), 0);
+            while byte_count < JOB_BYTES
+                && let Some((_, mut entry)) = self.queue.pop()
+            {
+                // The first honest validator among f + 1 reporters has checked the signatures.
+                let id = entry.batch.id;
+                let reporters = table.get_lane(id.lane).availability.get_reporters(&id);
+                entry.needs_signature_check &= reporters.len() < io.network.get_honest_threshold();
+                byte_count += entry.batch.get_byte_count();
+                entries.push(entry);
+            }
+            self.queued_bytes -= byte_count;
+            self.job_count += 1;
+            self.partial_job_count += usize::from(byte_count < JOB_BYTES);
+            let entropy = io.draw_bytes();
+            io.start_job(Priority::Bulk, move |worker| {
+                LaneOutcome::Batches(verify_batches(worker, &entries, entropy))
+            });
+        }
+    }
+
+    pub fn complete_job(&mut self, outcomes: &[BatchOutcome]) {
+        let byte_count: usize = outcomes.iter().map(|outcome| outcome.byte_count).sum();
+        self.job_count -= 1;
+        self.partial_job_count -= usize::from(byte_count < JOB_BYTES);
+        for outcome in outcomes {
+            self.pending.remove(&(outcome.id, outcome.holder));
+        }
+    }
+}
+
+/// A failed pool is checked again batch by batch, which at most doubles the cost. The owner's
+/// penalty then keeps it out of later pools.
+fn verify_batches(worker: &mut Worker, entries: &[Entry], entropy: [u8; 32]) -> Vec<BatchOutcome> {
+    let unchecked = entries.iter().filter(|entry| entry.needs_signature_check);
+    let (known, unknown): (Vec<_>, Vec<_>) =
+        unchecked.partition(|entry| worker.cache.is_known_valid(&entry.batch));
+    for entry in known {
+        worker.work.signature_count += entry.batch.transfers.len();
+    }
+    let transfers = unknown
+        .iter()
+        .flat_map(|entry| entry.batch.transfers.iter());
+    let is_pool_valid = verify_transfers(worker, transfers, entropy);
+    let check_entry = |entry: &Entry| {
+        let byte_count = entry.batch.get_byte_count();
+        worker.work.hashed_bytes += byte_count;
+        let is_signed = is_pool_valid
+            || !entry.needs_signature_check
+            || verify_transfers(worker, entry.batch.transfers.iter(), entropy);
+        BatchOutcome {
+            id: entry.batch.id,
+            holder: entry.holder,
+            byte_count,
+            hashed: is_signed
+                .then(|| worker.cache.hash_batch(&entry.batch))
+                .flatten(),
+        }
+    };
+    entries.iter().map(check_entry).collect()
+}

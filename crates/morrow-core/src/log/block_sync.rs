@@ -1,0 +1,139 @@
+//! What a validator that is catching up still lacks: recent blocks, the window, and history.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{DataRecord, DurableBlock, Height};
+
+use super::downloads::Downloads;
+use super::history::History;
+use super::sequencer::Tip;
+use crate::io::Io;
+
+/// Up to this far behind the target, lanes and consensus usually close the gap themselves, and
+/// fetching whole blocks would only add load. At least two blocks, and at most half the pending limit.
+const MAX_LIVE_LAG_MS: u64 = 2000;
+/// The limit on blocks that are sequenced and not yet durable.
+pub(crate) const MAX_PENDING_BLOCKS: u64 = 32;
+
+pub(crate) struct BlockSync {
+    /// The highest height with a verified durability certificate.
+    pub network_height: Height,
+    pub downloads: Downloads,
+    pub max_live_lag: u64,
+    /// Since when the durable height has been below `network_height` without rising.
+    pub(super) waiting_since: Duration,
+    pub(super) jump_height: Option<Height>,
+    /// The next block, counting down, whose keys the duplicate window lacks. 0 if it is complete.
+    pub(super) window_height: Height,
+    /// The timestamp of the block above `window_height`.
+    pub(super) window_timestamp_ms: u64,
+    /// The height and timestamp of a block that bounds the age of the missing ones below it.
+    oldest_known: Option<(Height, u64)>,
+    pub history: History,
+    /// The data log counts of fetched blocks that are not yet synced.
+    pub(super) unsynced: VecDeque<u64>,
+    pub(super) recent_block_bytes: u64,
+    retention_ms: Option<u64>,
+}
+
+impl BlockSync {
+    pub(super) fn new(
+        io: &Io,
+        height: Height,
+        missing: Vec<RangeInclusive<Height>>,
+        retention_ms: Option<u64>,
+    ) -> Self {
+        let mut history = History::default();
+        for heights in missing {
+            history.add_missing(heights);
+        }
+        Self {
+            network_height: height,
+            downloads: Downloads::new(&io.network),
+            max_live_lag: (MAX_LIVE_LAG_MS / io.network.parameters.block_interval_ms)
+                .clamp(2, MAX_PENDING_BLOCKS / 2),
+            waiting_since: io.now,
+            jump_height: None,
+            window_height: height,
+            window_timestamp_ms: u64::MAX,
+            oldest_known: None,
+            history,
+            unsynced: VecDeque::new(),
+            recent_block_bytes: 0,
+            retention_ms,
+        }
+    }
+
+    pub fn is_window_complete(&self) -> bool {
+        self.window_height == Height(0)
+    }
+
+    pub(super) fn raise_target(&mut self, io: &Io, durable_height: Height, height: Height) {
+        if self.network_height <= durable_height {
+            self.waiting_since = io.now;
+        }
+        self.network_height = self.network_height.max(height);
+    }
+
+    pub(super) fn record_progress(&mut self, now: Duration) {
+        self.waiting_since = now;
+    }
+
+    /// Records that the window holds the keys of the block at `window_height`.
+    pub(super) fn record_window_block(
+        &mut self,
+        io: &Io,
+        tip: &Tip,
+        height: Height,
+        timestamp_ms: u64,
+    ) {
+        if height == self.window_height {
+            let is_last = timestamp_ms < io.network.get_window_start_ms(tip.timestamp_ms);
+            self.window_height = match is_last {
+                true => tip.clock.early_ranges.find_highest(height.minus(1)),
+                false => height.minus(1),
+            };
+            self.window_timestamp_ms = timestamp_ms;
+            self.record_old_block(height, timestamp_ms);
+        }
+    }
+
+    /// Writes an older block if storage lacks it.
+    pub(super) fn store_history(&mut self, io: &mut Io, block: Arc<DurableBlock>) {
+        let header = block.certified.header;
+        if self.history.is_missing(header.height) {
+            let write_count = io.write_data(DataRecord::Block(block));
+            self.history.record_write(header.height, write_count);
+            self.unsynced.push_back(write_count);
+        }
+        self.record_old_block(header.height, header.timestamp_ms);
+    }
+
+    fn record_old_block(&mut self, height: Height, timestamp_ms: u64) {
+        let block = (height, timestamp_ms);
+        self.oldest_known = Some(self.oldest_known.map_or(block, |oldest| oldest.min(block)));
+    }
+
+    /// Gives up on blocks that time has moved out of the window or of the retention period. Peers
+    /// prune them, so waiting for one to arrive and show its age could take for ever.
+    pub(super) fn expire_requests(&mut self, io: &Io, tip: &Tip) {
+        let window_start_ms = io.network.get_window_start_ms(tip.timestamp_ms);
+        if self.window_timestamp_ms < window_start_ms {
+            self.window_height = tip.clock.early_ranges.find_highest(self.window_height);
+        }
+        let Some(retention_ms) = self.retention_ms else {
+            return;
+        };
+        self.record_old_block(tip.height, tip.timestamp_ms);
+        let (network, tip) = (&io.network, (tip.height, tip.timestamp_ms));
+        if let Some((height, _)) = self
+            .oldest_known
+            .take_if(|block| network.is_past_retention(*block, tip, retention_ms))
+        {
+            self.history.expire_through(height);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Catch-up: which durable blocks to fetch, and how to apply them.
+//!
+//! Only a verified durability certificate moves the target. A short gap is fetched in order. After
+//! a long one the validator jumps close to the target, fetches the duplicate window downward,
+//! resumes work, and fills in the rest of history in the background.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use morrow_types::{Height, MAX_ID_LEAD_MS};
+
+use super::block_sync::MAX_PENDING_BLOCKS;
+use super::sequencer::Tip;
+use super::state::{Commit, Log};
+use crate::io::{Event, Io, Timer};
+use crate::policy::delays::RESEND_PERIOD;
+
+/// The memory that parallel downloads aim at, and the bounds on their number.
+const DOWNLOAD_BYTES: u64 = 192 << 20;
+const DOWNLOAD_COUNT: RangeInclusive<u64> = 2..=16;
+/// History is fetched more gently, because its writes share the disk with live batches.
+const MAX_BACKFILL_COUNT: usize = 12;
+/// After this many failed downloads of the next block, its batches are fetched too.
+const REFUSED_ATTEMPT_COUNT: u32 = 4;
+/// After this many refusals of the next block, peers are taken to have pruned it.
+const MAX_FORWARD_ATTEMPTS: u32 = 16;
+
+impl Log {
+    /// Returns whether the validator depends on fetching whole blocks.
+    pub fn is_behind(&self) -> bool {
+        self.sync.network_height > self.tip.height.plus(self.sync.max_live_lag)
+    }
+
+    /// Hostile validators can certify later blocks and withhold the next one's certificate. No peer
+    /// can then serve that block, and a quorum needs this validator to sequence it from batches.
+    pub fn is_next_block_refused(&self) -> bool {
+        let height = self.tip.height.plus(1);
+        self.sync.downloads.get_failure_count(height) >= REFUSED_ATTEMPT_COUNT
+    }
+
+    /// Sequenced blocks whose certificates are missing give no receipts, so they count as lag too.
+    /// This compares with the known certificates only, so the status also needs fresh evidence.
+    pub fn is_caught_up(&self) -> bool {
+        let highest_current = self.get_durable_height().plus(2 * self.sync.max_live_lag);
+        !self.is_behind()
+            && self.sync.network_height <= highest_current
+            && self.sync.is_window_complete()
+    }
+
+    /// A jump to a sequenced height would rewind the tip, but not the lanes or the window.
+    fn get_jump_height(&self) -> Option<Height> {
+        let lowest = self.get_durable_height().plus(1).max(self.tip.height);
+        self.sync.jump_height.filter(|height| *height > lowest)
+    }
+
+    /// Decides whether to skip ahead. A signer of a certificate is at most `MAX_PENDING_BLOCKS`
+    /// above its durable height, so every skipped height has a certificate of its own.
+    fn update_jump(&mut self, io: &Io) {
+        let (parameters, next_height) = (io.network.parameters, self.get_durable_height().plus(1));
+        let window_length =
+            (parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS) / parameters.block_interval_ms;
+        let target = self.sync.network_height.minus(MAX_PENDING_BLOCKS);
+        let awaited = self.get_jump_height();
+        let is_refused = self
+            .sync
+            .downloads
+            .get_failure_count(awaited.unwrap_or(next_height))
+            >= MAX_FORWARD_ATTEMPTS;
+        let is_far = awaited.is_none() && target > next_height.plus(window_length);
+        self.sync.jump_height =
+            if (is_far || is_refused) && target > next_height.max(self.tip.height) {
+                Some(target)
+            } else {
+                awaited
+            };
+    }
+
+    pub fn start_downloads(&mut self, io: &mut Io) {
+        let durable_height = self.get_durable_height();
+        self.update_jump(io);
+        let sync = &mut self.sync;
+        sync.expire_requests(io, &self.tip);
+        sync.history.record_sync(io.get_data_counts().synced);
+        while sync
+            .unsynced
+            .pop_front_if(|count| *count <= io.get_data_counts().synced)
+            .is_some()
+        {}
+        let count = (DOWNLOAD_BYTES / sync.recent_block_bytes.max(1))
+            .clamp(*DOWNLOAD_COUNT.start(), *DOWNLOAD_COUNT.end());
+        // A block that is sequenced here lacks only its certificate, which is cheap to fetch.
+        // The batches of blocks that became durable before this run are not on their way.
+        let period_count = match (self.pending.is_empty(), self.durable_at) {
+            (false, _) => 1,
+            (true, None) => 0,
+            (true, Some(_)) => 3,
+        };
+        let mut heights = Vec::new();
+        if let Some(height) = sync.jump_height {
+            heights.push(height);
+        } else if sync.network_height > durable_height
+            && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
+                || !sync.is_window_complete()
+                || sync.downloads.has_above(durable_height)
+                || io.poll_timer(
+                    Timer::Download,
+                    sync.waiting_since + io.get_delay(RESEND_PERIOD) * period_count,
+                ))
+        {
+            heights.extend(
+                (durable_height.0 + 1..=sync.network_height.0)
+                    .take(count as usize)
+                    .map(Height),
+            );
+        }
+        if sync.jump_height.is_none() {
+            let free_count = (count as usize).saturating_sub(heights.len()).max(1);
+            if sync.is_window_complete() {
+                heights.extend(
+                    sync.history
+                        .list_next_heights(free_count.clamp(2, MAX_BACKFILL_COUNT)),
+                );
+            } else {
+                heights.extend(
+                    (1..=sync.window_height.0)
+                        .rev()
+                        .take(free_count)
+                        .map(Height),
+                );
+            }
+        }
+        let may_start = (sync.unsynced.len() as u64) < count;
+        for (height, peer_count) in sync.downloads.update(io, &heights, may_start) {
+            sync.history.record_refusals(height, peer_count);
+        }
+    }
+
+    /// Returns whether the next block is already sequenced here, so that it lacks only a certificate.
+    fn is_next_block_sequenced(&self) -> bool {
+        self.get_jump_height().is_none() && !self.pending.is_empty()
+    }
+
+    /// Applies a downloaded certificate or older block, and returns whether there was one.
+    pub(super) fn apply_partial_download(&mut self, io: &mut Io) -> bool {
+        let (next_height, window_height) =
+            (self.get_durable_height().plus(1), self.sync.window_height);
+        if self.is_next_block_sequenced()
+            && let Some(certified) = self.sync.downloads.get_verified_header(next_height)
+        {
+            let certificate = Arc::new(certified.to_certificate());
+            return self.certificates.insert(next_height, certificate).is_none();
+        }
+        let is_complete = self.sync.is_window_complete();
+        let is_next = |height| height < next_height && (is_complete || height == window_height);
+        let Some(block) = self.sync.downloads.take_block(is_next) else {
+            return false;
+        };
+        let header = block.certified.header;
+        if let Some(window) = self.window.as_mut().filter(|_| !is_complete) {
+            window.extend(&block.body.keys);
+            window.expire(&io.network, self.tip.timestamp_ms);
+            if self.tip.clock.early_ranges.find_highest(header.height) == header.height {
+                // Storage keeps this block even if it is past the retention period.
+                self.sync.history.add_missing(header.height..=header.height);
+            }
+            self.sync
+                .record_window_block(io, &self.tip, header.height, header.timestamp_ms);
+        }
+        self.sync.recent_block_bytes = header.transfer_bytes;
+        self.sync.store_history(io, block);
+        true
+    }
+
+    /// Makes the next downloaded block durable.
+    pub(super) fn commit_downloaded(&mut self, io: &mut Io) -> Option<Commit> {
+        if self.is_next_block_sequenced() || self.window.is_none() {
+            return None;
+        }
+        let next_height = self.get_durable_height().plus(1);
+        let forward_height = self.get_jump_height().unwrap_or(next_height);
+        let block = self
+            .sync
+            .downloads
+            .take_block(|height| height == forward_height)?;
+        let header = block.certified.header;
+        if header.height > next_height {
+            self.pending.clear();
+            self.sync
+                .history
+                .add_missing(next_height..=header.height.minus(1));
+            self.sync.window_height = header.height.minus(1);
+            self.sync.window_timestamp_ms = header.timestamp_ms;
+        } else if header.previous != self.tip.digest {
+            io.emit(Event::Diverged {
+                height: header.height,
+            });
+            return None;
+        }
+        self.sync.jump_height = None;
+        self.sync.recent_block_bytes = header.transfer_bytes;
+        self.tip = Tip::from_block(&io.network, &header, &block.lane_indexes);
+        if let Some(window) = &mut self.window {
+            window.extend(&block.body.keys);
+            window.expire(&io.network, header.timestamp_ms);
+            self.window_key_count = window.get_key_count();
+        }
+        let commit = self.commit(io, block);
+        self.sync.unsynced.push_back(io.get_data_counts().written);
+        Some(commit)
+    }
+}

@@ -1,0 +1,197 @@
+//! Runs the downloads of durable blocks in parallel, and assigns peers to them.
+//!
+//! Blocks are applied in order, so one unanswered request holds up all the others. An overdue
+//! request is therefore hedged with other peers long before it times out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use morrow_types::{
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, Message, Network, Offense,
+    ValidatorIndex,
+};
+
+use super::download::{Download, Failure, Step, Timeouts};
+use super::jobs::{start_body_check, start_header_check};
+use super::sources::Sources;
+use crate::fetch::list_reachable_peers;
+use crate::io::{Io, Timer};
+use crate::policy::delays::{DOWNLOAD_RETRY_DELAY, MAX_FETCH_TIMEOUT};
+
+/// The limits on parallel attempts for the first unfinished block, and for each other block.
+const MAX_URGENT_ATTEMPTS: usize = 5;
+const MAX_ATTEMPTS: usize = 2;
+
+pub(crate) struct Downloads {
+    downloads: BTreeMap<Height, Download>,
+    sources: Sources,
+}
+
+impl Downloads {
+    pub(super) fn new(network: &Network) -> Self {
+        Self {
+            downloads: BTreeMap::new(),
+            sources: Sources::new(network),
+        }
+    }
+
+    pub(super) fn has_above(&self, height: Height) -> bool {
+        self.downloads
+            .last_key_value()
+            .is_some_and(|(last, _)| *last > height)
+    }
+
+    pub(super) fn get_failure_count(&self, height: Height) -> u32 {
+        self.downloads
+            .get(&height)
+            .map_or(0, |download| download.failure_count)
+    }
+
+    pub(super) fn get_verified_header(&self, height: Height) -> Option<CertifiedHeader> {
+        self.downloads.get(&height)?.verified
+    }
+
+    /// Removes and returns a finished block whose height passes `is_next`.
+    pub(super) fn take_block(
+        &mut self,
+        is_next: impl Fn(Height) -> bool,
+    ) -> Option<Arc<DurableBlock>> {
+        let mut finished = self.downloads.extract_if(.., |height, download| {
+            download.block.is_some() && is_next(*height)
+        });
+        finished.next()?.1.block
+    }
+
+    /// Makes `heights`, most urgent first, the set of downloads, and takes the steps that are due.
+    /// Returns the heights for which every reachable peer has just failed, with the refusal counts.
+    pub(super) fn update(
+        &mut self,
+        io: &mut Io,
+        heights: &[Height],
+        may_start: bool,
+    ) -> Vec<(Height, usize)> {
+        // A job's result must find the download that started it.
+        self.downloads
+            .retain(|height, download| heights.contains(height) || download.is_checking());
+        let (mut refusals, mut is_urgent) = (Vec::new(), true);
+        for &height in heights {
+            if may_start {
+                self.downloads.entry(height).or_default();
+            }
+            self.run_steps(io, height);
+            if self.is_attempt_due(io, height, is_urgent) {
+                let refusal_count = self.start_attempts(io, height, is_urgent);
+                refusals.extend(refusal_count.map(|count| (height, count)));
+                self.run_steps(io, height);
+            }
+            is_urgent &=
+                (self.downloads.get(&height)).is_none_or(|download| download.block.is_some());
+        }
+        refusals
+    }
+
+    fn run_steps(&mut self, io: &mut Io, height: Height) {
+        let Some(download) = self.downloads.get_mut(&height) else {
+            return;
+        };
+        let timeouts = Timeouts {
+            hedge: self.sources.get_hedge_delay(),
+            chunk: io.get_delay(MAX_FETCH_TIMEOUT),
+        };
+        while let Some((peer, step)) = download.poll_step(io.now, timeouts, |time| {
+            io.poll_timer(Timer::Download, time)
+        }) {
+            match step {
+                Step::Request { position } => io.send(peer, Message::GetBlock { height, position }),
+                Step::CheckHeader(certified) => start_header_check(io, *certified),
+                Step::CheckBody(certified, chunks) => {
+                    start_body_check(io, certified.header, chunks);
+                }
+                Step::ReportFailure(Failure::Invalid) => {
+                    io.blame(peer, Offense::InvalidBlock);
+                    self.sources.record_failure(peer);
+                }
+                Step::ReportOverdue | Step::ReportFailure(_) => self.sources.record_failure(peer),
+            }
+        }
+    }
+
+    /// Until a chunk has arrived, the hedge delay may be far too short for this validator's link,
+    /// so only the urgent block is hedged.
+    fn is_attempt_due(&self, io: &mut Io, height: Height, is_urgent: bool) -> bool {
+        let max_count = match (is_urgent, self.sources.has_samples()) {
+            (true, _) => MAX_URGENT_ATTEMPTS,
+            (false, true) => MAX_ATTEMPTS,
+            (false, false) => 1,
+        };
+        self.downloads.get(&height).is_some_and(|download| {
+            let delay = io.get_delay(DOWNLOAD_RETRY_DELAY) * download.round_count.min(10).pow(2);
+            download.needs_attempt()
+                && download.iter_peers().len() < max_count
+                && io.poll_timer(Timer::Download, download.failed_at + delay)
+        })
+    }
+
+    /// Adds an attempt, or two to hedge an urgent block. Returns the refusal count if a round ended.
+    fn start_attempts(&mut self, io: &mut Io, height: Height, is_urgent: bool) -> Option<usize> {
+        let mut open_counts = vec![0; io.network.validator_count];
+        for peer in self.downloads.values().flat_map(Download::iter_peers) {
+            open_counts[peer.as_usize()] += 1;
+        }
+        let download = self.downloads.get_mut(&height)?;
+        let attempt_count = download.iter_peers().len();
+        let mut peers = list_reachable_peers(io, None);
+        let is_round_over = (peers.iter()).all(|peer| download.failed_peers.contains(*peer));
+        let refusal_count = is_round_over.then(|| download.finish_round());
+        peers.retain(|peer| {
+            !download.failed_peers.contains(*peer)
+                && download.iter_peers().all(|other| other != *peer)
+        });
+        // Ties are broken at random, so that no set of peers is always tried first.
+        peers.sort_by_cached_key(|peer| {
+            let wait = self
+                .sources
+                .estimate_wait(*peer, open_counts[peer.as_usize()]);
+            (wait, io.draw_bytes::<4>())
+        });
+        let count = match is_urgent && attempt_count > 0 {
+            true => (MAX_URGENT_ATTEMPTS - attempt_count).min(2),
+            false => 1,
+        };
+        for peer in peers.into_iter().take(count) {
+            download.add_attempt(peer);
+        }
+        refusal_count
+    }
+
+    /// Returns whether the chunk's block is being downloaded.
+    pub fn receive_chunk(&mut self, io: &Io, from: ValidatorIndex, chunk: Arc<BlockChunk>) -> bool {
+        let Some(download) = self.downloads.get_mut(&chunk.certified.header.height) else {
+            return false;
+        };
+        if let Some(requested_at) = download.receive_chunk(from, chunk) {
+            self.sources.record_chunk(from, io.now - requested_at);
+        }
+        true
+    }
+
+    /// Returns whether the block at `height` is being downloaded.
+    pub fn receive_unavailable(&mut self, from: ValidatorIndex, height: Height) -> bool {
+        let download = self.downloads.get_mut(&height);
+        download
+            .map(|download| download.receive_refusal(from))
+            .is_some()
+    }
+
+    pub fn complete_header(&mut self, height: Height, is_valid: bool) {
+        if let Some(download) = self.downloads.get_mut(&height) {
+            download.complete_header(is_valid);
+        }
+    }
+
+    pub fn complete_body(&mut self, height: Height, body: Option<BlockBody>) {
+        if let Some(download) = self.downloads.get_mut(&height) {
+            download.complete_body(body);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! The log's jobs.
+
+use morrow_types::{BlockBody, CertifiedHeader, Height, LogHeader, TransferList};
+
+use super::sequencer::{SequenceOutcome, SequenceTask};
+use crate::io::{Io, Priority};
+
+pub(crate) enum LogOutcome {
+    Sequenced(Box<SequenceOutcome>),
+    Header { height: Height, is_valid: bool },
+    Body(Height, Option<BlockBody>),
+}
+
+pub(super) fn start_sequencer(io: &mut Io, task: SequenceTask) {
+    io.start_job(Priority::Block, |worker| {
+        LogOutcome::Sequenced(Box::new(task.run(worker)))
+    });
+}
+
+pub(super) fn start_header_check(io: &mut Io, certified: CertifiedHeader) {
+    io.start_job(Priority::Bulk, move |worker| {
+        worker.work.certificate_count = 1;
+        LogOutcome::Header {
+            height: certified.header.height,
+            is_valid: certified.verify(worker.network, worker.verifier).is_ok(),
+        }
+    });
+}
+
+pub(super) fn start_body_check(io: &mut Io, header: LogHeader, chunks: Vec<TransferList>) {
+    io.start_job(Priority::Bulk, move |worker| {
+        worker.work.hashed_bytes = header.transfer_bytes as usize;
+        worker.work.sequenced_count = header.transfer_count as usize;
+        LogOutcome::Body(header.height, BlockBody::from_chunks(&header, chunks).ok())
+    });
+}

@@ -1,0 +1,19 @@
+//! The log: from a finalized proposal to a durable block and the answers to clients.
+//!
+//! A stored vote leaves once the block's batches, its proposal and its finalization are synced.
+//! The block follows from those, so its own record is written off the critical path, after a
+//! quorum of stored votes has made it durable.
+
+mod block_sync;
+mod catch_up;
+mod download;
+mod downloads;
+mod history;
+mod jobs;
+mod sequencer;
+mod sources;
+mod state;
+
+pub(crate) use self::block_sync::MAX_PENDING_BLOCKS;
+pub(crate) use self::sequencer::Expansion;
+pub(crate) use self::state::Log;

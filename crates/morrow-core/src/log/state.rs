@@ -1,0 +1,336 @@
+//! The end of the log: sequenced blocks, their stored votes, and the durable height.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Digest;
+use morrow_types::{
+    BatchId, Certificate, CertifiedHeader, DataRecord, DurableBlock, Finality, Height, Restored,
+    Subject, Transfer, View, Vote,
+};
+
+use super::block_sync::{BlockSync, MAX_PENDING_BLOCKS};
+use super::jobs::{LogOutcome, start_sequencer};
+use super::sequencer::{Expansion, SequenceOutcome, SequenceTask, SequencedBlock, Tip};
+use crate::body::{DuplicateWindow, Placement};
+use crate::io::{Event, Io, Output, Ticket};
+use crate::policy::delays::RESEND_PERIOD;
+
+/// A block that has just become durable. The caller passes its answers to [`Log::answer_clients`].
+pub(crate) struct Commit {
+    pub block: Arc<DurableBlock>,
+    /// For the batches of this validator's lane. Empty if the block was downloaded.
+    pub placements: Vec<(BatchId, Vec<Placement>)>,
+    /// See [`Expansion::expected_at`].
+    pub expected_at: Option<Duration>,
+    /// The previous block's. One more block's batches are kept for peers that lag slightly.
+    pub released_indexes: Vec<u64>,
+}
+
+pub(super) struct PendingBlock {
+    block: SequencedBlock,
+    vote: Vote,
+    voted_at: Duration,
+}
+
+/// What may happen once a durable block's record is synced.
+struct AfterSync {
+    height: Height,
+    write_count: u64,
+    /// The previous block's view. One more block is kept for peers that lag slightly.
+    prune_floor: View,
+    lookups: Vec<(Ticket, Transfer)>,
+}
+
+pub(crate) struct Log {
+    /// The last sequenced block.
+    pub(super) tip: Tip,
+    /// Absent while the sequencer job has it.
+    pub(super) window: Option<DuplicateWindow>,
+    pub(super) window_key_count: usize,
+    /// The blocks above `durable`, up to `tip`.
+    pub(super) pending: VecDeque<PendingBlock>,
+    /// Durability certificates for heights that can be pending.
+    pub(super) certificates: BTreeMap<Height, Arc<Certificate>>,
+    durable: Option<CertifiedHeader>,
+    durable_lane_indexes: Vec<u64>,
+    pub(super) durable_at: Option<Duration>,
+    /// The highest durable block whose record is synced.
+    synced_height: Height,
+    after_sync: VecDeque<AfterSync>,
+    pub sync: BlockSync,
+}
+
+impl Log {
+    pub fn new(io: &mut Io, restored: &mut Restored, retention_ms: Option<u64>) -> Self {
+        let durable = restored
+            .checkpoint
+            .as_ref()
+            .map(|checkpoint| checkpoint.certified);
+        let tip = match &restored.checkpoint {
+            Some(block) => {
+                Tip::from_block(&io.network, &block.certified.header, &block.lane_indexes)
+            }
+            None => Tip::from_genesis(&io.network),
+        };
+        let mut window = DuplicateWindow::new(u64::from_le_bytes(io.draw_bytes()));
+        let mut sync = BlockSync::new(
+            io,
+            tip.height,
+            std::mem::take(&mut restored.missing),
+            retention_ms,
+        );
+        for block in std::mem::take(&mut restored.window) {
+            window.extend(&block.keys);
+            sync.record_window_block(io, &tip, block.height, block.timestamp_ms);
+        }
+        window.expire(&io.network, tip.timestamp_ms);
+        Self {
+            synced_height: tip.height,
+            tip,
+            window_key_count: window.get_key_count(),
+            window: Some(window),
+            pending: VecDeque::new(),
+            certificates: BTreeMap::new(),
+            durable,
+            durable_lane_indexes: Vec::new(),
+            durable_at: None,
+            after_sync: VecDeque::new(),
+            sync,
+        }
+    }
+
+    pub fn get_sequenced_height(&self) -> Height {
+        self.tip.height
+    }
+
+    pub fn get_timestamp_ms(&self) -> u64 {
+        self.tip.timestamp_ms
+    }
+
+    /// Returns whether an id created at `created_ms` may have been ordered as an early id.
+    pub fn may_hold_early_id(&self, created_ms: u64) -> bool {
+        let mut heights = self.tip.clock.early_ranges.iter_heights(created_ms);
+        heights.next().is_some()
+    }
+
+    pub fn get_durable_height(&self) -> Height {
+        self.durable
+            .map_or(Height(0), |certified| certified.header.height)
+    }
+
+    pub fn get_synced_height(&self) -> Height {
+        self.synced_height
+    }
+
+    pub fn get_durable_header(&self) -> Option<&CertifiedHeader> {
+        self.durable.as_ref()
+    }
+
+    pub fn get_durable_at(&self) -> Option<Duration> {
+        self.durable_at
+    }
+
+    pub fn get_window_key_count(&self) -> usize {
+        self.window_key_count
+    }
+
+    /// Returns the subject of the stored votes that the next durable block waits for.
+    pub fn get_awaited_subject(&self) -> Option<Subject> {
+        self.pending.front().map(|pending| pending.vote.subject)
+    }
+
+    /// Returns whether a durability certificate for `height` would be kept or would raise the target.
+    pub fn needs_certificate(&self, height: Height) -> bool {
+        height <= self.get_durable_height().plus(MAX_PENDING_BLOCKS)
+            || height > self.sync.network_height
+    }
+
+    pub fn apply_certificate(&mut self, io: &Io, height: Height, certificate: Arc<Certificate>) {
+        self.sync
+            .raise_target(io, self.get_durable_height(), height);
+        if height <= self.get_durable_height().plus(MAX_PENDING_BLOCKS) {
+            self.certificates.insert(height, certificate);
+        }
+    }
+
+    /// Returns the next block that has become durable, by its stored votes or by a download.
+    pub fn poll_commit(&mut self, io: &mut Io) -> Option<Commit> {
+        loop {
+            let commit = self
+                .commit_certified(io)
+                .or_else(|| self.commit_downloaded(io));
+            if commit.is_some() || !self.apply_partial_download(io) {
+                return commit;
+            }
+        }
+    }
+
+    /// Sends the lookups that waited for a sync, and returns the view below which consensus state
+    /// is no longer needed.
+    pub fn poll_synced(&mut self, io: &mut Io) -> Option<View> {
+        let step = self
+            .after_sync
+            .pop_front_if(|step| step.write_count <= io.get_data_counts().synced)?;
+        self.synced_height = step.height;
+        for (ticket, transfer) in step.lookups {
+            io.push_output(Output::Lookup { ticket, transfer });
+        }
+        Some(step.prune_floor)
+    }
+
+    /// Returns the view and the proposal of the last sequenced block, if its child can be sequenced now.
+    pub fn get_sequencing_parent(&self) -> Option<(View, Digest)> {
+        // Without the complete window, a duplicate could be ordered.
+        let can_sequence = self.window.is_some()
+            && self.sync.is_window_complete()
+            && (self.pending.len() as u64) < MAX_PENDING_BLOCKS;
+        can_sequence.then_some((self.tip.view, self.tip.proposal))
+    }
+
+    /// Sequences the child of [`Self::get_sequencing_parent`].
+    pub fn start_sequencing(
+        &mut self,
+        io: &mut Io,
+        proposal_digest: Digest,
+        finality: Finality,
+        expansion: Expansion,
+    ) {
+        assert_eq!(
+            finality.proposal.parent, self.tip.proposal,
+            "the proposal must extend the log"
+        );
+        let Some(window) = self.window.take() else {
+            unreachable!("only one block is sequenced at a time");
+        };
+        let task = SequenceTask {
+            previous: self.tip.clone(),
+            proposal_digest,
+            finality,
+            expansion,
+            window,
+            own_lane: io.index,
+        };
+        start_sequencer(io, task);
+    }
+
+    pub fn complete_job(&mut self, io: &mut Io, outcome: LogOutcome) {
+        match outcome {
+            LogOutcome::Sequenced(outcome) => self.complete_sequencing(io, *outcome),
+            LogOutcome::Header { height, is_valid } => {
+                self.sync.downloads.complete_header(height, is_valid)
+            }
+            LogOutcome::Body(height, body) => self.sync.downloads.complete_body(height, body),
+        }
+    }
+
+    fn complete_sequencing(&mut self, io: &mut Io, outcome: SequenceOutcome) {
+        let SequenceOutcome { block, window } = outcome;
+        self.window_key_count = window.get_key_count();
+        self.window = Some(window);
+        self.tip = Tip::from_block(&io.network, &block.header, &block.lane_indexes);
+        io.emit(Event::Sequenced {
+            header: block.header,
+            digest: self.tip.digest,
+        });
+        let vote = io.sign_vote(Subject::Stored {
+            height: self.tip.height,
+            header: self.tip.digest,
+        });
+        // The finalization and the proposals were handed to the vote log before the job started.
+        io.broadcast_after_data_sync(block.write_count, vote.clone());
+        self.pending.push_back(PendingBlock {
+            block,
+            vote,
+            voted_at: io.now,
+        });
+    }
+
+    /// Makes the lowest pending block durable if its certificate is held.
+    fn commit_certified(&mut self, io: &mut Io) -> Option<Commit> {
+        let height = self.get_durable_height().plus(1);
+        let certificate = self.pending.front().and(self.certificates.get(&height))?;
+        let Some(PendingBlock { block, .. }) = self
+            .pending
+            .pop_front_if(|pending| pending.vote.subject == certificate.subject)
+        else {
+            io.emit(Event::Diverged { height });
+            return None;
+        };
+        let certified = CertifiedHeader {
+            header: block.header,
+            certificate: certificate.signature.vote,
+        };
+        let durable = DurableBlock {
+            certified,
+            lane_indexes: block.lane_indexes,
+            body: block.body,
+            finality: Some(block.finality),
+        };
+        Some(Commit {
+            placements: block.placements,
+            expected_at: block.expected_at,
+            ..self.commit(io, Arc::new(durable))
+        })
+    }
+
+    /// `block` must hold a verified durability certificate.
+    pub(super) fn commit(&mut self, io: &mut Io, block: Arc<DurableBlock>) -> Commit {
+        let released_indexes =
+            std::mem::replace(&mut self.durable_lane_indexes, block.lane_indexes.clone());
+        let prune_floor = self
+            .durable
+            .replace(block.certified)
+            .map_or(View(0), |previous| previous.header.view);
+        self.durable_at = Some(io.now);
+        self.sync.record_progress(io.now);
+        self.certificates = self
+            .certificates
+            .split_off(&self.get_durable_height().plus(1));
+        let write_count = io.write_data(DataRecord::Block(Arc::clone(&block)));
+        self.after_sync.push_back(AfterSync {
+            height: self.get_durable_height(),
+            write_count,
+            prune_floor,
+            lookups: Vec::new(),
+        });
+        Commit {
+            block,
+            placements: Vec::new(),
+            expected_at: None,
+            released_indexes,
+        }
+    }
+
+    /// The only place where a ticket gets a receipt. `lookups` wait until the block is readable.
+    pub fn answer_clients(
+        &mut self,
+        io: &mut Io,
+        commit: Commit,
+        receipts: Vec<(Ticket, u32)>,
+        lookups: Vec<(Ticket, Transfer)>,
+    ) {
+        if let Some(step) = self.after_sync.back_mut() {
+            step.lookups = lookups;
+        }
+        io.push_output(Output::Durable {
+            block: commit.block,
+            receipts,
+        });
+    }
+
+    /// Repeats the stored votes that have waited a whole resend period. Returns whether any has.
+    /// The outbox must be empty, which proves that they were sent before.
+    pub fn resend_if_stalled(&self, io: &mut Io) -> bool {
+        let sent_before = io.now.saturating_sub(io.get_delay(RESEND_PERIOD));
+        let stalled = self
+            .pending
+            .iter()
+            .filter(|pending| pending.voted_at <= sent_before);
+        stalled
+            .map(|pending| io.broadcast_after_data_sync(0, pending.vote.clone()))
+            .count()
+            > 0
+    }
+}

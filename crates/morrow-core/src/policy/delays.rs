@@ -1,0 +1,94 @@
+//! The delays that no experiment varies. Those that one does are in `timing`.
+
+use std::time::Duration;
+
+use morrow_types::Network;
+
+use crate::io::DeltaPercent;
+
+/// The period of retransmissions and other maintenance.
+pub const RESEND_PERIOD: DeltaPercent = DeltaPercent(500);
+/// A message and its answer. Also the time from a notarization to the finalization, because the
+/// certificate is forwarded and then voted on.
+pub const ROUND_TRIP: DeltaPercent = DeltaPercent(200);
+/// The longest wait of a routine finalization for another broadcast.
+pub const FINALIZATION_HOLD: DeltaPercent = DeltaPercent(50);
+/// A validator refuses submissions once a block is this much later than two intervals.
+pub const MAX_ADMISSION_STALL: DeltaPercent = DeltaPercent(6000);
+/// A block whose view opened this long before a tick serves that tick.
+pub const TICK_TOLERANCE: DeltaPercent = DeltaPercent(50);
+
+/// A machine whose share jobs take longer has no CPU time for the short interval.
+pub const OVERLOADED_JOB_TIME: DeltaPercent = DeltaPercent(33);
+/// The most that slow share jobs add to timeouts.
+pub const MAX_BACKOFF: DeltaPercent = DeltaPercent(2000);
+/// The longest time for which one late block shortens the interval.
+pub const MAX_SHORT_INTERVAL_DURATION: Duration = Duration::from_secs(300);
+/// A batch that arrived this long before a tick belongs in that tick's block.
+pub const ARRIVAL_MARGIN: DeltaPercent = DeltaPercent(100);
+/// That holds only if it was confirmed by this long after the tick, within the leader's wait.
+pub const CONFIRMATION_MARGIN: DeltaPercent = DeltaPercent(50);
+/// A leader waits only for batches that arrived at most this long before the tick.
+pub const MAX_AWAITED_AGE: DeltaPercent = DeltaPercent(300);
+
+/// From this long before a tick, no batch and no statement waits for others.
+pub const PROMPT_LEAD: DeltaPercent = DeltaPercent(150);
+/// At other times, the longest wait of a batch for a fuller verification job.
+pub const MAX_POOLING_DELAY: DeltaPercent = DeltaPercent(100);
+/// At other times, the longest wait of a statement for others.
+pub const MAX_REPORT_DELAY: DeltaPercent = DeltaPercent(250);
+/// The size of the token bucket for reports.
+pub const REPORT_BURST: DeltaPercent = DeltaPercent(100);
+
+/// The size of the token bucket for bulk data.
+pub const TRANSMISSION_BURST: DeltaPercent = DeltaPercent(25);
+/// The least time between probes of all links.
+pub const PROBE_PERIOD: DeltaPercent = DeltaPercent(400);
+/// What queues may add to a probe's round trip.
+pub const MAX_QUEUE_DELAY: DeltaPercent = DeltaPercent(200);
+/// A longer round trip is taken for an outage, and says nothing about the links' rate.
+pub const OUTAGE_ROUND_TRIP: Duration = Duration::from_secs(5);
+
+/// How long missing data may still be on its way before it is requested.
+pub const FETCH_DELAY: DeltaPercent = DeltaPercent(50);
+/// The first timeout of a request.
+pub const FETCH_TIMEOUT: DeltaPercent = DeltaPercent(150);
+/// The longest timeout of a request.
+pub const MAX_FETCH_TIMEOUT: DeltaPercent = DeltaPercent(1000);
+/// The unit of the backoff after every source of a block has failed.
+pub const DOWNLOAD_RETRY_DELAY: DeltaPercent = DeltaPercent(20);
+
+/// The time between health queries while blocks are on time, in heartbeat periods.
+pub const POLL_HEARTBEATS: u32 = 5;
+/// How long an answer counts while blocks are on time, in heartbeat periods.
+pub const ANSWER_HEARTBEATS: u32 = 12;
+/// How long an answer counts once a block is this late, in heartbeat periods.
+pub const STALLED_ANSWER_HEARTBEATS: u32 = 3;
+
+/// Returns the longest silence of a running validator. At the default interval, votes come more often.
+pub fn get_heartbeat_period(network: &Network) -> Duration {
+    (network.get_delay(RESEND_PERIOD.0) * 2).max(Duration::from_secs(1))
+}
+
+/// Returns the silence after which a validator has missed two heartbeats.
+pub fn get_inactivity_timeout(network: &Network) -> Duration {
+    get_heartbeat_period(network) * 2 + network.get_delay(RESEND_PERIOD.0)
+}
+
+/// Returns the least time between two reports. `Timing::inclusion_age` allows for Δ / 5.
+pub fn get_report_gap(network: &Network) -> Duration {
+    let parameters = &network.parameters;
+    (Duration::from_millis(parameters.delay_bound_ms) / 5)
+        .min(Duration::from_millis(parameters.block_interval_ms) / 8)
+}
+
+/// Returns how long an owner waits before it sends a batch again.
+pub fn get_retransmission_timeout(network: &Network, retransmission_count: u32) -> Duration {
+    network.get_delay(RESEND_PERIOD.0) * (1 << retransmission_count.min(3))
+}
+
+/// Returns for how many resend periods a lane's traffic widens its window: three heartbeat periods.
+pub fn get_window_decay_divisor(network: &Network) -> usize {
+    (3 * get_heartbeat_period(network).as_micros() / network.get_delay(RESEND_PERIOD.0).as_micros())
+        as usize
+}

@@ -1,0 +1,91 @@
+//! The one mode state machine. Each validator runs its own, and none needs to agree with another.
+//!
+//! ```text
+//!            a late block                      share jobs take over Δ / 3
+//!   Normal ----------------> ShortInterval     (from either mode) -------> Overloaded
+//!          <----------------                                      <-------
+//!            its time is up                    they are quick again
+//! ```
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::delays::{MAX_BACKOFF, MAX_SHORT_INTERVAL_DURATION, OVERLOADED_JOB_TIME};
+use super::ticks::Ticks;
+use super::timing::Timing;
+use crate::io::{DeltaPercent, Io};
+
+/// How often a validator expects a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    /// Once per block interval.
+    Normal,
+    /// More often, because a block was late. Fewer transfers then wait when the next stall begins.
+    ShortInterval,
+    /// Once per block interval, even if blocks are late, because the machine is short of CPU time.
+    Overloaded,
+}
+
+pub(crate) struct Policy {
+    pub timing: Timing,
+    ticks: Ticks,
+    short_interval_until: Duration,
+    /// A moving average of the time from starting a round's share job to its result.
+    share_job_time: Duration,
+}
+
+impl Policy {
+    pub fn new(io: &Io, timing: Timing) -> Self {
+        Self {
+            timing,
+            ticks: Ticks::new(io),
+            short_interval_until: Duration::ZERO,
+            share_job_time: Duration::ZERO,
+        }
+    }
+
+    pub fn update_phase(&mut self, io: &Io) {
+        self.ticks.update_phase(io);
+    }
+
+    /// Returns the ticks of `mode`, which include those of the whole interval.
+    pub fn get_ticks(&self, io: &Io, mode: Mode) -> Ticks {
+        match mode {
+            Mode::ShortInterval => self.ticks.divide(io.get_delay(self.timing.short_interval)),
+            Mode::Normal | Mode::Overloaded => self.ticks,
+        }
+    }
+
+    pub fn get_mode(&self, io: &Io) -> Mode {
+        if self.share_job_time > io.get_delay(OVERLOADED_JOB_TIME) {
+            Mode::Overloaded
+        } else if io.now < self.short_interval_until {
+            Mode::ShortInterval
+        } else {
+            Mode::Normal
+        }
+    }
+
+    /// Returns what timeouts and deadlines add while this machine is short of CPU time. The work
+    /// per round is bounded, so peers cannot raise it: it is zero while a job takes under Δ / 8.
+    pub fn get_backoff(&self, io: &Io) -> Duration {
+        (self.share_job_time * 8)
+            .saturating_sub(io.get_delay(DeltaPercent(100)))
+            .min(io.get_delay(MAX_BACKOFF))
+    }
+
+    pub fn record_share_job(&mut self, duration: Duration) {
+        self.share_job_time = (self.share_job_time * 3 + duration) / 4;
+    }
+
+    /// Call when a block is durable that holds a batch which was expected from `expected_at` on.
+    pub fn record_block(&mut self, io: &Io, expected_at: Duration) {
+        let (timing, tick) = (&self.timing, self.ticks.get_next_tick(expected_at));
+        let late_at = tick + io.get_delay(timing.late_block_delay) + self.get_backoff(io);
+        let duration = io.now.saturating_sub(late_at) * timing.short_interval_factor;
+        let until = io.now + duration.min(MAX_SHORT_INTERVAL_DURATION);
+        self.short_interval_until = self.short_interval_until.max(until);
+    }
+}

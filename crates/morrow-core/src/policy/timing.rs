@@ -1,0 +1,98 @@
+//! The timings that decide latency and the cost of hostile leaders.
+//!
+//! `docs/protocol.md` derives each one.
+
+use morrow_types::Network;
+use serde::{Deserialize, Serialize};
+
+use crate::io::DeltaPercent;
+
+/// A view is guarded from this age, which is its distance to the highest finalized view.
+pub const GUARD_AGE: u64 = 4;
+
+/// The timings of consensus and of the lanes' flushes.
+///
+/// A validator always uses the default. The simulator replaces single values to show what each
+/// one prevents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// How long before a tick every lane flushes the bulk of an interval's transfers.
+    pub early_flush_lead: DeltaPercent,
+    /// How long before a tick every lane flushes the rest. The leader must hear of it by the tick.
+    pub flush_lead: DeltaPercent,
+    /// How long past a tick the leader may wait for those batches. `Ready` is sent at its end.
+    pub batch_wait: DeltaPercent,
+    /// From a quorum of `Ready` to the nullify vote: the leader's lag, the proposal and the votes.
+    pub view_timeout: DeltaPercent,
+    /// A cut is invalid if it omits a batch that the voter confirmed this long before it arrived.
+    pub inclusion_age: DeltaPercent,
+    /// A block that is durable this long after its tick is late, and turns on the short interval.
+    pub late_block_delay: DeltaPercent,
+    /// The block interval is divided into short intervals of at least this length.
+    pub short_interval: DeltaPercent,
+    /// The short interval lasts this many times as long as the block was late, so at most about
+    /// one transfer in this many is delayed beyond `late_block_delay`. 0 turns it off.
+    pub short_interval_factor: u32,
+    /// For how many views a proposer is skipped after its first failure. 0 turns the list off.
+    pub first_skip_views: u64,
+    /// The factor by which each further failure lengthens that.
+    pub skip_growth_factor: u64,
+    /// The longest time on the skip list, and the time after it in which a failure is a repetition.
+    pub max_skip_views: u64,
+    /// From entering a view of age 5 or more to its rank 0: entry skew and the finalize votes.
+    pub guard_start_delay: DeltaPercent,
+    /// From entering a rank of a guarded view to the last moment to vote for its candidate.
+    pub guard_vote_window: DeltaPercent,
+    /// From entering a rank to closing it: the vote window, plus entry skew, plus one delay.
+    pub guard_close_timeout: DeltaPercent,
+    /// From leaving the last rank to the nullify vote.
+    pub guard_final_timeout: DeltaPercent,
+    /// Whether the ordinary timeout starts again when a late finalization ends the guard.
+    pub restarts_timer_after_guard: bool,
+    /// Whether a proposal that passes over an earlier rank needs that rank's closure.
+    pub requires_closures: bool,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            early_flush_lead: DeltaPercent(220),
+            flush_lead: DeltaPercent(70),
+            batch_wait: DeltaPercent(120),
+            view_timeout: DeltaPercent(300),
+            inclusion_age: DeltaPercent(320),
+            late_block_delay: DeltaPercent(350),
+            short_interval: DeltaPercent(250),
+            short_interval_factor: 256,
+            first_skip_views: 2048,
+            skip_growth_factor: 8,
+            max_skip_views: 16_384,
+            guard_start_delay: DeltaPercent(200),
+            guard_vote_window: DeltaPercent(300),
+            guard_close_timeout: DeltaPercent(500),
+            guard_final_timeout: DeltaPercent(300),
+            restarts_timer_after_guard: true,
+            requires_closures: true,
+        }
+    }
+}
+
+/// Doubles `timeout` for each view of `age` above 5 and for every third rank from 6 on, so that
+/// blocks still finalize when real delays exceed Δ. Ages 4 and 5 agree, because a late finalization
+/// can move a validator between them.
+pub fn scale_timeout(timeout: DeltaPercent, age: u64, rank: u8) -> DeltaPercent {
+    let doubling_count = age.saturating_sub(GUARD_AGE + 1) + u64::from(rank / 3).saturating_sub(1);
+    DeltaPercent(timeout.0.saturating_mul(1 << doubling_count.min(4)))
+}
+
+/// Returns the number of ranks in a guarded view. Wrong skip lists can fail the view of age 4, so
+/// the next committee alone must be as unlikely to be all hostile as three leaders and two
+/// committees of `guard_committee_size`.
+pub fn get_rank_count(network: &Network) -> u8 {
+    let rank_count = match network.parameters.guard_committee_size {
+        0 => 0,
+        size => 2 * size + 2,
+    };
+    rank_count.min(network.get_honest_threshold() as u64) as u8
+}

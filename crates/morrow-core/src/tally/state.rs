@@ -1,0 +1,314 @@
+//! The rounds of all open views and heights, and the certificates that they have yielded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use morrow_crypto::{RejectReason, ShareOutcome, ThresholdSignature};
+use morrow_types::{
+    Certificate, Evidence, EvidenceError, Height, Offense, Subject, ValidatorIndex, ValidatorSet,
+    View, Vote,
+};
+
+use super::inbox::CertificateInbox;
+use super::jobs::{TallyOutcome, start_evidence_check};
+use super::round::{Round, Slot};
+use crate::io::{Event, Io};
+use crate::log::MAX_PENDING_BLOCKS;
+
+/// Votes count this many views before and after the current one. Others are dropped: a validator
+/// that is further away advances on forwarded certificates.
+const VIEW_RANGE: u64 = 8;
+/// Stored votes are still checked this many heights below the durable one, to assign blame.
+const LATE_HEIGHT_RANGE: u64 = 4;
+
+/// The validator's position, which bounds the votes that are kept.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Position {
+    pub view: View,
+    pub finalized_view: View,
+    pub durable_height: Height,
+    pub rank_count: u8,
+}
+
+impl Position {
+    fn accepts_votes(&self, slot: Slot) -> bool {
+        match slot {
+            Slot::View(view, _, rank) => {
+                view.0.abs_diff(self.view.0) <= VIEW_RANGE && rank < self.rank_count.max(1)
+            }
+            Slot::Stored(height) => {
+                height > self.durable_height.minus(LATE_HEIGHT_RANGE)
+                    && height <= self.durable_height.plus(MAX_PENDING_BLOCKS)
+            }
+        }
+    }
+
+    /// Returns whether a certificate for `slot` can no longer change anything.
+    fn is_past(&self, slot: Slot) -> bool {
+        match slot {
+            Slot::View(view, ..) => view <= self.finalized_view,
+            Slot::Stored(height) => height <= self.durable_height,
+        }
+    }
+}
+
+pub(crate) struct Tally {
+    pub position: Position,
+    rounds: BTreeMap<Slot, Round>,
+    certified: BTreeSet<Slot>,
+    /// Finalize votes carry no seed share, so a finalization takes its seed from here.
+    seeds: BTreeMap<View, ThresholdSignature>,
+    inbox: CertificateInbox,
+    /// Whether a check of conflicting votes is running, by signer.
+    is_accused: Vec<bool>,
+    /// Each validator's latest consensus vote, unverified, for its restart query.
+    latest_votes: Vec<Option<Vote>>,
+}
+
+impl Tally {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            position: Position::default(),
+            rounds: BTreeMap::new(),
+            certified: BTreeSet::new(),
+            seeds: BTreeMap::new(),
+            inbox: CertificateInbox::new(validator_count),
+            is_accused: vec![false; validator_count],
+            latest_votes: vec![None; validator_count],
+        }
+    }
+
+    pub fn get_latest_vote(&self, signer: ValidatorIndex) -> Option<Vote> {
+        self.latest_votes[signer.as_usize()].clone()
+    }
+
+    /// Returns the senders of votes in the round of `subject`, whatever digest they name.
+    pub fn get_voters(&self, subject: &Subject) -> ValidatorSet {
+        self.rounds
+            .get(&Slot::from(subject))
+            .map(|round| round.voters)
+            .unwrap_or_default()
+    }
+
+    pub fn add_vote(&mut self, io: &mut Io, signer: ValidatorIndex, vote: Vote) {
+        let slot = Slot::from(&vote.subject);
+        let latest = &mut self.latest_votes[signer.as_usize()];
+        if let Some(view) = vote.subject.get_view()
+            && latest
+                .as_ref()
+                .is_none_or(|latest| latest.subject.get_view() <= Some(view))
+        {
+            *latest = Some(vote.clone());
+        }
+        if !self.position.accepts_votes(slot) {
+            return;
+        }
+        if let Some(opposite) = slot.get_opposite() {
+            self.check_conflict(io, opposite, signer, &vote);
+        }
+        let round = self.rounds.entry(slot).or_insert_with(|| {
+            Round::new(
+                io,
+                self.certified.contains(&slot) || self.position.is_past(slot),
+            )
+        });
+        if round.voters.contains(signer) {
+            self.check_conflict(io, slot, signer, &vote);
+        } else if round.add_vote(io, signer, vote) {
+            self.start_combining(io, slot);
+        }
+    }
+
+    /// Checks `vote` against the vote that `signer` has cast in `slot`.
+    fn check_conflict(&mut self, io: &mut Io, slot: Slot, signer: ValidatorIndex, vote: &Vote) {
+        let Some(first) = self
+            .rounds
+            .get(&slot)
+            .and_then(|round| round.get_vote(signer))
+        else {
+            return;
+        };
+        if first.subject.conflicts_with(&vote.subject)
+            && !self.is_accused[signer.as_usize()]
+            && !io.peers.has_offense(signer, Offense::ConflictingVotes)
+            && !io
+                .peers
+                .is_penalized(signer, Offense::InvalidIdentity, io.now)
+        {
+            self.is_accused[signer.as_usize()] = true;
+            let (first, second) = (first.clone(), vote.clone());
+            start_evidence_check(
+                io,
+                Evidence::ConflictingVotes {
+                    signer,
+                    first,
+                    second,
+                },
+            );
+        }
+    }
+
+    /// Applies a job, and returns the certificate that it has yielded, if that is new.
+    pub fn complete_job(&mut self, io: &mut Io, outcome: TallyOutcome) -> Option<Arc<Certificate>> {
+        match outcome {
+            TallyOutcome::Shares {
+                subject, outcome, ..
+            } => self.complete_shares(io, subject, *outcome),
+            TallyOutcome::Certificate {
+                source,
+                certificate,
+                is_valid,
+            } => self.complete_certificate(io, source, certificate, is_valid),
+            TallyOutcome::Evidence(evidence, result) => {
+                self.complete_evidence(io, evidence, result);
+                None
+            }
+        }
+    }
+
+    fn complete_evidence(
+        &mut self,
+        io: &mut Io,
+        evidence: Evidence,
+        result: Result<(), EvidenceError>,
+    ) {
+        self.is_accused[evidence.get_signer().as_usize()] = false;
+        match result {
+            Ok(()) => io.record_evidence(evidence),
+            Err(_) => io.blame(evidence.get_signer(), Offense::InvalidIdentity),
+        }
+    }
+
+    fn start_combining(&mut self, io: &mut Io, slot: Slot) {
+        let needs_seed = slot
+            .get_finalize_view()
+            .is_some_and(|view| !self.seeds.contains_key(&view));
+        if !needs_seed && let Some(round) = self.rounds.get_mut(&slot) {
+            round.start_combining(io);
+        }
+    }
+
+    /// Applies a share job, and returns the certificate if the round has just formed one.
+    fn complete_shares(
+        &mut self,
+        io: &mut Io,
+        subject: Subject,
+        outcome: ShareOutcome,
+    ) -> Option<Arc<Certificate>> {
+        let slot = Slot::from(&subject);
+        let progress = self
+            .rounds
+            .get_mut(&slot)?
+            .complete_job(&subject, outcome)?;
+        if progress.has_arithmetic_fault {
+            io.emit(Event::ArithmeticFault { subject });
+        }
+        for rejected in progress.rejected {
+            let (signer, vote) = (
+                ValidatorIndex(rejected.signer),
+                Vote {
+                    subject,
+                    shares: rejected.shares,
+                },
+            );
+            match rejected.reason {
+                RejectReason::InvalidShare => {
+                    io.record_evidence(Evidence::InvalidShare { signer, vote })
+                }
+                RejectReason::InvalidIdentity => io.blame(signer, Offense::InvalidIdentity),
+            }
+        }
+        let Some(mut signature) = progress.combined else {
+            // The peers' certificates go first: more invalid shares must not delay them again.
+            for (source, certificate) in self.rounds.get_mut(&slot)?.take_deferred() {
+                self.inbox.push(io, source, certificate);
+            }
+            self.start_combining(io, slot);
+            return None;
+        };
+        if let Some(view) = slot.get_finalize_view() {
+            signature.seed = Some(*self.seeds.get(&view)?);
+        }
+        let certificate = Arc::new(Certificate { subject, signature });
+        self.record_certificate(io, &certificate)
+            .then_some(certificate)
+    }
+
+    fn needs_certificate(
+        certified: &BTreeSet<Slot>,
+        position: &Position,
+        subject: &Subject,
+    ) -> bool {
+        let slot = Slot::from(subject);
+        !position.is_past(slot) && !certified.contains(&slot)
+    }
+
+    pub fn add_certificate(
+        &mut self,
+        io: &mut Io,
+        source: ValidatorIndex,
+        certificate: Arc<Certificate>,
+    ) {
+        if !Self::needs_certificate(&self.certified, &self.position, &certificate.subject) {
+            return;
+        }
+        match self.rounds.get_mut(&Slot::from(&certificate.subject)) {
+            // The running job almost always yields the same bytes, which saves a pairing check.
+            Some(round) if round.is_combining() => round.defer(source, certificate),
+            _ => self.inbox.push(io, source, certificate),
+        }
+    }
+
+    /// Applies a certificate job, and returns the certificate if it is valid and new.
+    fn complete_certificate(
+        &mut self,
+        io: &mut Io,
+        source: ValidatorIndex,
+        certificate: Arc<Certificate>,
+        is_valid: bool,
+    ) -> Option<Arc<Certificate>> {
+        let is_new = is_valid && self.record_certificate(io, &certificate);
+        let is_needed =
+            |subject: &Subject| Self::needs_certificate(&self.certified, &self.position, subject);
+        self.inbox.complete(io, source, is_valid, is_needed);
+        is_new.then_some(certificate)
+    }
+
+    /// Records a verified certificate, and returns whether it is new.
+    pub fn record_certificate(&mut self, io: &mut Io, certificate: &Certificate) -> bool {
+        let slot = Slot::from(&certificate.subject);
+        if !Self::needs_certificate(&self.certified, &self.position, &certificate.subject) {
+            return false;
+        }
+        self.certified.insert(slot);
+        if let Some(round) = self.rounds.get_mut(&slot) {
+            round.close();
+        }
+        if let (Some(view), Some(seed)) =
+            (certificate.subject.get_view(), certificate.signature.seed)
+        {
+            self.seeds.insert(view, seed);
+            self.start_combining(io, Slot::for_finalize(view));
+        }
+        true
+    }
+
+    /// Checks the votes that no certificate needed, and drops what the position has passed.
+    pub fn maintain(&mut self, io: &mut Io) {
+        let position = self.position;
+        self.rounds.retain(|slot, round| {
+            let is_accepted = position.accepts_votes(*slot);
+            if !is_accepted || position.is_past(*slot) {
+                round.close();
+            }
+            round.start_late_jobs(io);
+            is_accepted || round.is_busy()
+        });
+        // A distant stored certificate is not kept, so it must be accepted again later.
+        self.certified.retain(|slot| {
+            !position.is_past(*slot)
+                && (matches!(slot, Slot::View(..)) || position.accepts_votes(*slot))
+        });
+        self.seeds.retain(|view, _| *view > position.finalized_view);
+    }
+}

@@ -1,0 +1,147 @@
+//! Routes submissions, job results and syncs to the component that handles them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{IdAge, Offense, Subject, Transfer};
+
+use super::health::TwinOutcome;
+use super::messages::Followup;
+use super::state::Validator;
+use crate::io::{Event, Input, JobOutput, Now, Output, Refusal, Ticket};
+use crate::lanes::Lanes;
+use crate::machine::Machine;
+use crate::policy::delays::MAX_ADMISSION_STALL;
+use crate::status::Status;
+use crate::tally::TallyOutcome;
+
+impl Validator {
+    /// A validator that cannot order a transfer soon says so, so that the client tries another.
+    fn can_admit(&self) -> bool {
+        let stall_limit = self.io.get_block_interval() * 2 + self.io.get_delay(MAX_ADMISSION_STALL);
+        let progress_at = self.log.get_durable_at().unwrap_or(self.started_at);
+        self.log.is_caught_up() && self.io.now < progress_at + stall_limit
+    }
+
+    fn submit(&mut self, submissions: Vec<(Ticket, Transfer)>) {
+        let can_admit = self.can_admit();
+        let io = &mut self.io;
+        let block_ms = self.log.get_timestamp_ms();
+        let latest_ms = block_ms.max(io.unix_ms);
+        for (ticket, transfer) in submissions {
+            let created_ms = transfer.to_ref().get_id().get_created_ms();
+            let is_too_early = io.network.get_id_age(created_ms, latest_ms) == IdAge::TooEarly;
+            let output = if io.network.get_id_age(created_ms, block_ms) == IdAge::Expired
+                || (is_too_early && self.log.may_hold_early_id(created_ms))
+            {
+                Output::Lookup { ticket, transfer }
+            } else if is_too_early {
+                Output::Refuse {
+                    ticket,
+                    refusal: Refusal::TooEarly,
+                }
+            } else if !can_admit {
+                Output::Refuse {
+                    ticket,
+                    refusal: Refusal::Behind,
+                }
+            } else {
+                self.lanes.submit(io, ticket, transfer);
+                continue;
+            };
+            io.push_output(output);
+        }
+    }
+
+    fn complete_job(&mut self, output: JobOutput) {
+        let view = self.consensus.get_view();
+        let result = output
+            .deliver(|outcome| self.complete_tally_job(outcome))
+            .or_else(|output| {
+                output.deliver(|outcome| self.lanes.complete_job(&mut self.io, view, outcome))
+            })
+            .or_else(|output| {
+                output.deliver(|outcome| self.log.complete_job(&mut self.io, outcome))
+            })
+            .or_else(|output| {
+                output.deliver(|outcome| {
+                    self.restart.complete_vote_check(
+                        &mut self.io,
+                        &mut self.consensus.voter,
+                        outcome,
+                    )
+                })
+            })
+            .or_else(|output| {
+                output.deliver(|TwinOutcome { is_valid }| self.complete_twin_check(is_valid))
+            });
+        assert!(result.is_ok(), "every job's outcome belongs to a component");
+    }
+
+    fn complete_tally_job(&mut self, outcome: TallyOutcome) {
+        let io = &mut self.io;
+        if let Some(started_at) = outcome.get_combining_start() {
+            self.policy.record_share_job(io.now - started_at);
+        }
+        let Some(certificate) = self.tally.complete_job(io, outcome) else {
+            return;
+        };
+        io.emit(Event::Certified(Arc::clone(&certificate)));
+        match certificate.subject {
+            Subject::Stored { height, .. } => self.log.apply_certificate(io, height, certificate),
+            _ => self
+                .consensus
+                .apply_certificate(io, &self.policy, certificate),
+        }
+    }
+}
+
+impl Machine for Validator {
+    fn handle(&mut self, now: Now, input: Input) {
+        self.health.record_input(now);
+        let io = &mut self.io;
+        io.now = now.monotonic.max(io.now);
+        io.unix_ms = now.unix_ms;
+        match input {
+            Input::Message { from, .. } if from == io.index || !io.network.contains(from) => return,
+            Input::Message { from, message } => match self.receive_message(from, message) {
+                Followup::Everything => {}
+                Followup::Lanes if self.step_lanes(Lanes::advance) => {}
+                Followup::Lanes | Followup::Nothing => return,
+            },
+            Input::Submit(submissions) => {
+                self.submit(submissions);
+                return self.step_lanes(Lanes::advance_producer);
+            }
+            Input::Tick => return self.tick(),
+            Input::Malformed { from } if io.network.contains(from) => {
+                io.blame(from, Offense::MalformedMessage)
+            }
+            Input::Malformed { .. } => {}
+            Input::JobDone(output) => self.complete_job(output),
+            Input::LogSynced { count } => io.record_log_sync(count),
+            Input::DataSynced { count } => {
+                io.record_data_sync(count);
+                self.lanes.report_synced(io);
+            }
+            Input::BlockDamaged(height) => {
+                if height.0 > 0 && height <= self.log.get_durable_height() {
+                    self.log.sync.history.add_missing(height..=height);
+                }
+            }
+        }
+        self.advance();
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.io.pop_output()
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.io.get_next_timer().0
+    }
+
+    fn get_status(&self, now: Now) -> Status {
+        self.build_status(now)
+    }
+}

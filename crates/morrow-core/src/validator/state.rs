@@ -1,0 +1,273 @@
+//! The validator's components, and the order in which they advance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_crypto::Signer;
+use morrow_types::{LogRecord, Message, Network, Progress, Restored, Subject, ValidatorIndex};
+
+use crate::consensus::Consensus;
+use crate::health::{HealthMonitor, HealthPeriods, TwinDetector};
+use crate::io::{Io, Now, Timer};
+use crate::lanes::{LaneLimits, LaneSchedule, Lanes};
+use crate::log::Log;
+use crate::policy::delays::{
+    FINALIZATION_HOLD, RESEND_PERIOD, get_heartbeat_period, get_inactivity_timeout,
+};
+use crate::policy::{Policy, Timing, get_rank_count};
+use crate::restart::{Restart, VotingState};
+use crate::tally::{Position, Tally};
+
+/// The settings of one validator.
+#[derive(Clone, Copy)]
+pub struct Config {
+    /// The network.
+    pub network: Network,
+    /// This validator.
+    pub index: ValidatorIndex,
+    /// Fresh secret randomness for this run. Batch verification is only sound while it is secret.
+    pub seed: [u8; 32],
+    /// Treats the vote log as older than the validator's last vote, as after restoring a backup.
+    pub recover: bool,
+    /// History older than this is not fetched. `None` fetches all of it.
+    pub retention_ms: Option<u64>,
+}
+
+/// The honest validator.
+pub struct Validator {
+    pub(super) io: Io,
+    pub(super) policy: Policy,
+    pub(super) lanes: Lanes,
+    pub(super) tally: Tally,
+    pub(super) consensus: Consensus,
+    pub(super) restart: Restart,
+    pub(super) log: Log,
+    pub(super) health: HealthMonitor,
+    pub(super) twin: TwinDetector,
+    pub(super) signer: Arc<dyn Signer>,
+    pub(super) started_at: Duration,
+    maintenance_at: Duration,
+}
+
+impl Validator {
+    /// Resumes from what storage holds. The first tick is due at once.
+    pub fn new(config: Config, signer: Arc<dyn Signer>, restored: Restored, now: Now) -> Self {
+        let limits = LaneLimits::new(&config.network);
+        Self::with_rules(config, signer, restored, now, Timing::default(), limits)
+    }
+
+    /// Like [`Self::new`], with other timings and limits. Only the defaults keep the promises.
+    pub fn with_rules(
+        config: Config,
+        signer: Arc<dyn Signer>,
+        mut restored: Restored,
+        now: Now,
+        timing: Timing,
+        limits: LaneLimits,
+    ) -> Self {
+        let network = config.network;
+        let mut io = Io::new(
+            network,
+            config.index,
+            Arc::clone(&signer),
+            config.seed,
+            get_inactivity_timeout(&network),
+            now,
+        );
+        for evidence in &restored.evidence {
+            io.peers
+                .restore_offense(evidence.get_signer(), evidence.get_offense());
+        }
+        let policy = Policy::new(&io, timing);
+        let lanes = Lanes::new(
+            &mut io,
+            limits,
+            restored.checkpoint.as_ref(),
+            &restored.batches,
+        );
+        let log = Log::new(&mut io, &mut restored, config.retention_ms);
+        let mut consensus = Consensus::new(&mut io, &policy, &restored.log);
+        let restart = Restart::new(&mut io, &mut consensus.voter, config.recover);
+        let mut tally = Tally::new(network.validator_count);
+        for record in &restored.log {
+            if let LogRecord::Certificate(certificate) = record {
+                tally.record_certificate(&mut io, certificate);
+            }
+        }
+        let health_periods = HealthPeriods {
+            heartbeat: get_heartbeat_period(&network),
+            retry: io.get_delay(RESEND_PERIOD),
+            // A tick comes at least once per resend period.
+            max_input_gap: io.get_delay(RESEND_PERIOD)
+                + io.get_block_interval() * log.sync.max_live_lag as u32,
+        };
+        let mut validator = Self {
+            health: HealthMonitor::new(&network, health_periods, now),
+            twin: TwinDetector::new(network.validator_count, io.draw_bytes()),
+            signer,
+            io,
+            policy,
+            lanes,
+            tally,
+            consensus,
+            log,
+            restart,
+            started_at: now.monotonic,
+            maintenance_at: now.monotonic,
+        };
+        validator.update_position();
+        validator
+    }
+
+    /// Votes from the current view on even if state was lost, for a network in which more than f
+    /// validators have lost theirs. A forgotten vote may then be contradicted, which can fork the log.
+    pub fn accept_lost_votes(&mut self) {
+        self.restart.accepts_lost_votes = true;
+    }
+
+    pub(super) fn get_progress(&self) -> Progress {
+        Progress {
+            view: self.consensus.get_view(),
+            finalized_view: self.consensus.store.get_finalized_view(),
+            durable_height: self.log.get_durable_height(),
+        }
+    }
+
+    pub(super) fn get_voting_state(&self) -> VotingState {
+        self.restart
+            .get_state(&self.io, &self.consensus.voter, self.consensus.get_view())
+    }
+
+    fn update_position(&mut self) {
+        let Progress {
+            view,
+            finalized_view,
+            durable_height,
+        } = self.get_progress();
+        let rank_count = get_rank_count(&self.io.network);
+        self.tally.position = Position {
+            view,
+            finalized_view,
+            durable_height,
+            rank_count,
+        };
+    }
+
+    /// Calls `step` with the lanes and what consensus expects of them.
+    pub(super) fn step_lanes<T>(
+        &mut self,
+        step: impl FnOnce(&mut Lanes, &mut Io, &LaneSchedule) -> T,
+    ) -> T {
+        let schedule = LaneSchedule {
+            ticks: self
+                .policy
+                .get_ticks(&self.io, self.policy.get_mode(&self.io)),
+            timing: &self.policy.timing,
+            is_block_due: self.consensus.is_block_due(),
+        };
+        step(&mut self.lanes, &mut self.io, &schedule)
+    }
+
+    /// Lets every component take the steps that the last input allows, and renews their timers.
+    pub(super) fn advance(&mut self) {
+        let view = self.consensus.get_view();
+        self.restart
+            .advance(&mut self.io, &mut self.consensus.voter, view);
+        self.advance_log();
+        self.step_lanes(Lanes::advance);
+        if self.tally.get_voters(&Subject::Nullify { view }).len()
+            >= self.io.network.get_honest_threshold()
+        {
+            self.consensus.abandon_view();
+        }
+        let was_block_due = self.consensus.is_block_due();
+        self.consensus
+            .advance(&mut self.io, &self.policy, self.lanes.get_table());
+        self.consensus.poll_fetchers(&mut self.io);
+        self.update_position();
+        while let Some(message) = self.io.pop_synced_broadcast(FINALIZATION_HOLD) {
+            if let Message::Vote(vote) = &message {
+                let own_index = self.io.index;
+                self.tally.add_vote(&mut self.io, own_index, vote.clone());
+            }
+            self.io.broadcast(message);
+        }
+        self.advance_health();
+        if self.consensus.is_block_due() && !was_block_due {
+            self.advance();
+        }
+    }
+
+    /// Answers the clients of durable blocks, and sequences the next finalized proposal.
+    fn advance_log(&mut self) {
+        let (io, log, lanes, view) = (
+            &mut self.io,
+            &mut self.log,
+            &mut self.lanes,
+            self.consensus.get_view(),
+        );
+        while let Some(commit) = log.poll_commit(io) {
+            let block = &commit.block;
+            if block.finality.is_none() {
+                lanes.skip_to(io, view, block.certified.header.view, &block.lane_indexes);
+            }
+            if let Some(expected_at) = commit.expected_at {
+                self.policy.record_block(io, expected_at);
+            }
+            let settlement = lanes.settle(io, &block.lane_indexes, &commit.placements);
+            lanes.release(io, &commit.released_indexes);
+            log.answer_clients(io, commit, settlement.receipts, settlement.lookups);
+        }
+        lanes.set_behind(log.is_behind() && !log.is_next_block_refused());
+        if let Some((parent_view, parent)) = log.get_sequencing_parent()
+            && let Some(block) = self
+                .consensus
+                .find_finalized_child(io, parent_view, &parent)
+            && let Some(expansion) =
+                lanes.expand_cut(io, view, &block.finality.proposal, &block.lane_seed)
+        {
+            log.start_sequencing(io, block.digest, block.finality, expansion);
+        }
+        log.start_downloads(io);
+        while let Some(floor) = log.poll_synced(io) {
+            self.consensus.prune(io, floor);
+        }
+    }
+
+    /// Runs once per resend period.
+    fn maintain(&mut self) {
+        let progress = self.get_progress();
+        let io = &mut self.io;
+        self.tally.maintain(io);
+        self.lanes.maintain(io);
+        self.consensus.cancel_stale_fetches();
+        if !io.has_unsynced_broadcasts() {
+            let is_stalled =
+                self.consensus.resend_if_stalled(io, &self.policy) | self.log.resend_if_stalled(io);
+            // A validator that cannot sequence hears of durable blocks only by asking.
+            let durable_at = self.log.get_durable_at().unwrap_or(self.started_at);
+            let timeout =
+                io.get_block_interval() + io.get_delay(RESEND_PERIOD) + self.policy.get_backoff(io);
+            if is_stalled || io.now > durable_at + timeout {
+                io.broadcast(Message::Heartbeat(progress));
+            }
+        }
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.io.clear_timers();
+        self.policy.update_phase(&self.io);
+        if self.io.now >= self.maintenance_at {
+            self.maintain();
+            self.maintenance_at = self.io.now + self.io.get_delay(RESEND_PERIOD);
+        }
+        self.io.set_timer(Timer::Maintenance, self.maintenance_at);
+        self.advance();
+        let period = get_heartbeat_period(&self.io.network);
+        if self.io.now >= self.io.get_last_broadcast_time() + period {
+            self.io.broadcast(Message::Heartbeat(self.get_progress()));
+        }
+        self.io
+            .set_timer(Timer::Heartbeat, self.io.get_last_broadcast_time() + period);
+    }
+}

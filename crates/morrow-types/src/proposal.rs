@@ -1,0 +1,93 @@
+//! Proposals, which consensus orders.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::{Digest, ThresholdSignature};
+
+use crate::{BatchId, Network, View, hash_value};
+
+/// Precedes a proposal of version 2. Version 1 starts with its view, which is never this high.
+const VERSION_2_TAG: u64 = u64::MAX;
+
+/// The rules by which a proposal is sequenced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposalVersion {
+    /// From a data directory of format version 1. It gets no new vote, but if it is finalized it
+    /// must yield the header that some validators may already have signed: no batch expires, and
+    /// its own `seed` field, which is `seed(view - 1)`, shuffles the lanes.
+    V1,
+    /// Leases expire, and `seed(view)` shuffles the lanes.
+    V2,
+}
+
+/// A leader's block: a cut through the lanes. It carries no transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The rules that apply to it.
+    pub version: ProposalVersion,
+    /// The view in which it is proposed.
+    pub view: View,
+    /// The view of the notarized parent.
+    pub parent_view: View,
+    /// The parent's digest.
+    pub parent: Digest,
+    /// The proposer's clock in Unix milliseconds.
+    pub timestamp_ms: u64,
+    /// `seed(parent_view)`. A parent that only a descendant finalizes takes its lane order from here.
+    pub seed: ThresholdSignature,
+    /// At most one tip per lane, in ascending lane order.
+    pub cut: Vec<BatchId>,
+}
+
+impl Proposal {
+    /// Computes the digest that votes name.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("morrow/v1/proposal", self)
+    }
+
+    /// Returns the index to which the block moves every lane before it applies its cut.
+    pub fn get_expired_index(&self, network: &Network) -> u64 {
+        match self.version {
+            ProposalVersion::V1 => 0,
+            ProposalVersion::V2 => network.get_expired_index(self.view),
+        }
+    }
+}
+
+impl BorshSerialize for Proposal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.version == ProposalVersion::V2 {
+            VERSION_2_TAG.serialize(writer)?;
+        }
+        (
+            self.view,
+            self.parent_view,
+            self.parent,
+            self.timestamp_ms,
+            self.seed,
+            &self.cut,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Proposal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, view) = match u64::deserialize_reader(reader)? {
+            VERSION_2_TAG => (ProposalVersion::V2, View::deserialize_reader(reader)?),
+            view => (ProposalVersion::V1, View(view)),
+        };
+        let (parent_view, parent, timestamp_ms, seed, cut) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            version,
+            view,
+            parent_view,
+            parent,
+            timestamp_ms,
+            seed,
+            cut,
+        })
+    }
+}
