@@ -66,9 +66,10 @@ pub struct Status {
     /// Whether the validator has synced the heights in those answers, is at the end of the log, and
     /// has a complete duplicate window.
     pub is_caught_up: bool,
-    /// Whether the validator is caught up and every retained block is synced on its disk.
+    /// Whether the validator is caught up and every retained block is synced on its disk. After a
+    /// loss of state, the leases of all batches that it may have reported must also have ended.
     pub is_whole: bool,
-    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_whole`.
+    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_caught_up`.
     pub missing_block_count: u64,
     /// The number of missing blocks that no reachable peer supplies.
     pub unavailable_block_count: u64,

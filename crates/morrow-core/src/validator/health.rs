@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_crypto::SignedShares;
-use morrow_types::{HealthClaim, Message, RunId, ValidatorIndex};
+use morrow_types::{HealthClaim, MAX_OWNER_LEAD_VIEWS, Message, RunId, ValidatorIndex, View};
 
 use super::state::Validator;
 use crate::health::{LocalState, create_twin_statement};
@@ -40,6 +40,21 @@ impl Validator {
         sync.history.count_missing() + recent_count
     }
 
+    /// A validator that has lost its disk may have reported batches that it no longer holds. Peers
+    /// count those reports until they expire, so it counts toward f until then.
+    pub(super) fn is_whole(&self, now: Now) -> bool {
+        let has_expired = |floor: View| {
+            let last_view = floor.plus(MAX_OWNER_LEAD_VIEWS + self.io.network.get_lease_views());
+            floor == View(0) || self.lanes.get_table().get_ordered_view() > last_view
+        };
+        self.count_missing_blocks(now) == 0
+            && self
+                .consensus
+                .voter
+                .get_vote_floor()
+                .is_some_and(has_expired)
+    }
+
     /// Returns the latest claim of `peer`, unless it is inactive.
     pub(super) fn get_peer_claim(&self, peer: ValidatorIndex) -> Option<HealthClaim> {
         (self.health.get_claim(peer)).filter(|_| !self.io.is_inactive(peer))
@@ -54,7 +69,7 @@ impl Validator {
             run_id: self.twin.run_id,
             network_height: self.log.sync.network_height,
             is_recovering: self.is_recovering(),
-            is_whole: self.count_missing_blocks(self.health.get_input_time()) == 0,
+            is_whole: self.is_whole(self.health.get_input_time()),
             is_voting: self.get_voting_state() == VotingState::Voting,
         }
     }

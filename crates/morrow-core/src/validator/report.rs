@@ -70,7 +70,7 @@ impl Validator {
             network_height: self.log.sync.network_height,
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
-            is_whole: missing_block_count == 0,
+            is_whole: self.is_whole(clocks),
             missing_block_count,
             unavailable_block_count: history.count_refused(io.network.quorum - 1),
             pruned_block_count: history.get_pruned_count(),
