@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use morrow_fuzz::chain::*;
 use morrow_fuzz::{FIXTURE, apply_edits, create_chain};
 use morrow_storage::{BlockReader, Disk, MemoryDisk, Options, ScrubCursor, open, open_reader};
-use morrow_types::{DataRecord, Height, LogRecord, View};
+use morrow_types::{DataRecord, Height, LogRecord, ProposalVersion, View};
 
 /// Work at a start is linear in the segments and blocks that a manifest claims.
 const MAX_CLAIMED_COUNT: u64 = 100;
@@ -38,8 +38,8 @@ static ORIGINAL: LazyLock<(MemoryDisk, Chain, Vec<DataRecord>)> = LazyLock::new(
     for record in [
         LogRecord::VoteFloor(Some(View(1))),
         LogRecord::PruneFloor(View(2)),
-        LogRecord::Proposal(create_proposal(3)),
-        LogRecord::Certificate(create_certificate(3)),
+        LogRecord::Proposal(create_finality(ProposalVersion::V2, 3).proposal),
+        LogRecord::Certificate(create_finality(ProposalVersion::V2, 3).finalization),
     ] {
         opened.vote_log.append(&record).unwrap();
     }

@@ -61,9 +61,7 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     for (from, _, message) in cluster.sent.iter().filter(|(from, ..)| *from != 0) {
         messages.push((*from, encode(message)));
         if let Message::Batch(batch) = message {
-            for fragment in
-                encode_fragments(&cluster.network, batch, cluster.network.quorum).unwrap()
-            {
+            for fragment in encode_fragments(&cluster.network, batch).unwrap() {
                 let sender = Some(fragment.index.as_usize()).filter(|index| *index != 0);
                 let message = Message::Fragment(fragment.into());
                 messages.push((sender.unwrap_or(*from), encode(&message)));

@@ -64,7 +64,9 @@ fn measure_votes(path: &Path) {
         for view in 1..=3_000 {
             syncs.time(|| {
                 let vote = LogRecord::Vote(Subject::Nullify { view: View(view) });
-                let certificate = LogRecord::Certificate(chain::create_certificate(view));
+                let certificate = LogRecord::Certificate(
+                    chain::create_finality(morrow_types::ProposalVersion::V2, view).finalization,
+                );
                 vote_log.append(&certificate).unwrap();
                 vote_log.append(&vote).unwrap();
                 vote_log.sync().unwrap();

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    BatchId, BlockBody, BlockPart, ClockState, HashedBatch, IdAge, MerkleTree, Network, TransferKey,
+    BatchId, BlockBody, BlockPart, ClockState, HashedBatch, IdAge, MerkleTree, Network,
+    ProposalVersion, TransferKey,
 };
 
 use super::window::DuplicateWindow;
@@ -53,6 +54,7 @@ impl BodyBuilder {
 /// Everything that determines a block's transfers. Equal inputs yield equal outputs.
 #[derive(Clone, PartialEq)]
 pub struct BodyInput {
+    pub(crate) version: ProposalVersion,
     pub(crate) timestamp_ms: u64,
     pub(crate) clock: ClockState,
     pub(crate) batches: Vec<Arc<HashedBatch>>,
@@ -79,7 +81,8 @@ impl BodyInput {
     pub fn build_body(mut self, network: &Network) -> BodyOutput {
         let (timestamp_ms, clock) = (self.timestamp_ms, &self.clock);
         self.window.expire(network, timestamp_ms);
-        let has_room = !self.window.is_full(network, timestamp_ms);
+        let has_room =
+            self.version == ProposalVersion::V1 || !self.window.is_full(network, timestamp_ms);
         // A lane sends a transfer that was too early again with every block. One that was admitted
         // under a wrong clock would take up the lane for as long as that clock was ahead.
         let retry_until_ms = timestamp_ms.saturating_add(network.get_step_budget_ms());

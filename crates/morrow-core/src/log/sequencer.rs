@@ -6,7 +6,7 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::{
     BatchId, BlockBody, ClockState, Finality, HashedBatch, Height, LogHeader, Network,
-    ValidatorIndex, View, hash_lane_indexes,
+    ProposalVersion, ValidatorIndex, View, hash_lane_indexes,
 };
 
 use crate::body::{BodyInput, BodyOutput, DuplicateWindow, Placement};
@@ -93,13 +93,18 @@ impl SequenceTask {
     pub fn run(self, worker: &mut Worker) -> SequenceOutcome {
         let network = worker.network;
         let (height, mut clock) = (self.previous.height.plus(1), self.previous.clock);
-        let timestamp_ms = clock.advance(
-            network,
-            self.previous.timestamp_ms,
-            self.finality.proposal.timestamp_ms,
-            |created_ms| self.window.count_keys(created_ms),
-        );
+        let (proposal, previous_ms) = (&self.finality.proposal, self.previous.timestamp_ms);
+        let timestamp_ms = match proposal.version {
+            // Its ancestors have version 1 too, so `clock` is the default and adds no id rule.
+            ProposalVersion::V1 => proposal.timestamp_ms.max(previous_ms.saturating_add(1)),
+            ProposalVersion::V2 => {
+                clock.advance(network, previous_ms, proposal.timestamp_ms, |created_ms| {
+                    self.window.count_keys(created_ms)
+                })
+            }
+        };
         let input = BodyInput {
+            version: proposal.version,
             timestamp_ms,
             clock: clock.clone(),
             batches: self.expansion.batches,

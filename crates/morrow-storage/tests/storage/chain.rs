@@ -10,10 +10,10 @@ use morrow_storage::{
     BlockReader, Disk, Lookup, MemoryDisk, Opened, Options, ScrubCursor, StorageError,
 };
 use morrow_types::{
-    Batch, BlockBody, BlockPart, Certificate, CertifiedHeader, ClockState, DataRecord,
+    Batch, BatchId, BlockBody, BlockPart, Certificate, CertifiedHeader, ClockState, DataRecord,
     DurableBlock, Evidence, Finality, HashedBatch, Height, LogHeader, MerkleTree, Network,
-    Parameters, Proposal, Subject, Transfer, TransferFields, TransferId, TransferList, TransferRef,
-    ValidatorIndex, View, Vote, hash_lane_indexes, hash_leaf,
+    Parameters, Proposal, ProposalVersion, Subject, Transfer, TransferFields, TransferId,
+    TransferList, TransferRef, ValidatorIndex, View, Vote, hash_lane_indexes, hash_leaf,
 };
 
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -78,28 +78,30 @@ pub fn create_transfer(created_ms: u64, serial: u64, memo_bytes: usize) -> Trans
     fields.sign_with(&create_network(), sign).unwrap()
 }
 
-pub fn create_proposal(view: u64) -> Arc<Proposal> {
-    Arc::new(Proposal {
+pub fn create_finality(version: ProposalVersion, view: u64) -> Finality {
+    let proposal = Arc::new(Proposal {
+        version,
         view: View(view),
         parent_view: View(view).minus(1),
         parent: Digest([4; 32]),
         timestamp_ms: START_MS + view,
         seed: PLACEHOLDER,
         cut: Vec::new(),
-    })
-}
-
-pub fn create_certificate(view: u64) -> Arc<Certificate> {
-    Arc::new(Certificate {
+    });
+    let finalization = Arc::new(Certificate {
         subject: Subject::Finalize {
             view: View(view),
-            proposal: create_proposal(view).compute_digest(),
+            proposal: proposal.compute_digest(),
         },
         signature: CombinedSignature {
             vote: PLACEHOLDER,
             seed: Some(PLACEHOLDER),
         },
-    })
+    });
+    Finality {
+        proposal,
+        finalization,
+    }
 }
 
 pub fn create_evidence(signer: u16) -> Evidence {
@@ -128,6 +130,7 @@ pub struct Chain {
     pub now_ms: u64,
     /// Signs real certificates, if set.
     pub dealing: Option<Dealing>,
+    pub proposal_version: ProposalVersion,
     lane_indexes: Vec<u64>,
     clock: ClockState,
     serial: u64,
@@ -144,6 +147,7 @@ impl Chain {
             clock: ClockState::default(),
             serial: 0,
             dealing: None,
+            proposal_version: ProposalVersion::V2,
         }
     }
 
@@ -158,7 +162,11 @@ impl Chain {
         self.lane_indexes[lane] += 1;
         let list = transfers.iter().map(Transfer::to_ref).collect();
         let index = self.lane_indexes[lane];
-        let batch = HashedBatch::new(ValidatorIndex(lane as u16), index, Digest::ZERO, list).batch;
+        let parent = BatchId {
+            index: index - 1,
+            ..BatchId::create_root(ValidatorIndex(lane as u16))
+        };
+        let batch = HashedBatch::new(parent, index, list).batch;
         self.unordered.push(batch.clone());
         DataRecord::Batch(batch)
     }
@@ -181,11 +189,12 @@ impl Chain {
         );
         let mut lane_indexes = self.lane_indexes.clone();
         clock.encode(&mut lane_indexes);
+        let finality = create_finality(self.proposal_version, height);
         let header = LogHeader {
             height: Height(height),
             view: View(height),
             timestamp_ms: self.now_ms,
-            proposal: create_proposal(height).compute_digest(),
+            proposal: finality.proposal.compute_digest(),
             previous: previous.map_or(self.network.id, |header| header.compute_digest()),
             first_sequence: previous.map_or(1, |header| header.get_next_sequence()),
             transfer_count: body.keys.len() as u32,
@@ -207,10 +216,7 @@ impl Chain {
             },
             lane_indexes,
             body,
-            finality: Some(Finality {
-                proposal: create_proposal(height),
-                finalization: create_certificate(height),
-            }),
+            finality: Some(finality),
         });
         self.blocks.push(block.clone());
         DataRecord::Block(block)
@@ -360,5 +366,6 @@ pub fn create_stray_batch(serial: u64) -> DataRecord {
     let transfer = create_transfer(START_MS, u64::MAX - 1 - serial, 0);
     let transfers = [transfer.to_ref()].into_iter().collect();
     let index = 1_000_000 + serial;
-    DataRecord::Batch(HashedBatch::new(ValidatorIndex(3), index, Digest::ZERO, transfers).batch)
+    let parent = BatchId::create_root(ValidatorIndex(3));
+    DataRecord::Batch(HashedBatch::new(parent, index, transfers).batch)
 }

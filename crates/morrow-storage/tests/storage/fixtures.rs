@@ -1,4 +1,4 @@
-//! Committed files that pin format version 1. A new version adds a directory and keeps this one.
+//! Committed files that pin each format version. A new version adds a directory and keeps these.
 //!
 //! To write a new one: `cargo test -p morrow-storage -- --ignored write_fixtures`.
 
@@ -6,11 +6,11 @@ use std::fs;
 use std::path::PathBuf;
 
 use morrow_storage::{Disk, MemoryDisk, Options, STORAGE_FORMAT_VERSION};
-use morrow_types::{DataRecord, LogRecord, View};
+use morrow_types::{DataRecord, HashedBatch, LogRecord, ProposalVersion, View};
 
 use crate::archive::{create_certified_chain, create_verifier, export, verify};
 use crate::chain::*;
-use crate::votes::create_view_records;
+use crate::votes::create_versioned_records;
 
 const ARCHIVE_NAME: &str = "blocks.archive";
 
@@ -18,16 +18,16 @@ fn get_directory(version: u32) -> PathBuf {
     PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}"))
 }
 
-fn create_log() -> Vec<LogRecord> {
+fn create_log(version: ProposalVersion) -> Vec<LogRecord> {
     let floors = [
         LogRecord::VoteFloor(Some(View(3))),
         LogRecord::PruneFloor(View(5)),
     ];
-    [&floors[..], &create_view_records(5)].concat()
+    [&floors[..], &create_versioned_records(version, 5)].concat()
 }
 
 /// Writes every kind of frame, some before the manifest and some after it.
-fn create_files() -> (MemoryDisk, Chain) {
+fn create_files(version: ProposalVersion) -> (MemoryDisk, Chain) {
     let options = Options {
         segment_bytes: 4_000,
         manifest_interval_blocks: 2,
@@ -35,11 +35,12 @@ fn create_files() -> (MemoryDisk, Chain) {
     };
     let disk = create_disk();
     let mut opened = open_disk(&disk, options).unwrap();
-    for record in create_log() {
+    for record in create_log(version) {
         opened.vote_log.append(&record).unwrap();
     }
     opened.vote_log.sync().unwrap();
     let mut chain = create_certified_chain();
+    chain.proposal_version = version;
     chain.add_blocks(1, 2, 1_000);
     write_records(&mut opened, &chain.add_blocks(1, 20, 1_000));
     write_records(&mut opened, &[create_stray_batch(0), chain.fetch_block(1)]);
@@ -69,10 +70,49 @@ fn load_fixtures(version: u32) -> MemoryDisk {
 
 #[test]
 fn version_1_files_are_read() {
-    let (disk, chain) = (load_fixtures(1), create_files().1);
+    check_fixtures(1, ProposalVersion::V1);
+}
+
+#[test]
+fn version_2_files_are_read() {
+    check_fixtures(2, ProposalVersion::V2);
+}
+
+/// A build that reads only version 1 checks this file first, before it writes anything.
+#[test]
+fn opening_version_1_files_raises_the_version_of_the_vote_log() {
+    let disk = load_fixtures(1);
+    let expected = open_disk(&disk, Options::default()).unwrap().restored;
+    assert_eq!(
+        read_file(&disk, "votes.log")[8..12],
+        STORAGE_FORMAT_VERSION.to_le_bytes()
+    );
+    let actual = open_disk(&disk, Options::default()).unwrap().restored;
+    assert_eq!(
+        (actual.log, actual.batches),
+        (expected.log, expected.batches)
+    );
+}
+
+#[test]
+fn version_1_proposal_keeps_its_bytes() {
+    let bytes = morrow_types::encode(&create_finality(ProposalVersion::V1, 5).proposal);
+    let file = read_file(&load_fixtures(1), "votes.log");
+    assert!(file.windows(bytes.len()).any(|window| window == bytes));
+}
+
+fn check_fixtures(format_version: u32, version: ProposalVersion) {
+    let (disk, chain) = (load_fixtures(format_version), create_files(version).1);
     let opened = open_disk(&disk, Options::default()).unwrap();
-    assert_eq!(opened.restored.log, create_log());
+    assert_eq!(opened.restored.log, create_log(version));
     assert_eq!(opened.restored.batches.len(), 2);
+    for batch in &opened.restored.batches {
+        assert!(
+            HashedBatch::from_batch(batch).is_some(),
+            "{:?} has another digest",
+            batch.id
+        );
+    }
     assert_eq!(opened.restored.evidence, [create_evidence(1)]);
     for block in &chain.blocks {
         check_block(&opened.reader, block).unwrap();
@@ -83,7 +123,10 @@ fn version_1_files_are_read() {
 
 #[test]
 fn the_current_version_is_written_byte_for_byte() {
-    let (actual, expected) = (create_files().0, load_fixtures(STORAGE_FORMAT_VERSION));
+    let (actual, expected) = (
+        create_files(ProposalVersion::V2).0,
+        load_fixtures(STORAGE_FORMAT_VERSION),
+    );
     assert_eq!(actual.list_files().unwrap(), expected.list_files().unwrap());
     for name in expected.list_files().unwrap() {
         assert!(
@@ -96,7 +139,10 @@ fn the_current_version_is_written_byte_for_byte() {
 #[test]
 #[ignore = "writes into the source tree"]
 fn write_fixtures() {
-    let (disk, directory) = (create_files().0, get_directory(STORAGE_FORMAT_VERSION));
+    let (disk, directory) = (
+        create_files(ProposalVersion::V2).0,
+        get_directory(STORAGE_FORMAT_VERSION),
+    );
     fs::create_dir(&directory).expect("the fixtures of a version never change");
     for name in disk.list_files().unwrap() {
         fs::write(directory.join(&name), read_file(&disk, &name)).unwrap();

@@ -1,7 +1,7 @@
 //! The vote log: torn tails, damage, pruning and failed syncs.
 
 use morrow_storage::{Disk, DiskFault, MemoryDisk, Options, StorageError};
-use morrow_types::{LogRecord, Subject, View, encode};
+use morrow_types::{LogRecord, ProposalVersion, Subject, View, encode};
 
 use crate::chain::*;
 
@@ -11,9 +11,14 @@ const WATERMARK: std::ops::Range<usize> = 50..58;
 const INITIAL_FLOOR: LogRecord = LogRecord::VoteFloor(Some(View(0)));
 
 pub fn create_view_records(view: u64) -> [LogRecord; 3] {
+    create_versioned_records(ProposalVersion::V2, view)
+}
+
+pub fn create_versioned_records(version: ProposalVersion, view: u64) -> [LogRecord; 3] {
+    let finality = create_finality(version, view);
     [
-        LogRecord::Proposal(create_proposal(view)),
-        LogRecord::Certificate(create_certificate(view)),
+        LogRecord::Proposal(finality.proposal),
+        LogRecord::Certificate(finality.finalization),
         LogRecord::Vote(Subject::Nullify { view: View(view) }),
     ]
 }

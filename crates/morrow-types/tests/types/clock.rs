@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use morrow_types::{ClockState, Height, IdAge, MAX_CLOCK_STATE_WORDS, Network, Proposal, View};
+use morrow_types::{
+    ClockState, Height, IdAge, MAX_CLOCK_STATE_WORDS, Network, Proposal, ProposalVersion, View,
+};
 use proptest::prelude::*;
 
 use crate::fixture::{CREATED_MS, Fixture};
@@ -161,6 +163,7 @@ fn only_the_first_proposal_has_a_lower_bound() {
     let network = Fixture::new().network;
     let accepts = |parent_view, timestamp_ms| {
         let proposal = Proposal {
+            version: ProposalVersion::V2,
             view: View(2),
             parent_view: View(parent_view),
             parent: network.id,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use morrow_crypto::Digest;
 use morrow_types::{
-    BlockChunk, HashedBatch, Height, MAX_CHUNK_BYTES, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES,
-    MAX_VALIDATORS, Message, Progress, Proposal, Receipt, RestartAnswer, Transfer, TransferFields,
-    TransferList, ValidatorIndex, View, encode,
+    BatchId, BlockChunk, HashedBatch, Height, MAX_CHUNK_BYTES, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES,
+    MAX_VALIDATORS, Message, Progress, Proposal, Receipt, Report, RestartAnswer, Transfer,
+    TransferFields, TransferList, ValidatorIndex, View, encode,
 };
 
 use crate::fixture::{Fixture, create_account, create_fields, create_subjects};
@@ -24,16 +24,24 @@ fn create_chunk(fixture: &Fixture, lane_count: usize, transfers: TransferList) -
 fn create_messages(fixture: &Fixture) -> Vec<Message> {
     let subject = create_subjects(7, 1, Digest([1; 32]))[0];
     let transfers: TransferList = fixture.create_block(2).body.iter().collect();
-    let batch = HashedBatch::new(ValidatorIndex(1), 2, Digest::ZERO, transfers.clone()).batch;
+    let batch = HashedBatch::new(
+        BatchId::create_root(ValidatorIndex(1)),
+        2,
+        transfers.clone(),
+    )
+    .batch;
     vec![
         Message::Heartbeat(Progress::default()),
         Message::Proposal(Arc::new(fixture.create_proposal())),
         Message::Vote(fixture.sign_vote(0, subject)),
         Message::Certificate(Arc::new(fixture.certify(subject))),
-        Message::GetBatch {
-            id: batch.id,
-            ancestor_count: 3,
-        },
+        Message::GetBatch(batch.id),
+        Message::GetReports,
+        Message::Report(Arc::new(Report {
+            number: 3,
+            held: vec![batch.id],
+            available: vec![batch.id],
+        })),
         Message::Batch(batch),
         create_chunk(fixture, 4, transfers),
         Message::BlockUnavailable(Height(3)),

@@ -8,8 +8,8 @@ use morrow_crypto::{
 };
 use morrow_types::{
     BatchId, BlockBody, Certificate, CertifiedHeader, DurableBlock, Genesis, Height, LogHeader,
-    MerkleTree, Network, Parameters, Proposal, Subject, Transfer, TransferFields, TransferId,
-    TransferList, ValidatorIndex, View, Vote, hash_lane_indexes, hash_leaf,
+    MerkleTree, Network, Parameters, Proposal, ProposalVersion, Subject, Transfer, TransferFields,
+    TransferId, TransferList, ValidatorIndex, View, Vote, hash_lane_indexes, hash_leaf,
 };
 
 pub const CREATED_MS: u64 = 1_800_000_000_000;
@@ -68,6 +68,7 @@ impl Fixture {
 
     pub fn create_proposal(&self) -> Proposal {
         Proposal {
+            version: ProposalVersion::V2,
             view: View(7),
             parent_view: View(5),
             parent: Digest([3; 32]),

@@ -5,8 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, Verifier};
 use morrow_types::{
-    Batch, BlockBody, BlockChunk, Certificate, Genesis, HashedBatch, Proposal, Receipt, Transfer,
-    TransferList, ValidatorIndex, Vote, encode, hash_lane_indexes,
+    Batch, BatchId, BlockBody, BlockChunk, Certificate, Genesis, HashedBatch, Proposal, Receipt,
+    Transfer, TransferList, ValidatorIndex, Vote, encode, hash_lane_indexes,
 };
 
 use crate::fixture::{Fixture, create_subjects};
@@ -159,7 +159,12 @@ fn a_changed_transfer_batch_proposal_or_genesis_is_refused() {
     );
 
     let transfers = fixture.create_block(2).body.iter().collect();
-    let batch = HashedBatch::new(ValidatorIndex(1), 5, Digest([1; 32]), transfers).batch;
+    let parent = BatchId {
+        lane: ValidatorIndex(1),
+        index: 4,
+        digest: Digest([1; 32]),
+    };
+    let batch = HashedBatch::new(parent, 5, transfers).batch;
     check_every_byte(&*batch, |batch: &Batch| {
         HashedBatch::from_batch(batch).is_some()
     });
