@@ -179,7 +179,7 @@ impl Writer {
         let options = &self.store.options;
         if self.bytes_since_manifest >= options.manifest_interval_bytes
             || self.unindexed_blocks.len() >= options.manifest_interval_blocks
-            || (has_new_block && has_prunable_gap(&self.store)?)
+            || (has_new_block && has_prunable_gap(&self.store, &self.lane_indexes)?)
         {
             self.write_manifest()?;
         }
@@ -192,7 +192,7 @@ impl Writer {
         write_index(&store.directory, &self.unindexed_blocks)?;
         self.unindexed_blocks.clear();
         self.bytes_since_manifest = 0;
-        let first_height = find_first_retained(store)?.unwrap_or(1);
+        let first_height = find_first_retained(store, &self.lane_indexes)?.unwrap_or(1);
         let mut catalog = store.get_catalog_mut();
         catalog.pin_blocks(&store.network, &self.lane_indexes);
         catalog.prune_blocks(first_height);

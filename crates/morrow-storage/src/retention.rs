@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use morrow_types::Height;
+use morrow_types::{ClockState, Height};
 
 use crate::error::{Result, ignore_damage};
 use crate::frame::{FRAME_HEADER_BYTES, FrameKind, Location};
@@ -19,7 +19,8 @@ const MAX_DELETED_INDEX_FILES: u64 = 64;
 
 /// Returns the highest block that is older than both the retention period and the duplicate
 /// window. It is kept, because it shows that no pruned block belongs to the window.
-pub(crate) fn find_first_retained(store: &Store) -> Result<Option<u64>> {
+/// `lane_indexes` are those of the highest block.
+pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result<Option<u64>> {
     let Some(retention_ms) = store.options.retention_ms else {
         return Ok(None);
     };
@@ -32,6 +33,8 @@ pub(crate) fn find_first_retained(store: &Store) -> Result<Option<u64>> {
     let Some(timestamp_ms) = read_timestamp(height)? else {
         return Ok(None);
     };
+    let clock = ClockState::decode(&store.network, lane_indexes);
+    let timestamp_ms = clock.get_retention_time_ms(timestamp_ms, retention_ms);
     let (network, tip) = (&store.network, (Height(height), timestamp_ms));
     store.find_last_block(|height| {
         let is_old =
@@ -42,7 +45,7 @@ pub(crate) fn find_first_retained(store: &Store) -> Result<Option<u64>> {
 
 /// Returns whether retention would prune a missing block. The validator stops fetching such blocks,
 /// so until they are pruned, lookups in their range could only say that they are incomplete.
-pub(crate) fn has_prunable_gap(store: &Store) -> Result<bool> {
+pub(crate) fn has_prunable_gap(store: &Store, lane_indexes: &[u64]) -> Result<bool> {
     let catalog = store.get_catalog();
     let retained = catalog.first_height..=u64::MAX;
     let first_gap = catalog.held.gaps(&retained).next();
@@ -50,7 +53,7 @@ pub(crate) fn has_prunable_gap(store: &Store) -> Result<bool> {
         return Ok(false);
     };
     drop(catalog);
-    Ok(find_first_retained(store)? > Some(*gap.end()))
+    Ok(find_first_retained(store, lane_indexes)? > Some(*gap.end()))
 }
 
 /// Deletes the files that no retained block needs.

@@ -28,7 +28,7 @@ const CORRECTION_BLOCK_COUNT: u64 = 32;
 const MAX_STALL_MS: u64 = 10_000;
 /// The least step budget. A wrong step of this size stops payments for under a minute.
 const MIN_STEP_BUDGET_MS: u64 = 30_000;
-const SCALAR_WORD_COUNT: usize = 5;
+const SCALAR_WORD_COUNT: usize = 7;
 
 /// The limit on the entries that a [`ClockState`] adds to a block's `lane_indexes`.
 pub const MAX_CLOCK_STATE_WORDS: usize = SCALAR_WORD_COUNT + MAX_EARLY_RANGE_WORDS;
@@ -59,7 +59,7 @@ impl Network {
     }
 }
 
-/// What the sequencer knows about time after a block. It is the default while clocks are correct.
+/// What the sequencer knows about time after a block. It is the default without clock steps.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClockState {
     /// The network clock minus block time.
@@ -72,6 +72,10 @@ pub struct ClockState {
     contradiction_count: u64,
     /// The highest timestamp that those blocks' proposals have.
     contradiction_ms: u64,
+    /// The sum of the confirmed steps, by which block time has jumped.
+    total_jump_ms: u64,
+    /// The timestamp of the latest block that jumped.
+    last_jump_at_ms: u64,
     /// The blocks that hold unexpired early ids.
     pub early_ranges: EarlyRanges,
 }
@@ -89,6 +93,8 @@ impl ClockState {
             steady_ms,
             contradiction_count,
             contradiction_ms,
+            total_jump_ms,
+            last_jump_at_ms,
         ] = *scalars;
         Self {
             lag_ms: lag_ms.cast_signed(),
@@ -96,6 +102,8 @@ impl ClockState {
             steady_ms,
             contradiction_count,
             contradiction_ms,
+            total_jump_ms,
+            last_jump_at_ms,
             early_ranges: EarlyRanges::decode(ranges),
         }
     }
@@ -109,6 +117,8 @@ impl ClockState {
                 self.steady_ms,
                 self.contradiction_count,
                 self.contradiction_ms,
+                self.total_jump_ms,
+                self.last_jump_at_ms,
             ];
             lane_indexes.extend(scalars);
             self.early_ranges.encode(lane_indexes);
@@ -118,6 +128,15 @@ impl ClockState {
     /// Returns the network clock at the block that has this state and `timestamp_ms`.
     pub fn get_network_clock_ms(&self, timestamp_ms: u64) -> u64 {
         timestamp_ms.saturating_add_signed(self.lag_ms)
+    }
+
+    /// Returns the time from which retention counts back, at the block that has this state and
+    /// `timestamp_ms`. A jump may have been wrong, so it ages no block.
+    pub fn get_retention_time_ms(&self, timestamp_ms: u64, retention_ms: u64) -> u64 {
+        match timestamp_ms.saturating_sub(retention_ms) < self.last_jump_at_ms {
+            true => timestamp_ms.saturating_sub(self.total_jump_ms),
+            false => timestamp_ms,
+        }
     }
 
     /// Returns whether the block that has this state and `timestamp_ms` can order an id created at
@@ -150,8 +169,11 @@ impl ClockState {
             };
             let advance_ms = self.choose_advance(network, previous_ms, clock_ms, step_ms);
             timestamp_ms = timestamp_ms.max(previous_ms.saturating_add(advance_ms));
-            if self.is_step_confirmed(network, timestamp_ms, clock_ms, count_keys) {
-                timestamp_ms = timestamp_ms.max(clock_ms);
+            if clock_ms > timestamp_ms
+                && self.is_step_confirmed(network, timestamp_ms, clock_ms, count_keys)
+            {
+                self.total_jump_ms += clock_ms - timestamp_ms;
+                (timestamp_ms, self.last_jump_at_ms) = (clock_ms, clock_ms);
             }
             // The millisecond that keeps timestamps increasing is no disagreement with the clocks.
             self.lag_ms = match clock_ms.wrapping_sub(timestamp_ms).cast_signed() {

@@ -128,7 +128,10 @@ impl BlockSync {
             return;
         };
         self.record_old_block(tip.height, tip.timestamp_ms);
-        let (network, tip) = (&io.network, (tip.height, tip.timestamp_ms));
+        let time_ms = tip
+            .clock
+            .get_retention_time_ms(tip.timestamp_ms, retention_ms);
+        let (network, tip) = (&io.network, (tip.height, time_ms));
         if let Some((height, _)) = self
             .oldest_known
             .take_if(|block| network.is_past_retention(*block, tip, retention_ms))

@@ -171,6 +171,16 @@ impl Chain {
         DataRecord::Batch(batch)
     }
 
+    /// Makes block time follow a confirmed clock step of `step_ms`.
+    pub fn add_jump(&mut self, step_ms: u64) {
+        let mut proposal_ms = self.now_ms + step_ms;
+        while self.now_ms < proposal_ms {
+            proposal_ms += 1000;
+            self.now_ms =
+                (self.clock).advance(&self.network, self.now_ms, proposal_ms, |_| usize::MAX);
+        }
+    }
+
     /// Orders the unordered batches. It drops the third transfer of each, as if a duplicate.
     pub fn add_block(&mut self, interval_ms: u64) -> DataRecord {
         self.now_ms += interval_ms;

@@ -240,3 +240,22 @@ fn an_early_id_is_not_expired_while_its_block_is_missing() {
     write_records(&mut opened, &[chain.fetch_block(1)]);
     check_block(&opened.reader, chain.get_block(1)).unwrap();
 }
+
+#[test]
+fn jump_of_block_time_ages_no_block_at_four_blocks_per_interval() {
+    let (disk, options) = (create_disk(), create_options(100_000));
+    let mut chain = Chain::new(create_network());
+    let interval_ms = chain.network.parameters.block_interval_ms / 4;
+    let run_for = |chain: &mut Chain, duration_ms: u64| {
+        let records = chain.add_blocks((duration_ms / interval_ms) as usize, 1, interval_ms);
+        write_records(&mut open_disk(&disk, options).unwrap(), &records);
+        open_disk(&disk, options).unwrap().reader.get_first_height()
+    };
+    assert_eq!(run_for(&mut chain, 60_000), Height(1));
+    chain.add_jump(365 * 86_400_000);
+    assert_eq!(run_for(&mut chain, 10_000), Height(1));
+    assert_eq!(
+        run_for(&mut chain, 100_000),
+        Height(70_000 / interval_ms - 1)
+    );
+}

@@ -105,7 +105,11 @@ fn outage_is_confirmed_sooner_the_more_ids_follow_it() {
         log.add_blocks(1, 0, id_count);
         assert_eq!(log.get_error_ms(), 0, "{id_count} ids");
         log.add_blocks(301, 0, id_count);
-        assert_eq!(log.clock, ClockState::default());
+        // Only the record of the jump remains.
+        let mut words = Vec::new();
+        log.clock.encode(&mut words);
+        let (jump_ms, jump_at_ms) = (3 * DAY_MS as u64 + 999, log.now_ms - 301_000);
+        assert_eq!(words, [0, 0, 0, 0, 0, jump_ms, jump_at_ms, 0]);
     }
 }
 
