@@ -37,7 +37,10 @@ header's 172 bytes, but `lanes_digest` is opaque to them, and its preimage alrea
 fetched block. Appending the state there changed no layout, and old blocks read as the default state.
 
 For retention, discounting large gaps between timestamps would need a scan, and would still believe a clock that runs fast.
-Counting blocks needs neither.
+Counting blocks needs neither. It stopped being enough once a network under attack made four blocks per interval: a confirmed
+wrong step would then have deleted blocks at a quarter of the period. Requiring four times the blocks would quadruple every disk,
+and keeping all blocks for a period after each jump would never prune a network with monthly outages. The state now also holds the
+sum of the jumps and the time of the last, and retention subtracts the sum. That costs 64 bytes a block after the first jump.
 
 ## Wrong guesses
 
@@ -66,7 +69,15 @@ wipes and a hostile validator. No run broke a safety promise. Eight left transfe
 period equal to the lifetime and sent ids that were a lifetime old, for which `pruned` is the only true answer. Each passed
 without those ids or without retention, and six also failed with correct clocks.
 
+## Block time that is already ahead
+
+Timestamps cannot go back, so only clients can keep payments going: they date ids by the later of their clock and a verified
+header. A validator cannot forge a later header, so asking one suffices, and the worst it can do is leave the local clock in charge.
+Asking f + 1 would download 50 chunks at 150 validators. The load generator asks once, and extrapolates at half speed.
+
 ## Not solved
 
 Clocks that are ahead at the first block are believed, since genesis holds no time. A creation time in genesis would be
-another wall clock, and a network that started a week after its ceremony would begin with a lag.
+another wall clock, and a network that started a week after its ceremony would begin with a lag. Starting block time at 0 would
+date every new network's first hour in 1970. Setting it from the first ordered id would let one hostile lane do the same.
+Programs that date ids by their own clock alone therefore still get `expired` while block time is ahead.

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -125,3 +126,17 @@ def test_ceremony_network_over_mutual_tls(tmp_path: Path) -> None:
         authority.write_text("")
         with pytest.raises(FormatError, match="has no PEM certificate"):
             Client(client.network, [node])
+
+
+def test_generated_id_is_ordered_while_block_time_is_ahead(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(time, "time_ns", lambda: int((time.time() - 8 * 3600) * 1e9))
+    devnet.kill_validator(0)
+    with Client.from_directory(devnet.directory, preferred=0) as client:
+        assert client.submit(sign_transfer(client)) == Expired()
+        transfer_id = client.generate_id()
+        transfer = KEY.sign_transfer(
+            client.network, receiver=bytes(32), amount=1, currency="CHF", transfer_id=transfer_id
+        )
+        assert get_receipt(client.submit(transfer)).transfer == transfer

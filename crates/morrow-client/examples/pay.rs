@@ -6,9 +6,9 @@ use std::error::Error;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use morrow_client::{Client, ClientConfig, FollowConfig, NodeList, Outcome, get_unix_ms};
+use morrow_client::{Client, ClientConfig, FollowConfig, NodeList, Outcome};
 use morrow_crypto::SigningKey;
-use morrow_types::{Genesis, TransferFields, TransferId};
+use morrow_types::{Genesis, TransferFields};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -24,7 +24,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let key = SigningKey::from_seed(rand::random());
     let fields = TransferFields {
-        id: TransferId::new(get_unix_ms(), &rand::random()),
+        id: client.generate_id().await,
         sender: key.public_key(),
         receiver: SigningKey::from_seed(rand::random()).public_key(),
         amount: 1250,

@@ -7,15 +7,10 @@ certified header from another validator proves that the log is far ahead.
 import math
 import threading
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 
-import grpc
-from google.protobuf.message import DecodeError
-
-from ._block_stream import BlockStream
-from ._connection import Connection, decode_certified
-from ._proto import morrow_pb2 as proto
-from .errors import MorrowError
+from ._block_time import FETCH_ERRORS, fetch_header
+from ._connection import Connection
 from .network import Network
 
 
@@ -41,11 +36,6 @@ class LagProbe:
         return proven_height >= height + self._max_lag_blocks
 
     def _request_header(self, connection: Connection, height: int) -> None:
-        request = proto.StreamBlocksRequest(from_height=height, to_height=height)
-        with (
-            suppress(grpc.RpcError, DecodeError, MorrowError, StopIteration),
-            closing(BlockStream(connection, request, self._stall_timeout_s)) as stream,
-        ):
-            certified = decode_certified(proto.BlockChunk.FromString(next(stream.call)).certified)
-            certified.verify(self._network)
-            self._proven_height = certified.header.height
+        with suppress(*FETCH_ERRORS):
+            header = fetch_header(self._network, connection, height, self._stall_timeout_s)
+            self._proven_height = header.height

@@ -1,11 +1,13 @@
 """The connection to a network."""
 
 import random
+import time
 from collections.abc import Generator, Iterable, Sequence
 from pathlib import Path
 from typing import Self
 from uuid import UUID
 
+from ._block_time import BlockTimeCache
 from ._connection import Connection, parse_target
 from ._dispatcher import Dispatcher
 from ._encoding import StrPath, check_bytes, check_integer
@@ -16,7 +18,7 @@ from .errors import FormatError
 from .network import Network
 from .nodes import Node, load_nodes
 from .outcome import Lookup, Outcome
-from .transfer import Transfer, check_transfer_id
+from .transfer import Transfer, check_transfer_id, generate_transfer_id
 
 _MIN_SUBMIT_TIMEOUT_S = 60.0
 _MIN_LOOKUP_TIMEOUT_S = 10.0
@@ -45,6 +47,7 @@ class Client:
         shuffled = random.SystemRandom().sample(nodes, len(nodes))
         shuffled.sort(key=lambda node: (node.index != preferred, node.index != trusted))
         self._connections = [Connection(node, network.id) for node in shuffled]
+        self._block_time = BlockTimeCache(network, self._connections)
 
     @classmethod
     def from_directory(
@@ -65,6 +68,14 @@ class Client:
         """Closes every connection."""
         for connection in self._connections:
             connection.close()
+
+    def generate_id(self) -> UUID:
+        """Returns a random id, created at the later of the local clock and verified block time.
+
+        Block time is cached for up to 10 s. If no validator provides it, the local clock is used.
+        """
+        block_time_ms = self._block_time.get_timestamp_ms()
+        return generate_transfer_id(max(block_time_ms, time.time_ns() // 1_000_000))
 
     def submit(self, transfer: Transfer, *, timeout_s: float | None = None) -> Outcome:
         """Submits `transfer`, with retries and failover, and waits for its verified outcome.

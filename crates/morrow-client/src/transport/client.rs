@@ -7,9 +7,10 @@ use std::time::Duration;
 use morrow_api::NodeList;
 use morrow_crypto::{CertificateVerifier, PublicKey};
 use morrow_types::{Network, Transfer, TransferId, ValidatorIndex};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
 use super::driver::{Command, Completion, Driver};
+use super::id_clock::BlockTimeCache;
 use super::lookup::LookupClient;
 use super::{AttemptRecord, ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot};
 use crate::{Outcome, SubmitterConfig, UnknownCause};
@@ -47,6 +48,7 @@ pub(super) struct Shared {
     pub connectors: Vec<(ValidatorIndex, Connector)>,
     pub submitter_config: SubmitterConfig,
     pub allows_failover: bool,
+    pub block_time: Mutex<BlockTimeCache>,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
     lookups: OnceLock<LookupClient>,
@@ -97,6 +99,7 @@ impl Client {
             connectors,
             submitter_config,
             allows_failover: true,
+            block_time: Mutex::default(),
             capacity: Arc::new(Semaphore::new(
                 config.max_pending_count.clamp(1, Semaphore::MAX_PERMITS),
             )),
@@ -117,6 +120,7 @@ impl Client {
             connectors: self.shared.connectors.clone(),
             submitter_config: self.shared.submitter_config.clone(),
             allows_failover: false,
+            block_time: Mutex::default(),
             capacity: self.shared.capacity.clone(),
             commands: OnceLock::new(),
             lookups: OnceLock::new(),

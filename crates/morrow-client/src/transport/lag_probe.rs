@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_api::proto;
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{BlockChunk, Height, Network};
+use morrow_types::{Height, Network};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::Connector;
+use super::id_clock::fetch_header;
 
 pub struct LagProbe {
     network: Network,
@@ -48,19 +48,12 @@ impl LagProbe {
         };
         self.probe_count += 1;
         let from_height = height.0.saturating_add(2 * self.max_lag_blocks);
-        let request = proto::StreamBlocksRequest {
-            from_height,
-            to_height: Some(from_height),
-        };
-        let mut channel = others[index].open_channel();
-        let (network, verifier) = (self.network, self.verifier.clone());
-        let probe = timeout(self.stall_timeout, async move {
-            let mut stream = channel.stream_blocks(request).await.ok()?.into_inner();
-            let chunk = BlockChunk::try_from(stream.message().await.ok()??).ok()?;
-            chunk.certified.verify(&network, &*verifier).ok()?;
-            Some(chunk.certified.header.height)
-        });
-        self.probes.spawn(async { probe.await.ok()? });
+        let (connector, verifier) = (others[index].clone(), self.verifier.clone());
+        let probe = timeout(
+            self.stall_timeout,
+            fetch_header(connector, self.network, verifier, from_height),
+        );
+        self.probes.spawn(async { Some(probe.await.ok()??.height) });
     }
 
     /// Consumes the finished probes, and returns whether one proves that the log is more than a

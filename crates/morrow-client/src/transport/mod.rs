@@ -6,6 +6,7 @@ mod connector;
 mod driver;
 mod follower;
 mod hedge;
+mod id_clock;
 mod lag_probe;
 mod lookup;
 mod resolver;

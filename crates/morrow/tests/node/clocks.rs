@@ -23,6 +23,12 @@ struct ClockNetwork {
 
 impl ClockNetwork {
     async fn start() -> Self {
+        let clocks = Self::start_with_error(0);
+        clocks.network.submit_transfers(1, 0).await;
+        clocks
+    }
+
+    fn start_with_error(error_seconds: i64) -> Self {
         let network = TestNetwork::initialize(&[]);
         for index in ALL {
             network.edit_config(index, |config| config.retention_hours = "720".parse().ok());
@@ -31,8 +37,8 @@ impl ClockNetwork {
             network,
             shim_directory: compile_shim("clock_shim.c"),
         };
+        clocks.set_error(ALL, error_seconds);
         clocks.start_validators();
-        clocks.network.submit_transfers(1, 0).await;
         clocks
     }
 
@@ -146,4 +152,18 @@ async fn one_wrong_clock_is_reported_by_its_validator() {
         clocks.set_error(ALL, 0);
         clocks.wait_for_metric(index, "morrow_clock_skewed", 0..1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payments_continue_after_clocks_were_ahead_at_the_first_block() {
+    let clocks = ClockNetwork::start_with_error(8 * HOUR_SECONDS);
+    clocks.wait_for_metric(0, "morrow_durable_height", 3..i64::MAX);
+    clocks.set_error(ALL, 0);
+    clocks.network.submit_with_generated_id().await;
+    clocks.wait_for_metric(0, LAG, -9 * HOUR_SECONDS..-7 * HOUR_SECONDS);
+    clocks.network.submit_with_generated_id().await;
+
+    clocks
+        .network
+        .read_output("bench load --directory . --rate 50 --duration 1");
 }

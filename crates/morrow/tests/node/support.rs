@@ -296,6 +296,28 @@ impl TestNetwork {
         outcomes.into_iter().map(to_receipt).collect()
     }
 
+    /// Submits one transfer whose id is valid even if block time is ahead of the local clock.
+    pub async fn submit_with_generated_id(&self) -> Receipt {
+        let (client, key) = (self.create_client(), SigningKey::from_seed([7; 32]));
+        let mut fields = create_fields(&key, 0, 0);
+        fields.id = client.generate_id().await;
+        match client
+            .submit(fields.sign(client.get_network(), &key).unwrap())
+            .await
+        {
+            Outcome::Acknowledged(receipt) => receipt,
+            other => panic!("expected a receipt, got {other:?}"),
+        }
+    }
+
+    /// Runs `morrow` with space-separated `arguments` in the network directory, and expects success.
+    pub fn read_output(&self, arguments: &str) -> String {
+        let mut command = create_command(&arguments.split(' ').collect::<Vec<_>>());
+        let output = command.current_dir(&self.directory).output().unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     /// Returns the output of `follow` up to `height`, which verifies every block.
     pub fn read_blocks(&self, index: usize, height: u64) -> String {
         let output = create_command(&["follow", "--json", "--from-height", "1"])

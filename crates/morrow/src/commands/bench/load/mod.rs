@@ -207,6 +207,7 @@ async fn run_schedule(
     shard: Shard,
     history: Option<BufWriter<File>>,
 ) -> Result<Measurement> {
+    let block_time_ms = clients[0].get_block_time_ms().await;
     let (began_at, since_epoch) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
     let (now_unix_ms, cpu_began_at) = (since_epoch.as_millis() as u64, ProcessTime::try_now()?);
     let thread_count = choose_thread_count(schedule.peak_rate);
@@ -223,12 +224,9 @@ async fn run_schedule(
     );
     let start = began_at + Duration::from_millis(start_unix_ms).saturating_sub(since_epoch);
     let presign = lead_time.max(Duration::from_secs(arguments.presign.into()));
-    let slices = Signer::new(*clients[0].get_network(), seed, start_unix_ms).spawn(
-        schedule,
-        start,
-        presign,
-        thread_count,
-    )?;
+    let slices = Signer::new(*clients[0].get_network(), seed, start_unix_ms)
+        .with_block_time(block_time_ms)
+        .spawn(schedule, start, presign, thread_count)?;
 
     let run = RunIdentity {
         seed,

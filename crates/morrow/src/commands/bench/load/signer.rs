@@ -31,6 +31,7 @@ pub struct Signer {
     network: Network,
     seed: u64,
     start_unix_ms: u64,
+    block_time_ms: u64,
     keys: Vec<OnceLock<Box<SigningKey>>>,
 }
 
@@ -54,8 +55,18 @@ impl Signer {
             network,
             seed,
             start_unix_ms,
+            block_time_ms: 0,
             keys,
         }
+    }
+
+    /// Keeps ids valid if block time is ahead of the local clock. It then runs at half speed or more.
+    /// A lead that ids tolerate is ignored, so that it does not change the transfers of a seed.
+    pub fn with_block_time(mut self, block_time_ms: u64) -> Self {
+        if block_time_ms > self.start_unix_ms + self.network.parameters.transfer_lifetime_ms / 4 {
+            self.block_time_ms = block_time_ms;
+        }
+        self
     }
 
     /// Signs each slice at most `presign` before it is due. Stops when the receiver is dropped.
@@ -111,9 +122,10 @@ impl Signer {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         random.set_stream(!payment.index);
         let key = self.get_key(payment.sender);
+        let offset_ms = payment.offset_us / 1000;
         let mut fields = TransferFields {
             id: TransferId::new(
-                self.start_unix_ms + payment.offset_us / 1000,
+                (self.start_unix_ms + offset_ms).max(self.block_time_ms + offset_ms / 2),
                 &random.random(),
             ),
             sender: key.public_key(),
