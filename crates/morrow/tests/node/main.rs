@@ -23,3 +23,4 @@ mod signals;
 mod signatures;
 mod submit;
 mod support;
+mod upgrade;

@@ -1,0 +1,89 @@
+//! A network that was killed in format version 1 continues. See `fixtures/network-v1/README.md`.
+
+use std::process::Command;
+
+use morrow_node::Config;
+use serde_json::Value;
+
+use crate::support::{TestNetwork, VALIDATOR_COUNT, wait_until};
+
+const LAST_HEIGHT: u64 = 53;
+
+/// Extracts the fixture, and moves it to reserved ports.
+fn extract_network() -> TestNetwork {
+    let network = TestNetwork::initialize(&[]);
+    let load_config = |index| Config::load(&network.get_path(index, "config.toml")).unwrap();
+    let configs: Vec<_> = (0..VALIDATOR_COUNT).map(load_config).collect();
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/network-v1/network.tar.gz"
+    );
+    let mut command = Command::new("tar");
+    command.args(["--exclude", "nodes.json", "--no-same-owner", "-xzf", path]);
+    assert!(
+        command
+            .current_dir(&network.directory)
+            .status()
+            .unwrap()
+            .success()
+    );
+    for (index, reserved) in configs.into_iter().enumerate() {
+        network.edit_config(index, |config| {
+            config.peer = reserved.peer;
+            config.api.listen = reserved.api.listen;
+            config.http.listen = reserved.http.listen;
+        });
+    }
+    network
+}
+
+/// Checks that validator `index` serves the archived chain, whose last digest covers every block.
+fn check_blocks(network: &TestNetwork, index: usize) {
+    let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap();
+    let archive =
+        network.read_output("archive verify blocks.archive --genesis genesis.json --json");
+    wait_until("the archived blocks are durable", || {
+        network.get_metric(index, "morrow_durable_height") >= LAST_HEIGHT as f64
+    });
+    let blocks = network.read_blocks(index, LAST_HEIGHT);
+    assert_eq!(
+        parse(blocks.lines().last().unwrap())["digest"],
+        parse(&archive)["last_digest"]
+    );
+}
+
+/// Only validator 0 has the blocks after the stall, so the others must derive them again.
+#[tokio::test(flavor = "multi_thread")]
+async fn finalized_version_1_proposals_yield_the_same_headers() {
+    let mut network = extract_network();
+    for index in 1..VALIDATOR_COUNT {
+        network.spawn(index, network.create_validator_command(index));
+    }
+    (1..VALIDATOR_COUNT).for_each(|index| check_blocks(&network, index));
+    network.submit_with_generated_id().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_1_network_keeps_its_blocks_receipts_and_evidence() {
+    let mut network = extract_network();
+    network.start_validators(0..VALIDATOR_COUNT);
+    let receipt = network.submit_with_generated_id().await;
+    assert!(receipt.certified.header.first_sequence > 170);
+    for index in 0..VALIDATOR_COUNT {
+        network.wait_until_safe_to_stop(index);
+        check_blocks(&network, index);
+    }
+
+    let read_file = |name| std::fs::read_to_string(network.directory.path().join(name)).unwrap();
+    let verified = network.read_output("verify receipt.json --genesis genesis.json --json");
+    let verified: Value = serde_json::from_str(&verified).unwrap();
+    let [sender, id] = ["sender", "id"].map(|name| verified[name].as_str().unwrap());
+    network.read_output(&format!(
+        "receipt --directory . --sender {sender} --id {id} --output new.json"
+    ));
+    assert_eq!(read_file("new.json"), read_file("receipt.json"));
+
+    network.read_output("evidence verify evidence.jsonl --genesis genesis.json");
+    let evidence = network.read_output("evidence export --config validator-0/config.toml");
+    assert!(evidence.starts_with(&read_file("evidence.jsonl")));
+}
