@@ -1,10 +1,9 @@
-use std::sync::Arc;
-
 use morrow_core::{Input, Ticket};
 use morrow_crypto::Digest;
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index};
+use crate::messages::create_child;
 
 /// Submits 1 MB/s to validator 0, and returns the size of each batch that it sent meanwhile.
 fn run_load(cluster: &mut Cluster, milliseconds: u64) -> Vec<usize> {
@@ -22,9 +21,10 @@ fn run_load(cluster: &mut Cluster, milliseconds: u64) -> Vec<usize> {
 }
 
 #[test]
-fn lane_pauses_without_echoes_resumes_at_a_lower_rate_and_recovers() {
+fn lane_pauses_without_acknowledgements_resumes_at_a_lower_rate_and_recovers() {
     let mut cluster = Cluster::start_all(4);
     run_load(&mut cluster, 3000);
+    let initial_rate = cluster.get_status(0).upload_bytes_per_second;
     cluster.set_filter(|_, _, message| !matches!(message, Message::ProbeAcknowledgement(_)));
     run_load(&mut cluster, 1000);
     assert_eq!(run_load(&mut cluster, 1000).len(), 0);
@@ -35,7 +35,8 @@ fn lane_pauses_without_echoes_resumes_at_a_lower_rate_and_recovers() {
         "{sizes:?}"
     );
     run_load(&mut cluster, 20_000);
-    assert!(run_load(&mut cluster, 2000).contains(&(123 * MAX_TRANSFER_BYTES)));
+    assert_eq!(cluster.get_status(0).upload_bytes_per_second, initial_rate);
+    assert!(run_load(&mut cluster, 2000).into_iter().max() >= Some(123 * MAX_TRANSFER_BYTES));
 }
 
 #[test]
@@ -45,13 +46,18 @@ fn window_grows_before_the_first_block() {
     let submissions = (0..3500).map(|ticket| (Ticket(ticket), cluster.create_large_transfer()));
     let input = Input::Submit(submissions.collect());
     cluster.handle(0, input);
-    // An exchange of reports takes 50 ms, and a window of 1 MiB would pass 1.5 MB in each.
-    // The last batch is not full, and waits for the flush.
     cluster.run_for(250);
-    assert_eq!(
-        cluster.get_status(1).peers[0].lane_pending_bytes,
-        3500 / 123 * 123 * MAX_TRANSFER_BYTES
+    // Only the upload limit may hold the lane back. It sends three copies for a quarter of a second.
+    let expected_bytes = cluster.get_status(0).upload_bytes_per_second / 3 / 4;
+    assert!(cluster.get_status(1).peers[0].lane_pending_bytes >= expected_bytes);
+    // A batch takes at most a third of the window.
+    let sizes = Vec::from_iter(
+        cluster
+            .list_batches(0)
+            .iter()
+            .map(|batch| batch.get_byte_count()),
     );
+    assert!(sizes[sizes.len() - 1] > 2 * sizes[0], "{sizes:?}");
 }
 
 #[test]
@@ -66,12 +72,11 @@ fn validator_that_is_catching_up_holds_little_live_data() {
     cluster.inject(1, 0, Message::Certificate(certificate));
     let transfers = vec![cluster.create_large_transfer(); 123];
     for lane in 1..31 {
-        let mut parent = Digest::ZERO;
+        let mut parent = BatchId::create_root(to_index(lane));
         for index in 1..=4 {
-            let list = transfers.iter().map(Transfer::to_ref).collect();
-            let batch = HashedBatch::new(to_index(lane), index, parent, list).batch;
-            parent = batch.id.digest;
-            cluster.inject(lane, 0, Message::Batch(Arc::clone(&batch)));
+            let batch = create_child(parent, index, &transfers);
+            parent = batch.id;
+            cluster.inject(lane, 0, Message::Batch(batch));
         }
     }
     let peers = cluster.get_status(0).peers;

@@ -10,6 +10,7 @@ use crate::cluster::{Cluster, to_index};
 fn create_first_proposal(cluster: &Cluster, offset_ms: u64) -> Proposal {
     let (timestamp_ms, network) = (cluster.get_now().unix_ms + offset_ms, cluster.network);
     Proposal {
+        version: ProposalVersion::V2,
         view: View(1),
         parent_view: View(0),
         parent: network.id,
@@ -89,8 +90,9 @@ fn certificate_needs_exactly_a_quorum() {
 
 #[test]
 fn proposal_with_any_wrong_field_gets_no_vote() {
-    let changes: [fn(&mut Proposal); 6] = [
+    let changes: [fn(&mut Proposal); 7] = [
         |_| {},
+        |proposal| proposal.version = ProposalVersion::V1,
         |proposal| proposal.parent = Digest::ZERO,
         |proposal| proposal.parent_view = View(1),
         |proposal| proposal.seed.0[5] ^= 1,
@@ -200,7 +202,6 @@ fn blocks_finalize_after_validators_hold_different_certificates() {
             cluster.inject(3, to, Message::Certificate(Arc::clone(certificate)));
         }
         cluster.inject(3, holder, Message::Proposal(Arc::new(proposal.clone())));
-        proposal.seed = nullification.signature.seed.unwrap();
     }
     cluster.run_for(1000);
     cluster.heal();

@@ -198,8 +198,8 @@ fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
     run_with_pruned_history(&mut cluster, 7);
     for index in 0..2 {
         assert_eq!(get_block_counts(&cluster, index), [0, 0, 40]);
-        let status = cluster.get_status(index);
-        assert!(status.is_whole && status.has_all_available_blocks());
+        assert!(cluster.get_status(index).has_all_available_blocks());
+        cluster.run_until(|cluster| cluster.get_status(index).is_whole);
         let transfer = cluster.create_transfer();
         let ticket = cluster.submit(index, &transfer);
         cluster.wait_for_receipt(ticket);

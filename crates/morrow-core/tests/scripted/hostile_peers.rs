@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::{Digest, Model, PublicKey, hash_parts};
+use morrow_crypto::{Model, PublicKey, hash_parts};
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index};
+use crate::messages::create_batch;
 
 /// Returns validators 1 to 3 after they have ordered one block of three transfers, and then more.
 fn start_with_history() -> (Cluster, Vec<Transfer>, Height) {
@@ -105,6 +106,7 @@ fn million_early_messages_from_49_peers_are_capped_and_honest_early_votes_count(
                 };
                 let certificate = Arc::new(Certificate { subject, signature });
                 let proposal = Arc::new(Proposal {
+                    version: ProposalVersion::V2,
                     view,
                     parent_view: View(1),
                     parent: digest,
@@ -173,8 +175,7 @@ fn offer_batch(
     mut cluster: Cluster,
     transfers: &[Transfer],
 ) -> (Vec<Transfer>, Vec<ValidatorIndex>) {
-    let list = transfers.iter().map(Transfer::to_ref).collect();
-    let batch = HashedBatch::new(to_index(3), 1, Digest::ZERO, list).batch;
+    let batch = create_batch(3, 1, transfers);
     for index in 0..3 {
         cluster.start(index);
         cluster.inject(3, index, Message::Batch(Arc::clone(&batch)));

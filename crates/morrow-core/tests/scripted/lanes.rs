@@ -5,16 +5,7 @@ use morrow_crypto::{Digest, Signature};
 use morrow_types::*;
 
 use crate::cluster::{Answer, Cluster, to_index};
-
-fn create_batch(lane: usize, index: u64, parent: Digest, transfers: &[Transfer]) -> Arc<Batch> {
-    HashedBatch::new(
-        to_index(lane),
-        index,
-        parent,
-        transfers.iter().map(Transfer::to_ref).collect(),
-    )
-    .batch
-}
+use crate::messages::{create_batch, create_report};
 
 #[test]
 fn busy_lane_is_erasure_coded_with_f_validators_down() {
@@ -44,9 +35,9 @@ fn hostile_fragments_name_their_sender() {
     let mut cluster = Cluster::new(7, Parameters::default());
     (0..5).for_each(|index| cluster.start(index));
     let transfer = cluster.create_transfer();
-    let mut batch = Arc::unwrap_or_clone(create_batch(6, 1, Digest::ZERO, &[transfer]));
+    let mut batch = Arc::unwrap_or_clone(create_batch(6, 1, &[transfer]));
     batch.id.digest = Digest::ZERO;
-    let fragments = encode_fragments(&cluster.network, &batch, 5).unwrap();
+    let fragments = encode_fragments(&cluster.network, &batch).unwrap();
     let mut altered = fragments[5].clone();
     altered.data[0] ^= 1;
     for (to, fragment) in fragments.iter().enumerate().take(5) {
@@ -71,14 +62,17 @@ fn hostile_fragments_name_their_sender() {
 }
 
 #[test]
-fn echo_with_another_threshold_neither_blocks_nor_blames_the_owner() {
+fn forwarded_shard_with_another_batch_id_neither_blocks_nor_blames_the_owner() {
     let mut cluster = Cluster::new(7, Parameters::default());
     (0..5).for_each(|index| cluster.start(index));
     let transfer = cluster.create_transfer();
-    let batch = create_batch(6, 1, Digest::ZERO, std::slice::from_ref(&transfer));
-    let fragments = encode_fragments(&cluster.network, &batch, 4).unwrap();
+    let batch = create_batch(6, 1, std::slice::from_ref(&transfer));
+    let fragments = encode_fragments(&cluster.network, &batch).unwrap();
     let altered = Fragment {
-        threshold: 3,
+        batch: BatchId {
+            index: 2,
+            ..batch.id
+        },
         ..fragments[5].clone()
     };
     for (to, fragment) in fragments.iter().enumerate().take(5) {
@@ -100,9 +94,9 @@ fn batch_with_one_invalid_signature_is_refused_whole() {
         .create_fields()
         .sign_with(&cluster.network, |_| Signature([1; 64]))
         .unwrap();
-    let batch = create_batch(3, 1, Digest::ZERO, &[cluster.create_transfer(), forged]);
+    let batch = create_batch(3, 1, &[cluster.create_transfer(), forged]);
     for to in 0..3 {
-        cluster.inject(3, to, Message::Report([batch.id].into()));
+        cluster.inject(3, to, create_report(&[batch.id], &[]));
         cluster.inject(3, to, Message::Batch(Arc::clone(&batch)));
     }
     cluster.run_for(5000);
@@ -116,7 +110,7 @@ fn batch_with_one_invalid_signature_is_refused_whole() {
 fn withheld_batch_is_fetched_from_those_who_report_it() {
     let mut cluster = Cluster::start_all(7);
     cluster.set_filter(|from, to, message| {
-        from != 0 || to < 3 || message.get_channel() == Channel::Control
+        from != 0 || to < 5 || message.get_channel() == Channel::Control
     });
     let transfer = cluster.create_transfer();
     let ticket = cluster.submit(0, &transfer);
@@ -130,18 +124,18 @@ fn withheld_batch_is_fetched_from_those_who_report_it() {
 }
 
 #[test]
-fn owner_moves_its_lane_although_earlier_forks_fill_every_window() {
+fn owner_moves_its_lane_once_the_forks_that_fill_every_window_expire() {
     let mut cluster = Cluster::new(4, Parameters::default());
     (1..4).for_each(|index| cluster.start(index));
     for to in 1..4 {
         for _ in 0..100 {
-            let junk = create_batch(0, 1, Digest::ZERO, &[cluster.create_transfer()]);
+            let junk = create_batch(0, 1, &[cluster.create_transfer()]);
             cluster.inject(0, to, Message::Batch(junk));
         }
     }
     assert_eq!(
         cluster.get_status(1).peers[0].lane_pending_bytes,
-        64 * 157,
+        48 * 157,
         "the window bounds the junk"
     );
     cluster.start(0);

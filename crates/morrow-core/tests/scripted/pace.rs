@@ -1,10 +1,10 @@
 use std::time::Duration;
 
-use morrow_core::Event;
-use morrow_crypto::Digest;
+use morrow_core::{Event, Input, Mode};
 use morrow_types::*;
 
-use crate::cluster::{Cluster, to_index};
+use crate::cluster::Cluster;
+use crate::messages::create_batch;
 
 /// A batch and its reports take 20 ms, which is more than the flush lead of 14 ms.
 fn start_with_short_lead() -> Cluster {
@@ -16,10 +16,6 @@ fn start_with_short_lead() -> Cluster {
     (0..4).for_each(|index| cluster.start(index));
     cluster.run_for(3500);
     cluster
-}
-
-fn run_to_phase(cluster: &mut Cluster, phase_ms: u64) {
-    cluster.run_until(|cluster| cluster.get_now().unix_ms % 1000 == phase_ms);
 }
 
 fn list_timestamps(cluster: &Cluster) -> Vec<u64> {
@@ -44,7 +40,7 @@ fn count_blocks(cluster: &mut Cluster, milliseconds: u64) -> usize {
 fn leader_waits_for_the_reports_of_the_last_flush() {
     let mut cluster = start_with_short_lead();
     for lane in 0..4 {
-        run_to_phase(&mut cluster, 980);
+        cluster.run_to_phase(980);
         let (transfer, submitted_ms) = (cluster.create_transfer(), cluster.get_now().unix_ms);
         let ticket = cluster.submit(lane, &transfer);
         let timestamp_ms = cluster
@@ -60,37 +56,43 @@ fn leader_waits_for_the_reports_of_the_last_flush() {
 #[test]
 fn batch_that_only_the_leader_receives_delays_one_block_by_the_bound() {
     let mut cluster = start_with_short_lead();
-    run_to_phase(&mut cluster, 995);
+    cluster.run_to_phase(995);
     let leader = cluster.get_status(0).leader.as_usize();
     let (owner, transfer) = ((leader + 1) % 4, cluster.create_transfer());
-    let transfers = [transfer.to_ref()].into_iter().collect();
-    let hashed = HashedBatch::new(to_index(owner), 1, Digest::ZERO, transfers);
-    cluster.inject(owner, leader, Message::Batch(hashed.batch));
+    cluster.inject(
+        owner,
+        leader,
+        Message::Batch(create_batch(owner, 1, &[transfer])),
+    );
     cluster.run_for(1500);
     let phases: Vec<u64> = list_timestamps(&cluster)
         .iter()
         .map(|ms| ms % 1000)
         .collect();
-    assert_eq!(phases[phases.len() - 3..], [0, 20, 0]);
+    assert_eq!(phases[phases.len() - 3..], [0, 24, 0]);
 }
 
 #[test]
-fn interval_is_halved_only_while_blocks_keep_coming_late() {
-    let mut cluster = Cluster::start_all(4);
+fn late_block_shortens_the_interval_for_256_times_its_lateness() {
+    let mut cluster = Cluster::start_all(7);
     cluster.run_for(3500);
-    let stall_one_view = |cluster: &mut Cluster| {
-        let view = cluster.get_status(0).view;
-        cluster.set_filter(move |_, _, message| {
-            !matches!(message, Message::Propose { proposal, .. } if proposal.view == view)
-        });
-        cluster.run_for(3000);
-    };
-    stall_one_view(&mut cluster);
-    stall_one_view(&mut cluster);
-    assert_eq!(count_blocks(&mut cluster, 5000), 5);
-    stall_one_view(&mut cluster);
-    assert_eq!(count_blocks(&mut cluster, 5000), 10);
-    cluster.run_for(30_000);
+    let view = cluster.get_status(0).view;
+    cluster.set_filter(move |_, _, message| {
+        !matches!(message, Message::Propose { proposal, .. } if proposal.view == view)
+    });
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
+    let lateness_ms = cluster.get_now().unix_ms % 1000 - 350;
+    cluster.run_for(1000);
+    assert_eq!(count_blocks(&mut cluster, 5000), 20);
+    cluster.run_for(256 * lateness_ms - 6001);
+    assert_eq!(cluster.get_status(0).mode, Mode::ShortInterval);
+    // The status shows the mode at the latest input.
+    cluster.run_for(1);
+    cluster.handle(0, Input::Tick);
+    assert_eq!(cluster.get_status(0).mode, Mode::Normal);
+    cluster.run_for(1000);
     assert_eq!(count_blocks(&mut cluster, 5000), 5);
 }
 
@@ -113,7 +115,7 @@ fn slow_share_jobs_stretch_the_timeout_instead_of_failing_views() {
 fn early_proposal_does_not_postpone_a_flush() {
     let mut cluster = Cluster::start_all(4);
     cluster.run_for(3500);
-    run_to_phase(&mut cluster, 880);
+    cluster.run_to_phase(880);
     let (status, transfer) = (cluster.get_status(0), cluster.create_transfer());
     let leader = status.leader.as_usize();
     cluster.submit((leader + 1) % 4, &transfer);

@@ -1,10 +1,9 @@
-use std::sync::Arc;
-
 use morrow_core::Refusal;
-use morrow_crypto::{Digest, Signature};
+use morrow_crypto::Signature;
 use morrow_types::*;
 
-use crate::cluster::{Answer, Cluster, to_index};
+use crate::cluster::{Answer, Cluster};
+use crate::messages::{create_batch, create_report};
 
 #[test]
 fn transfers_get_receipts_and_blocks_keep_the_pace() {
@@ -34,24 +33,12 @@ fn no_receipt_until_a_quorum_has_synced_the_data() {
     let transfer = cluster.create_transfer();
     let ticket = cluster.submit(0, &transfer);
     cluster.run_for(1000);
-    let id = cluster
-        .sent
-        .iter()
-        .find_map(|(_, _, message)| match message {
-            Message::Batch(batch) => Some(batch.id),
-            _ => None,
-        });
-    (0..7).for_each(|to| {
-        cluster.inject(
-            4 + usize::from(to == 4),
-            to,
-            Message::Report([id.unwrap()].into()),
-        )
-    });
+    let id = cluster.list_batches(0)[0].id;
+    (0..7).for_each(|to| cluster.inject(4 + usize::from(to == 4), to, create_report(&[id], &[])));
     cluster.run_for(5000);
     assert_eq!(
         cluster.get_status(0).peers[0].lane_ordered_index,
-        1,
+        id.index,
         "the block is final"
     );
     assert_eq!(cluster.answers.get(&ticket), None);
@@ -77,7 +64,10 @@ fn no_receipt_until_a_quorum_has_synced_the_finalization() {
     (2..4).for_each(|index| cluster.nodes[index].is_log_held = true);
     cluster.run_for(5000);
     assert!(
-        (0..4).all(|index| cluster.get_status(index).peers[0].lane_ordered_index == 1),
+        (0..4).all(
+            |index| cluster.get_status(index).peers[0].lane_ordered_index
+                == cluster.list_batches(0)[0].id.index
+        ),
         "the block is final"
     );
     assert_eq!(cluster.answers.get(&ticket), None);
@@ -101,13 +91,8 @@ fn resubmitted_and_replayed_transfer_is_ordered_once() {
     (0..4).for_each(|index| cluster.cut_power(index));
     (0..3).for_each(|index| cluster.start(index));
 
-    let replay = HashedBatch::new(
-        to_index(3),
-        1,
-        Digest::ZERO,
-        [transfer.to_ref(); 2].into_iter().collect(),
-    );
-    (0..3).for_each(|to| cluster.inject(3, to, Message::Batch(Arc::clone(&replay.batch))));
+    let replay = create_batch(3, 1, &[transfer.clone(), transfer.clone()]);
+    cluster.inject_to_all(3, Message::Batch(replay));
     let retry = cluster.submit(1, &transfer);
     assert_eq!(cluster.wait_for_receipt(retry), receipt);
     cluster.run_until(|cluster| cluster.get_status(0).peers[3].lane_ordered_index == 1);
@@ -171,13 +156,8 @@ fn id_is_unique_after_it_leaves_the_window() {
     cluster.run_for(6000);
     assert_eq!(cluster.get_status(0).window_key_count, 0);
 
-    let replay = HashedBatch::new(
-        to_index(3),
-        1,
-        Digest::ZERO,
-        [ordered.to_ref(), unsent.to_ref()].into_iter().collect(),
-    );
-    (0..3).for_each(|to| cluster.inject(3, to, Message::Batch(Arc::clone(&replay.batch))));
+    let replay = create_batch(3, 1, &[ordered.clone(), unsent.clone()]);
+    cluster.inject_to_all(3, Message::Batch(replay));
     cluster.run_until(|cluster| cluster.get_status(0).peers[3].lane_ordered_index == 1);
     cluster.run_for(100);
     let tickets = [cluster.submit(1, &ordered), cluster.submit(1, &unsent)];

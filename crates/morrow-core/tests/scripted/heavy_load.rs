@@ -1,10 +1,11 @@
 use std::sync::Arc;
 
 use morrow_core::{Input, Ticket};
-use morrow_crypto::{Digest, Signature};
+use morrow_crypto::Signature;
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index};
+use crate::messages::{create_batch, create_report};
 
 const VALIDATOR_COUNT: usize = 13;
 
@@ -35,45 +36,44 @@ fn start_under_heavy_load() -> Cluster {
     cluster
 }
 
-fn count_echoes(cluster: &Cluster) -> usize {
-    let is_echo = |(_, to, message): &&(_, Option<usize>, Message)| {
-        to.is_none() && matches!(message, Message::Fragment(_))
-    };
-    cluster.sent.iter().filter(is_echo).count()
+#[test]
+fn weak_quorum_of_reports_saves_the_signature_check() {
+    for (reporter_count, expected_count) in [(4, 100), (5, 0)] {
+        let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+        cluster.start(0);
+        let batch = create_batch(12, 1, &vec![cluster.create_transfer(); 100]);
+        for from in 1..=reporter_count {
+            cluster.inject(from, 0, create_report(&[batch.id], &[]));
+        }
+        cluster.inject(12, 0, Message::Batch(batch));
+        cluster.run_for(200);
+        assert_eq!(
+            (cluster.job_count, cluster.signature_count),
+            (1, expected_count)
+        );
+    }
 }
 
 #[test]
-fn heavy_load_saves_echoes_and_signature_checks() {
+fn quiet_lane_makes_the_next_block_under_heavy_load() {
     let mut cluster = start_under_heavy_load();
-    cluster.signature_count = 0;
-    order_large_transfers(&mut cluster, 6000, 100);
-    assert!((11..VALIDATOR_COUNT).contains(&count_echoes(&cluster)));
-    assert!(
-        (500..=800).contains(&cluster.signature_count),
-        "{}",
-        cluster.signature_count
-    );
+    cluster.run_to_phase(500);
+    submit_large_transfers(&mut cluster, 6000, 2000);
+    let (transfer, submitted_ms) = (cluster.create_transfer(), cluster.get_now().unix_ms);
+    let ticket = Ticket(9000);
+    cluster.handle(5, Input::Submit(vec![(ticket, transfer)]));
+    let wait_ms = cluster
+        .wait_for_receipt(ticket)
+        .certified
+        .header
+        .timestamp_ms
+        - submitted_ms;
+    assert!(wait_ms <= 620, "wait_ms={wait_ms}");
 }
 
 #[test]
-fn quiet_lane_flushes_earlier_under_heavy_load() {
+fn f_validators_that_withhold_shards_and_reports_cause_no_retransmission() {
     let mut cluster = start_under_heavy_load();
-    cluster.run_until(|cluster| cluster.get_now().unix_ms % 1000 == 500);
-    let transfer = cluster.create_transfer();
-    cluster.submit(5, &transfer);
-    cluster.run_until(|cluster| {
-        cluster
-            .sent
-            .iter()
-            .any(|(from, _, message)| *from == 5 && matches!(message, Message::Batch(_)))
-    });
-    assert_eq!(cluster.get_now().unix_ms % 1000, 540);
-}
-
-#[test]
-fn spare_validators_take_over_from_those_that_withhold() {
-    let mut cluster = start_under_heavy_load();
-    // All four are in the same half of the verifiers.
     cluster.set_filter(|from, _, message| {
         ![2, 4, 6, 8].contains(&from)
             || !matches!(message, Message::Fragment(_) | Message::Report(_))
@@ -82,34 +82,31 @@ fn spare_validators_take_over_from_those_that_withhold() {
     order_large_transfers(&mut cluster, 6000, 2000);
     assert!(cluster.get_now().unix_ms - started_ms < 3000);
     let to_index_sent = |(from, to, message): &(usize, Option<usize>, Message)| match message {
-        Message::Fragment(fragment) if (*from, *to) == (0, Some(1)) => Some(fragment.batch_index),
+        Message::Fragment(fragment) if (*from, *to) == (0, Some(1)) => Some(fragment.batch.index),
         _ => None,
     };
     let indexes: Vec<u64> = cluster.sent.iter().filter_map(to_index_sent).collect();
     assert!(
-        indexes.len() > 15 && indexes.is_sorted_by(|left, right| left < right),
+        indexes.len() >= 2000 * MAX_TRANSFER_BYTES / MAX_BATCH_BYTES
+            && indexes.is_sorted_by(|left, right| left < right),
         "a batch was resent: {indexes:?}"
     );
 }
 
 #[test]
-fn f_false_reports_do_not_get_a_deferred_batch_past_its_check() {
+fn f_false_reports_do_not_get_a_batch_past_its_check() {
     let mut cluster = start_under_heavy_load();
     let fields = cluster.create_fields();
     let forged = fields
         .sign_with(&cluster.network, |_| Signature([1; 64]))
         .unwrap();
-    let transfers = [forged.to_ref()].into_iter().collect();
-    let batch = HashedBatch::new(to_index(12), 1, Digest::ZERO, transfers).batch;
-    // Only the half that defers this batch gets it.
+    let batch = create_batch(12, 1, &[forged]);
     for to in [1, 3, 5, 7] {
         for from in 9..VALIDATOR_COUNT {
-            cluster.inject(from, to, Message::Report([batch.id].into()));
+            cluster.inject(from, to, create_report(&[batch.id], &[batch.id]));
         }
         cluster.inject(12, to, Message::Batch(Arc::clone(&batch)));
     }
-    cluster.run_for(250);
-    assert_eq!(cluster.get_status(1).offenders, []);
     cluster.run_for(3000);
     assert_eq!(cluster.get_status(1).offenders, [to_index(12)]);
     assert_eq!(cluster.get_status(1).peers[12].lane_ordered_index, 0);
