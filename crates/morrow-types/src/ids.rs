@@ -74,14 +74,6 @@ impl ValidatorSet {
         is_new
     }
 
-    /// Removes `index` and returns whether it was present.
-    pub fn remove(&mut self, index: ValidatorIndex) -> bool {
-        let was_present = self.contains(index);
-        self.words[index.as_usize() / 64] &= !(1 << (index.0 % 64));
-        self.count -= u16::from(was_present);
-        was_present
-    }
-
     /// Returns whether `index` is in the set.
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         let word = self.words.get(index.as_usize() / 64);

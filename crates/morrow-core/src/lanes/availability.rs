@@ -38,10 +38,10 @@ pub(super) struct Availability {
 }
 
 impl Availability {
-    pub fn new(validator_count: usize, limits: &LaneLimits) -> Self {
+    pub fn new(limits: &LaneLimits) -> Self {
         Self {
-            reports: StatementCounter::new(validator_count, limits.statement_count / 2),
-            echoes: StatementCounter::new(validator_count, limits.statement_count),
+            reports: StatementCounter::new(limits.statement_count / 2),
+            echoes: StatementCounter::new(limits.statement_count),
             available: BTreeMap::new(),
         }
     }

@@ -257,6 +257,14 @@ impl BatchProducer {
             if is_queued {
                 sent.sent_at = io.now;
             }
+            // Echoes take as long again as reports, and peers fetch an available batch themselves
+            // unless hostile validators have reported it to this one alone.
+            let timeout = timeout
+                * if lane.availability.is_available(&id) {
+                    3
+                } else {
+                    1
+                };
             if lane.availability.is_proposable(&id) || io.now < sent.sent_at + timeout {
                 continue;
             }

@@ -40,7 +40,7 @@ impl LaneTable {
         let lane_count = io.network.validator_count;
         let create_lane = |lane: usize| Lane {
             store: BatchStore::new(ordered_indexes.get(lane).copied().unwrap_or(0)),
-            availability: Availability::new(lane_count, &limits),
+            availability: Availability::new(&limits),
         };
         Self {
             lanes: (0..lane_count).map(create_lane).collect(),

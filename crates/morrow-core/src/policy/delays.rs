@@ -84,7 +84,7 @@ pub fn get_report_gap(network: &Network) -> Duration {
 
 /// Returns how long an owner waits before it sends a batch again.
 pub fn get_retransmission_timeout(network: &Network, retransmission_count: u32) -> Duration {
-    network.get_delay(RESEND_PERIOD.0) * (1 << retransmission_count.min(3))
+    network.get_delay(RESEND_PERIOD.0 + MAX_POOLING_DELAY.0) * (1 << retransmission_count.min(3))
 }
 
 /// Returns for how many resend periods a lane's traffic widens its window: three heartbeat periods.
