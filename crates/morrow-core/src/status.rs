@@ -69,7 +69,7 @@ pub struct Status {
     /// Whether the validator is caught up and every retained block is synced on its disk. After a
     /// loss of state, the leases of all batches that it may have reported must also have ended.
     pub is_whole: bool,
-    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_caught_up`.
+    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_whole`.
     pub missing_block_count: u64,
     /// The number of missing blocks that no reachable peer supplies.
     pub unavailable_block_count: u64,

@@ -93,8 +93,7 @@ impl Snapshot {
             self.count_missing_blocks(),
             self.status.unavailable_block_count,
         ) {
-            (0, _) if self.status.is_whole => None,
-            (0, _) => Some("peers may still count reports from before the loss of state".into()),
+            (0, _) => None,
             (count, 0) => Some(format!("blocks to fetch or sync: at least {count}")),
             (_, count) => Some(format!(
                 "missing blocks that no reachable peer provides: {count}"

@@ -22,7 +22,16 @@ pub(super) enum Role {
 }
 
 impl Role {
-    /// Returns the bytes of unreleased batches that all lanes share, max-min fairly.
+    /// Returns the bytes that a lane may hold whatever the others do. A validator that lags counts
+    /// as faulty, and owes no lane a share.
+    pub fn get_guaranteed_bytes(self, lane_count: usize) -> usize {
+        match self {
+            Self::LaggingReceiver => 0,
+            _ => self.get_pool_bytes() / lane_count,
+        }
+    }
+
+    /// Returns the bytes of unreleased batches that all lanes share.
     pub fn get_pool_bytes(self) -> usize {
         match self {
             Self::Owner => 128 << 20,

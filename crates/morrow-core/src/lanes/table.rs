@@ -88,8 +88,9 @@ impl LaneTable {
 
     /// Returns the size of the largest batch that `lane` may add beside `reserved`, if any.
     ///
-    /// The lane is within its max-min fair share if the pool could give every other lane as much,
-    /// or all that it uses. So an equal share is guaranteed, and unused memory goes to busy lanes.
+    /// An equal share of the pool is guaranteed. Beyond it, a lane may hold as much as the pool has
+    /// free, so unused memory goes to busy lanes, and lanes that all want more get equal amounts.
+    /// The total stays below twice the pool.
     pub(super) fn get_room(
         &self,
         lane: ValidatorIndex,
@@ -97,10 +98,12 @@ impl LaneTable {
         reserved: Usage,
     ) -> Option<usize> {
         let level = self.get_held_bytes(lane) + reserved.bytes;
-        let shares = self
+        let total_bytes: usize = self
             .iter_lanes()
-            .map(|other| other.store.get_byte_count().min(level));
-        if shares.sum::<usize>() >= role.get_pool_bytes() {
+            .map(|lane| lane.store.get_byte_count())
+            .sum();
+        let free_bytes = role.get_pool_bytes().saturating_sub(total_bytes);
+        if level >= free_bytes.max(role.get_guaranteed_bytes(self.lanes.len())) {
             return None;
         }
         self.get_lane(lane)

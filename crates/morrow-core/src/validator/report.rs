@@ -13,7 +13,9 @@ impl Validator {
     pub(super) fn build_status(&self, clocks: Now) -> Status {
         let (now, history) = (clocks.monotonic, &self.log.sync.history);
         let is_network_height_known = self.health.is_network_height_known(clocks);
-        let missing_block_count = self.count_missing_blocks(clocks);
+        let missing_block_count = self
+            .count_missing_blocks(clocks)
+            .max(u64::from(!self.is_whole(clocks)));
         let (io, view) = (&self.io, self.consensus.get_view());
         let get_age_ms = |time: Duration| now.saturating_sub(time).as_millis() as u64;
         let voters = [
@@ -70,7 +72,7 @@ impl Validator {
             network_height: self.log.sync.network_height,
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
-            is_whole: self.is_whole(clocks),
+            is_whole: missing_block_count == 0,
             missing_block_count,
             unavailable_block_count: history.count_refused(io.network.quorum - 1),
             pruned_block_count: history.get_pruned_count(),
