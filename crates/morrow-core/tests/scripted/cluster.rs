@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{
-    Config, Event, Input, Machine, Now, Output, Refusal, Status, Ticket, Validator, elect_committee,
+    Config, Event, Input, LaneLimits, Machine, Now, Output, Refusal, Status, Ticket, Timing,
+    Validator, elect_committee,
 };
 use morrow_crypto::{KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
 use morrow_storage::{MemoryDisk, Opened, Options, Resolution};
@@ -53,6 +54,7 @@ pub struct Cluster {
     pub job_count: usize,
     /// For the validators that start later.
     pub storage_options: Options,
+    pub timing: Timing,
     /// The Ed25519 signatures that all validators have verified.
     pub signature_count: usize,
     /// How long every job takes.
@@ -105,6 +107,7 @@ impl Cluster {
             answers: BTreeMap::new(),
             job_count: 0,
             storage_options: Options::default(),
+            timing: Timing::default(),
             signature_count: 0,
             job_duration: Duration::ZERO,
             running_jobs: VecDeque::new(),
@@ -149,11 +152,13 @@ impl Cluster {
             self.storage_options,
         )
         .unwrap();
-        let validator = Validator::new(
+        let validator = Validator::with_rules(
             config,
             node.signer.clone(),
             std::mem::take(&mut storage.restored),
             now,
+            self.timing,
+            LaneLimits::new(&self.network),
         );
         node.process = Some(Process {
             validator,

@@ -60,7 +60,9 @@ fn wiped_or_restored_validator_misses_blocks_until_all_are_synced() {
             cluster.nodes[0].is_data_held = step % 100 != 0;
             cluster.run_for(1);
         }
-        assert_eq!(cluster.get_status(0).missing_block_count, 0);
+        assert!(has_every_block(&cluster, 0, height));
+        cluster.nodes[0].is_data_held = false;
+        cluster.run_until(|cluster| cluster.get_status(0).missing_block_count == 0);
     }
 }
 
@@ -197,9 +199,9 @@ fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
     (0..2).for_each(|index| wipe_and_start(&mut cluster, index));
     run_with_pruned_history(&mut cluster, 7);
     for index in 0..2 {
+        cluster.run_until(|cluster| cluster.get_status(index).is_whole);
         assert_eq!(get_block_counts(&cluster, index), [0, 0, 40]);
         assert!(cluster.get_status(index).has_all_available_blocks());
-        cluster.run_until(|cluster| cluster.get_status(index).is_whole);
         let transfer = cluster.create_transfer();
         let ticket = cluster.submit(index, &transfer);
         cluster.wait_for_receipt(ticket);

@@ -1,4 +1,4 @@
-//! Builds the lane messages that a hostile validator sends, and inspects those of honest ones.
+//! Builds the messages that a hostile validator sends, and inspects those of honest ones.
 
 use std::sync::Arc;
 
@@ -49,6 +49,63 @@ impl Cluster {
             _ => None,
         };
         self.iter_sent(owner).filter_map(to_batch).collect()
+    }
+
+    /// Returns the ids that `select` takes from the reports of `sender`.
+    pub fn list_statements(
+        &self,
+        sender: usize,
+        select: fn(&Report) -> &[BatchId],
+    ) -> Vec<BatchId> {
+        let to_ids = |message: &Message| match message {
+            Message::Report(report) => select(report).to_vec(),
+            _ => Vec::new(),
+        };
+        self.iter_sent(sender).flat_map(to_ids).collect()
+    }
+
+    /// Drops the proposal and the votes of the current view's leader, and returns both that leader
+    /// and its proposal. It replaces the filter.
+    pub fn intercept_proposal(&mut self) -> (usize, Proposal) {
+        let status = self.get_status(0);
+        let (leader, view) = (status.leader.as_usize(), status.view);
+        self.set_filter(move |from, _, message| match message {
+            Message::Propose { proposal, .. } => proposal.view != view,
+            Message::Vote(vote) => from != leader || vote.subject.get_view() != Some(view),
+            _ => true,
+        });
+        let find_proposal = |cluster: &Self| {
+            cluster.iter_sent(leader).find_map(|message| match message {
+                Message::Propose { proposal, .. } if proposal.view == view => {
+                    Some(Proposal::clone(proposal))
+                }
+                _ => None,
+            })
+        };
+        self.run_until(|cluster| find_proposal(cluster).is_some());
+        (leader, find_proposal(self).unwrap())
+    }
+
+    /// Sends `proposal` as `leader`, and returns how many other validators vote for it within Δ.
+    pub fn count_votes_for(&mut self, leader: usize, proposal: Proposal) -> usize {
+        let subject = Subject::Notarize {
+            view: proposal.view,
+            proposal: proposal.compute_digest(),
+        };
+        let proposal = Arc::new(proposal);
+        self.inject_to_all(leader, Message::Propose { rank: 0, proposal });
+        self.run_for(100);
+        (0..self.nodes.len())
+            .filter(|index| *index != leader && self.list_votes(*index).contains(&subject))
+            .count()
+    }
+
+    /// Submits a new transfer to validator `index`, and returns the milliseconds until its receipt.
+    pub fn measure_receipt_ms(&mut self, index: usize) -> u64 {
+        let (transfer, submitted_ms) = (self.create_transfer(), self.get_now().unix_ms);
+        let ticket = self.submit(index, &transfer);
+        self.wait_for_receipt(ticket);
+        self.get_now().unix_ms - submitted_ms
     }
 
     /// Runs until the wall clock is `phase_ms` past a whole second.

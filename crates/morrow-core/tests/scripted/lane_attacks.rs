@@ -1,0 +1,268 @@
+//! Hostile lanes that try to halt the network, or to spend what honest lanes need.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use morrow_core::{LaneLimits, Mode, VotingState};
+use morrow_crypto::hash_parts;
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_index};
+use crate::messages::{create_batch, create_child, create_report};
+
+/// Starts only a quorum, so that every honest validator is needed. Returns the hostile indexes too.
+fn start_quorum(validator_count: usize) -> (Cluster, Range<usize>) {
+    let mut cluster = Cluster::new(validator_count, Parameters::default());
+    let quorum = cluster.network.quorum;
+    (0..quorum).for_each(|index| cluster.start(index));
+    cluster.run_for(4000);
+    (cluster, quorum..validator_count)
+}
+
+/// Returns a batch at the first index of the current view. Each `fork_number` gives another digest.
+fn create_fork(
+    cluster: &Cluster,
+    lane: usize,
+    fork_number: usize,
+    transfers: &[Transfer],
+) -> Arc<Batch> {
+    let parent = BatchId {
+        digest: hash_parts(&[&fork_number.to_le_bytes()]),
+        ..BatchId::create_root(to_index(lane))
+    };
+    create_child(
+        parent,
+        get_first_index(cluster.get_status(0).view),
+        transfers,
+    )
+}
+
+/// Sends each honest validator `fork_count` empty forks of `lane` that no other receives.
+fn send_distinct_forks(cluster: &mut Cluster, lane: usize, fork_count: usize) -> Vec<BatchId> {
+    let numbers = 0..cluster.network.quorum * fork_count;
+    let send_fork = |number| {
+        let fork = create_fork(cluster, lane, number, &[]);
+        cluster.inject(lane, number / fork_count, Message::Batch(Arc::clone(&fork)));
+        fork.id
+    };
+    numbers.map(send_fork).collect()
+}
+
+fn count_batch_requests(cluster: &Cluster) -> usize {
+    cluster
+        .sent
+        .iter()
+        .filter(|(_, _, message)| matches!(message, Message::GetBatch(_)))
+        .count()
+}
+
+#[test]
+fn empty_forks_are_reported_once_never_fetched_and_dropped_with_their_lease() {
+    let (mut cluster, hostile) = start_quorum(13);
+    for lane in hostile.clone() {
+        let ids = send_distinct_forks(&mut cluster, lane, 64);
+        hostile
+            .clone()
+            .for_each(|from| cluster.inject(from, 0, create_report(&ids, &ids)));
+    }
+    for _ in 0..36 {
+        assert!(cluster.measure_receipt_ms(0) < 1500);
+    }
+    assert_eq!(count_batch_requests(&cluster), 0);
+    for lane in hostile {
+        let mut ids = cluster.list_statements(0, |report| &report.held);
+        ids.retain(|id| id.lane == to_index(lane));
+        assert_eq!(ids.len(), LaneLimits::new(&cluster.network).unordered_count);
+        assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len());
+        assert_eq!(cluster.get_status(0).peers[lane].lane_pending_bytes, 0);
+    }
+}
+
+#[test]
+fn forks_and_lost_reports_do_not_make_a_voter_refuse_honest_cuts() {
+    let (mut cluster, hostile) = start_quorum(13);
+    let lane = hostile.start;
+    cluster.set_filter(|_, to, message| to != 8 || !matches!(message, Message::Report(_)));
+    // The forks leave one slot, and the hostile statements exceed the limit of their senders.
+    let fork_count = LaneLimits::new(&cluster.network).unordered_count - 1;
+    let ids = send_distinct_forks(&mut cluster, lane, fork_count);
+    hostile
+        .clone()
+        .for_each(|from| cluster.inject_to_all(from, create_report(&ids, &ids)));
+    cluster.run_for(1000);
+    cluster.heal();
+    let transfers = [cluster.create_transfer()];
+    let tip = create_batch(lane, ids[0].index + 1, &transfers);
+    for holder in 0..cluster.network.get_honest_threshold() {
+        cluster.inject(lane, holder, Message::Batch(Arc::clone(&tip)));
+        hostile
+            .clone()
+            .for_each(|from| cluster.inject(from, holder, create_report(&[tip.id], &[])));
+    }
+    cluster.run_for(2500);
+    assert_eq!(cluster.read_log(8), transfers);
+    assert!(cluster.measure_receipt_ms(8) < 1500);
+}
+
+#[test]
+fn reports_of_wiped_validators_do_not_finalize_a_batch_that_nobody_holds() {
+    const HOSTILE: usize = 6;
+    // With the hostile report, two holders make f + 1, and four make a quorum.
+    for holder_count in [2, 4] {
+        let mut cluster = Cluster::start_all(7);
+        cluster.run_for(3000);
+        let batch = create_fork(&cluster, HOSTILE, 0, &[]);
+        (0..holder_count)
+            .for_each(|to| cluster.inject(HOSTILE, to, Message::Batch(Arc::clone(&batch))));
+        cluster.run_for(1000);
+        for index in 0..holder_count {
+            assert_eq!(
+                cluster.list_statements(index, |report| &report.held),
+                [batch.id]
+            );
+            cluster.cut_power(index);
+            cluster.nodes[index].disk.wipe();
+            cluster.start(index);
+            cluster.run_until(|cluster| {
+                let status = cluster.get_status(index);
+                status.voting == VotingState::Voting && (status.is_whole || holder_count == 2)
+            });
+        }
+        cluster.run_to_phase(500);
+        cluster.sent.clear();
+        cluster.inject_to_all(HOSTILE, create_report(&[batch.id], &[batch.id]));
+        let (leader, mut proposal) = cluster.intercept_proposal();
+        proposal.cut = vec![batch.id];
+        // An expired tip orders nothing, so it may get votes.
+        assert_eq!(
+            cluster.count_votes_for(leader, proposal),
+            if holder_count == 2 { 0 } else { 6 }
+        );
+        assert!(cluster.measure_receipt_ms(5) < 1500);
+    }
+}
+
+#[test]
+fn cut_of_batches_with_one_honest_holder_gets_no_vote() {
+    let mut cluster = Cluster::start_all(13);
+    cluster.run_for(3100);
+    let transfers = vec![cluster.create_large_transfer(); 94];
+    let batches = Vec::from_iter((9..13).map(|lane| create_fork(&cluster, lane, 0, &transfers)));
+    let ids = Vec::from_iter(batches.iter().map(|batch| batch.id));
+    for (lane, batch) in (9..13).zip(batches) {
+        cluster.inject(lane, 0, Message::Batch(batch));
+        cluster.inject_to_all(lane, create_report(&ids, &ids));
+    }
+    let (leader, mut proposal) = cluster.intercept_proposal();
+    assert_eq!(cluster.list_statements(0, |report| &report.held).len(), 4);
+    proposal.cut = ids;
+    assert_eq!(cluster.count_votes_for(leader, proposal), 0);
+    assert!(cluster.measure_receipt_ms(1) < 1500);
+    assert_eq!(count_batch_requests(&cluster), 0);
+}
+
+#[test]
+fn junk_at_one_validator_does_not_slow_a_busy_honest_lane() {
+    let (mut cluster, hostile) = start_quorum(31);
+    let transfers = vec![cluster.create_large_transfer(); 123];
+    // 300 MiB, which is more than all lanes together may hold.
+    for lane in hostile.clone() {
+        for fork_number in 0..60 {
+            let fork = create_fork(&cluster, lane, fork_number, &transfers);
+            cluster.inject(lane, 1, Message::Batch(fork));
+        }
+    }
+    cluster.run_for(1000);
+    cluster.cut_power(1);
+    cluster.start(1);
+    cluster.run_for(4000);
+    let window_bytes = LaneLimits::new(&cluster.network).base_window_bytes;
+    for peer in &cluster.get_status(1).peers[hostile] {
+        assert!((window_bytes..=2 * window_bytes).contains(&peer.lane_pending_bytes));
+    }
+    let mut submissions = Vec::new();
+    for _ in 0..1000 {
+        let transfer = cluster.create_large_transfer();
+        submissions.push((cluster.submit(0, &transfer), cluster.get_now().unix_ms));
+        cluster.run_for(4);
+    }
+    for (ticket, submitted_ms) in submissions {
+        let wait_ms = cluster
+            .wait_for_receipt(ticket)
+            .certified
+            .header
+            .timestamp_ms
+            - submitted_ms;
+        assert!(wait_ms < 1500, "wait_ms={wait_ms}");
+    }
+}
+
+#[test]
+fn forwarded_shards_of_batches_that_do_not_exist_stay_within_the_windows() {
+    let mut cluster = Cluster::new(150, Parameters::default());
+    cluster.start(0);
+    for round in 0..70_u64 {
+        let digest = hash_parts(&[&round.to_le_bytes()]);
+        let data = digest.0.repeat(162);
+        let tree = MerkleTree::new(vec![hash_leaf(&data); 150]);
+        for lane in 101..150 {
+            let fragment = Fragment {
+                batch: BatchId {
+                    lane: to_index(lane),
+                    index: 1,
+                    digest,
+                },
+                root: tree.get_root(),
+                index: to_index(0),
+                path: tree.get_path(0),
+                data: data.clone(),
+            };
+            cluster.inject(lane, 0, Message::Fragment(Arc::new(fragment)));
+        }
+        cluster.run_for(143);
+        // Without these, congestion control alone would stop the forwarding.
+        let now_ns = cluster.get_now().monotonic.as_nanos() as u64;
+        (1..150).for_each(|from| cluster.inject(from, 0, Message::ProbeAcknowledgement(now_ns)));
+    }
+    let shards = cluster
+        .iter_sent(0)
+        .filter(|message| matches!(message, Message::Fragment(_)));
+    let uploaded_bytes: usize = shards.map(|message| encode(message).len() * 149).sum();
+    // A receiver allows two windows, and erasure coding less than doubles the bytes.
+    let window_bytes = 49 * LaneLimits::new(&cluster.network).base_window_bytes;
+    assert!(
+        (window_bytes..4 * window_bytes).contains(&uploaded_bytes),
+        "{uploaded_bytes}"
+    );
+}
+
+#[test]
+fn rotating_lanes_and_delayed_batches_do_not_change_the_mode() {
+    let mut cluster = Cluster::start_all(13);
+    cluster.run_for(3300);
+    let (height, transfers) = (
+        cluster.get_status(0).durable_height,
+        vec![cluster.create_large_transfer(); 240],
+    );
+    let mut tip = None;
+    // Each batch reaches f validators first. The period moves its delivery through every phase.
+    for lane in (9..13).cycle().take(10) {
+        let batch = create_fork(&cluster, lane, 0, &transfers);
+        (0..4).for_each(|to| cluster.inject(lane, to, Message::Batch(Arc::clone(&batch))));
+        cluster.run_for(2100);
+        tip = Some(batch.id);
+        cluster.inject_to_all(lane, Message::Batch(batch));
+        assert!((0..9).all(|index| cluster.get_status(index).mode == Mode::Normal));
+    }
+    cluster.run_for(2000);
+    let (status, tip) = (cluster.get_status(0), tip.unwrap());
+    assert_eq!(
+        status.peers[tip.lane.as_usize()].lane_ordered_index,
+        tip.index
+    );
+    assert_eq!(
+        (status.mode, status.durable_height),
+        (Mode::Normal, height.plus(23))
+    );
+}

@@ -1,0 +1,86 @@
+use morrow_core::{BatchStage, Event};
+use morrow_types::*;
+
+use crate::cluster::Cluster;
+use crate::messages::create_batch;
+
+#[test]
+fn transfer_of_an_expired_batch_is_queued_again_and_ordered_once() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2100);
+    let view = cluster.get_status(0).view;
+    cluster.set_filter(move |_, to, message| {
+        to == 1
+            || !matches!(message, Message::Batch(batch) if batch.id.index == get_first_index(view))
+    });
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    let header = cluster.wait_for_receipt(ticket).certified.header;
+    assert_eq!(
+        header.view,
+        view.plus(cluster.network.get_lease_views() + 2)
+    );
+    let (id, stage) = (cluster.list_batches(0)[0].id, BatchStage::Requeued);
+    assert!(
+        cluster.nodes[0]
+            .events
+            .contains(&Event::Batch { id, stage })
+    );
+    cluster.run_for(2100);
+    assert_eq!(cluster.read_log(1), [transfer]);
+    assert_eq!(cluster.get_status(1).peers[0].lane_pending_bytes, 0);
+}
+
+#[test]
+fn batch_with_an_expired_or_distant_lease_is_not_stored() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(40_500);
+    let status = cluster.get_status(0);
+    let (expired_index, max_index) = (
+        cluster.network.get_expired_index(status.finalized_view),
+        get_max_index(status.view),
+    );
+    for (index, expected_count) in [
+        (expired_index, 0),
+        (max_index + 1, 0),
+        (expired_index + 1, 1),
+        (max_index, 2),
+    ] {
+        let batch = create_batch(3, index, &[cluster.create_transfer()]);
+        let expected_bytes = expected_count * batch.get_byte_count();
+        cluster.inject(3, 0, Message::Batch(batch));
+        assert_eq!(
+            cluster.get_status(0).peers[3].lane_pending_bytes,
+            expected_bytes
+        );
+    }
+}
+
+#[test]
+fn owner_that_restarts_with_a_full_window_moves_its_lane_at_once() {
+    for is_wiped in [true, false] {
+        let mut cluster = Cluster::new(4, Parameters::default());
+        (0..3).for_each(|index| cluster.start(index));
+        cluster.run_for(4100);
+        cluster.set_filter(|_, to, message| to == 1 || !matches!(message, Message::Batch(_)));
+        for _ in 0..500 {
+            let transfer = cluster.create_large_transfer();
+            cluster.submit(0, &transfer);
+        }
+        cluster.run_for(1000);
+        assert!(cluster.get_status(1).peers[0].lane_pending_bytes > 1_000_000);
+        cluster.cut_power(0);
+        if is_wiped {
+            cluster.nodes[0].disk.wipe();
+            cluster.start(3);
+        }
+        cluster.heal();
+        cluster.start(0);
+        cluster.run_for(3000);
+        let receipt_ms = cluster.measure_receipt_ms(0);
+        assert!(
+            receipt_ms < 1500,
+            "is_wiped={is_wiped} receipt_ms={receipt_ms}"
+        );
+    }
+}

@@ -1,0 +1,56 @@
+use std::sync::Arc;
+
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_index};
+use crate::messages::{create_child, create_report};
+
+#[test]
+fn snapshot_replaces_lost_reports() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_for(4100);
+    cluster.measure_receipt_ms(0);
+    cluster.sent.clear();
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Report(_)));
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    cluster.run_for(2000);
+    cluster.set_filter(|_, _, message| !matches!(message, Message::ReportSnapshot(_)));
+    cluster.run_for(3000);
+    assert_eq!(cluster.answers.get(&ticket), None);
+    cluster.heal();
+    cluster.run_for(2000);
+    assert_eq!(cluster.read_log(2).last(), Some(&transfer));
+    assert_eq!(cluster.list_statements(1, |report| &report.held).len(), 1);
+
+    cluster.sent.clear();
+    cluster.measure_receipt_ms(0);
+    assert!(
+        cluster
+            .sent
+            .iter()
+            .all(|(_, _, message)| *message != Message::GetReports)
+    );
+}
+
+#[test]
+fn ancestors_of_an_available_batch_are_echoed_with_it() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    cluster.start(0);
+    let (mut tip, mut chain) = (BatchId::create_root(to_index(6)), Vec::new());
+    for index in [1, 2, 5] {
+        let batch = create_child(tip, index, &[]);
+        cluster.inject(6, 0, Message::Batch(Arc::clone(&batch)));
+        tip = batch.id;
+        chain.push(tip);
+    }
+    for from in 1..=cluster.network.get_honest_threshold() {
+        assert_eq!(cluster.list_statements(0, |report| &report.available), []);
+        cluster.inject(from, 0, create_report(&[], &[tip]));
+        cluster.run_for(500);
+    }
+    let mut echoes = cluster.list_statements(0, |report| &report.available);
+    echoes.sort();
+    assert_eq!(echoes, chain);
+}
