@@ -144,7 +144,7 @@ impl<'a> Trace<'a> {
 }
 
 /// Every name by which a link fault can select messages.
-pub(crate) const MESSAGE_LABELS: [&str; 31] = [
+pub(crate) const MESSAGE_LABELS: [&str; 35] = [
     "notarize",
     "nullify",
     "finalize",
@@ -167,6 +167,8 @@ pub(crate) const MESSAGE_LABELS: [&str; 31] = [
     "batch",
     "fragment",
     "report",
+    "get-reports",
+    "report-snapshot",
     "get-batch",
     "fetched-batch",
     "get-block",
@@ -176,6 +178,8 @@ pub(crate) const MESSAGE_LABELS: [&str; 31] = [
     "restart-answer",
     "probe",
     "probe-acknowledgement",
+    "health-query",
+    "health-answer",
 ];
 
 /// Returns the name of the certificate for `subject`.

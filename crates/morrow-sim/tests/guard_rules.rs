@@ -20,6 +20,12 @@ fn create_slow_network(behavior: &str, seed: u64, validators: usize) -> Scenario
             .collect()
     };
     scenario.network.round_trip_ms = (0..validators).map(create_row).collect();
+    // Further delays would exceed Δ.
+    scenario.network.delay_spike_ppm = 0;
+    scenario.machine.slow_machine_percent = 0;
+    scenario.machine.disk_stall_interval_ms = 0;
+    // The guard must hold before any attacker is listed, which otherwise happens once per run.
+    scenario.timing.get_or_insert_default().first_skip_views = 0;
     scenario.load.rate = 0;
     scenario
 }
@@ -70,7 +76,7 @@ fn vote_window_must_end_two_delays_before_the_close_timeout() {
     assert_rule_is_needed(
         "split-vote-guard",
         4,
-        change_timing(|timing| timing.guard_vote_window = 450),
+        change_timing(|timing| timing.guard_vote_window.0 = 450),
     );
 }
 
@@ -79,7 +85,7 @@ fn vote_window_must_allow_for_entry_skew() {
     assert_rule_is_needed(
         "split-vote-guard",
         4,
-        change_timing(|timing| timing.guard_vote_window = 200),
+        change_timing(|timing| timing.guard_vote_window.0 = 200),
     );
 }
 
@@ -88,7 +94,7 @@ fn close_timeout_must_allow_for_entry_skew() {
     assert_rule_is_needed(
         "split-vote-guard",
         4,
-        change_timing(|timing| timing.guard_close_timeout = 400),
+        change_timing(|timing| timing.guard_close_timeout.0 = 400),
     );
 }
 
@@ -107,7 +113,7 @@ fn nullify_must_wait_after_the_last_rank() {
     assert_rule_is_needed(
         "split-vote-guard",
         4,
-        change_timing(|timing| timing.guard_final_timeout = 100),
+        change_timing(|timing| timing.guard_final_timeout.0 = 100),
     );
 }
 
@@ -125,6 +131,6 @@ fn view_of_age_five_must_wait_for_earlier_finalizations() {
     assert_rule_is_needed(
         "overtake",
         4,
-        change_timing(|timing| timing.guard_start_delay = 0),
+        change_timing(|timing| timing.guard_start_delay.0 = 0),
     );
 }

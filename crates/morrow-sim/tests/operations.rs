@@ -66,7 +66,7 @@ fn no_transfer_is_acknowledged_while_every_sync_is_blocked() {
 fn wipes_that_wait_for_the_signal_lose_no_block() {
     let summary = sweep_without_violation(20, |seed| {
         let fault = format!(
-            r#"kind = "rolling-wipe", downtime_ms = {}, at_ms = 20000, duration_ms = 40000"#,
+            r#"kind = "rolling-wipe", downtime_ms = {}, at_ms = 20000, duration_ms = 140000"#,
             20 + 100 * seed
         );
         Scenario {

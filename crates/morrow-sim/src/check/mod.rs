@@ -2,6 +2,7 @@
 
 mod answers;
 mod durability;
+mod listings;
 mod log;
 mod payments;
 mod shares;
@@ -168,6 +169,14 @@ impl<'a> Checkers<'a> {
                         .add(now, Promise::P5, "honest-blamed", message);
                 }
             }
+            Event::ProposerListed {
+                proposer,
+                view,
+                end,
+            } => {
+                self.views
+                    .observe_listing(now, observer, proposer, view..end, violations);
+            }
             Event::StateLost => {
                 counters.state_losses += 1;
                 self.unconfirmed_rollbacks
@@ -181,7 +190,6 @@ impl<'a> Checkers<'a> {
             }
             Event::View { .. }
             | Event::Batch { .. }
-            | Event::ProposerListed { .. }
             | Event::TwinDetected { .. }
             | Event::ArithmeticFault { .. } => {}
             Event::Diverged { height } => {

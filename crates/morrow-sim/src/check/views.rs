@@ -1,11 +1,13 @@
 //! Per-view checks: votes and certificates (P1), seeds and leaders (P3), and progress (P4).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use morrow_types::{Certificate, Offense, Subject, ValidatorIndex, ValidatorSet, View};
 
 use super::Violations;
+use super::listings::ExcusedListings;
 use crate::keys::Keys;
 use crate::report::{Distribution, Promise};
 use crate::scenario::Scenario;
@@ -26,7 +28,7 @@ pub(crate) struct ViewRecord {
     pub proposed: Option<Micros>,
     pub leader: Option<ValidatorIndex>,
     pub is_guarded: bool,
-    /// Whether the leader was honest and allowed to vote when the view opened.
+    /// Whether the leader was honest, allowed to vote and without an excused listing when the view opened.
     has_honest_leader: bool,
     has_honest_nullify: bool,
     /// The honest validators that accepted the notarization before any later finalization.
@@ -71,6 +73,7 @@ pub(crate) struct ViewChecker<'a> {
     pub highest_finalized_view: View,
     /// By validator, the view above which it votes. `None` unless it is honest and has resumed.
     vote_floors: Vec<Option<View>>,
+    listings: ExcusedListings,
     /// The length of the current run of retired stable views with no finalization.
     failed_view_count: u64,
     pub views_to_finalize: BTreeMap<u64, u64>,
@@ -91,6 +94,7 @@ impl<'a> ViewChecker<'a> {
             first_stable_view: None,
             highest_finalized_view: View(0),
             vote_floors: vec![None; keys.network.validator_count],
+            listings: ExcusedListings::new(keys.network.validator_count),
             failed_view_count: 0,
             views_to_finalize: BTreeMap::new(),
             view_durations: Distribution::default(),
@@ -105,6 +109,31 @@ impl<'a> ViewChecker<'a> {
 
     pub fn set_vote_floor(&mut self, validator: ValidatorIndex, floor: Option<View>) {
         self.vote_floors[validator.as_usize()] = floor;
+        if floor.is_none() {
+            self.listings.observe_stop(validator);
+        }
+    }
+
+    /// Observes that `observer` skips `proposer` until `views.end`, for its turn in `views.start`.
+    pub fn observe_listing(
+        &mut self,
+        now: Micros,
+        observer: ValidatorIndex,
+        proposer: ValidatorIndex,
+        views: Range<View>,
+        violations: &mut Violations,
+    ) {
+        let view = views.start;
+        let is_stable = self.first_stable_view.is_some_and(|first| view >= first);
+        let may_vote = self.vote_floors[proposer.as_usize()].is_some_and(|floor| view > floor);
+        if !is_stable || !may_vote || self.has_packet_loss {
+            self.listings.insert_listing(observer, proposer, views.end);
+        } else if !self.listings.is_listed(proposer, view) {
+            let message = format!(
+                "validator {observer} lists honest proposer {proposer} for view {view}, which opened after stabilization"
+            );
+            violations.add(now, Promise::P4, "honest-proposer-listed", message);
+        }
     }
 
     /// Ignores a faulty sender that is not known to lead `view`, because its proposal may be noise.
@@ -173,13 +202,15 @@ impl<'a> ViewChecker<'a> {
         {
             self.view_durations.record(now - proposed);
         }
+        self.listings.observe_entry(observer, view, leader);
+        let is_listed = self.listings.is_listed(leader, view);
         let floor = self.vote_floors[leader.as_usize()];
         let Some(record) = self.get_record(view) else {
             return;
         };
         if record.entered.is_none() {
             record.entered = Some(now);
-            record.has_honest_leader = floor.is_some_and(|floor| view > floor);
+            record.has_honest_leader = !is_listed && floor.is_some_and(|floor| view > floor);
         }
         record.is_guarded |= is_guarded;
         let expected = *record.leader.get_or_insert(leader);
@@ -205,10 +236,18 @@ impl<'a> ViewChecker<'a> {
         if matches!(subject, Subject::Finalize { .. }) {
             self.highest_finalized_view = self.highest_finalized_view.max(view);
         }
+        let is_notarization = matches!(subject, Subject::Notarize { .. });
+        if is_notarization
+            && self
+                .get_record(view)
+                .is_some_and(|record| !record.is_guarded)
+        {
+            self.listings.observe_notarization(observer, view);
+        }
         let Some(record) = self.get_record(view) else {
             return;
         };
-        if matches!(subject, Subject::Notarize { .. }) {
+        if is_notarization {
             record.notarization_holders.insert(observer);
         }
         if record.certificates.contains(certificate) {

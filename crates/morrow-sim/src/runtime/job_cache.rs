@@ -162,7 +162,7 @@ mod tests {
 
     fn create_batch(workload: &mut Workload) -> Batch {
         let transfers = [workload.draw_transfer(0).0.to_ref()].into_iter().collect();
-        Batch::clone(&HashedBatch::new(ValidatorIndex(0), 1, Digest::ZERO, transfers).batch)
+        Batch::clone(&HashedBatch::new(BatchId::create_root(ValidatorIndex(0)), 1, transfers).batch)
     }
 
     #[test]
@@ -182,12 +182,22 @@ mod tests {
         assert!(cache.hash_batch(&batch).is_some() && cache.is_known_valid(&batch));
         assert!(cache.hash_batch(&forged).is_none() && !cache.is_known_valid(&forged));
 
-        let fragments = encode_fragments(&keys.network, &batch, 3).unwrap();
+        let fragments = encode_fragments(&keys.network, &batch).unwrap();
+        let threshold = get_shard_threshold(&keys.network);
         let mut fragments: Vec<_> = fragments.into_iter().map(Arc::new).collect();
-        cache.decode_batch(&fragments[..3], &|| Some(batch.clone()));
-        assert_eq!(cache.decode_batch(&fragments[4..], &|| None), Some(batch));
-        assert_eq!(cache.decode_batch(&fragments[5..], &|| None), None);
+        cache.decode_batch(&fragments[..threshold], &|| Some(batch.clone()));
+        assert_eq!(
+            cache.decode_batch(&fragments[7 - threshold..], &|| None),
+            Some(batch)
+        );
+        assert_eq!(
+            cache.decode_batch(&fragments[8 - threshold..], &|| None),
+            None
+        );
         Arc::make_mut(&mut fragments[6]).data[0] ^= 1;
-        assert_eq!(cache.decode_batch(&fragments[4..], &|| None), None);
+        assert_eq!(
+            cache.decode_batch(&fragments[7 - threshold..], &|| None),
+            None
+        );
     }
 }

@@ -9,10 +9,10 @@ const RATE: u64 = 50;
 const RETENTION_MS: u64 = 400_000;
 /// Keeps the load running for more than a minute after the clocks are corrected.
 const RECOVERY_VIEW_COUNT: u64 = 130;
-/// The time that a rolling wipe has per validator.
-const WIPE_TURN_MS: u64 = 6_000;
+/// A wiped validator is whole once the leases of its old reports have ended, after 37 views.
+const WIPE_TURN_MS: u64 = 45_000;
 /// More turns only make a run longer.
-const MAX_WIPE_COUNT: usize = 10;
+const MAX_WIPE_COUNT: usize = 4;
 
 pub(super) fn generate_clock_step(builder: &mut ScheduleBuilder) {
     enable_load(builder);
@@ -127,7 +127,7 @@ pub(super) fn add_rolling_wipe(builder: &mut ScheduleBuilder, mut validators: Ve
     };
     builder.scenario.faults.push(Fault {
         at_ms,
-        duration_ms: WIPE_TURN_MS * validators.len() as u64,
+        duration_ms: 5_000 + WIPE_TURN_MS * (validators.len() as u64 - 1),
         validators,
         kind,
     });
