@@ -195,6 +195,9 @@ impl Consensus {
         {
             // Other validators skip this leader. Copying their entries would keep them alive for ever.
             self.skip_list.cancel_turns(self.current.view);
+        } else if is_current && !self.is_guarded() {
+            // On a fast network the next view is finalized before the turn's deadline.
+            self.watch_turn(io, policy, leader, io.now);
         }
     }
 

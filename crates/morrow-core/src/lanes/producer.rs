@@ -83,6 +83,18 @@ impl BatchProducer {
         }
     }
 
+    /// Retransmits a batch of an earlier run, which fills the window until it is proposable.
+    pub fn restore_batch(&mut self, io: &Io, batch: Arc<Batch>) {
+        let index = batch.id.index;
+        let sent = SentBatch {
+            batch,
+            tickets: Vec::new(),
+            sent_at: io.now,
+            retransmission_count: 0,
+        };
+        self.sent.insert(index, sent);
+    }
+
     pub fn count_pending_transfers(&self) -> usize {
         self.queue.len()
             + self

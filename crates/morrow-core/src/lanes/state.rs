@@ -60,6 +60,9 @@ impl Lanes {
             .filter(|batch| io.network.contains(batch.id.lane));
         for hashed in batches.filter_map(|batch| HashedBatch::from_batch(batch)) {
             let id = hashed.batch.id;
+            if id.lane == io.index {
+                lanes.producer.restore_batch(io, Arc::clone(&hashed.batch));
+            }
             lanes.table.admit(io.now, id, hashed.batch.get_byte_count());
             lanes.table.get_lane_mut(id.lane).store.hold(hashed, 0);
         }
