@@ -13,10 +13,7 @@ pub fn elect_committee(
 }
 
 /// Returns the order in which a block with `seed` takes the lanes.
-pub(crate) fn shuffle_lanes(
-    seed: &ThresholdSignature,
-    validator_count: usize,
-) -> Vec<ValidatorIndex> {
+pub fn shuffle_lanes(seed: &ThresholdSignature, validator_count: usize) -> Vec<ValidatorIndex> {
     shuffle(
         b"morrow/v1/lane-order",
         seed,

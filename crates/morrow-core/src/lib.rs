@@ -40,7 +40,7 @@ mod tally;
 mod validator;
 
 pub use body::{BodyInput, BodyOutput};
-pub use election::elect_committee;
+pub use election::{elect_committee, shuffle_lanes};
 pub use io::{
     AbandonCause, BatchStage, DeltaPercent, Event, FairQueue, Input, Job, JobCache, JobOutput,
     NoCache, Now, Output, Priority, Refusal, Ticket, Timer, TokenBucket, ViewStage, Work,

@@ -57,6 +57,10 @@ pub struct LaneLimits {
     pub report_bytes_per_second: usize,
     /// The number of reports that make a batch available.
     pub availability_threshold: usize,
+    /// A limit on all lanes together, which one lane can use up. Morrow has none.
+    pub max_total_bytes: Option<usize>,
+    /// Whether the seed of a block's own view shuffles the lanes, rather than its parent's.
+    pub uses_own_seed: bool,
 }
 
 impl LaneLimits {
@@ -73,6 +77,8 @@ impl LaneLimits {
             base_window_bytes: ((40 << 20) / lane_count).min(1 << 20),
             report_bytes_per_second: 16 << 20,
             availability_threshold: network.quorum,
+            max_total_bytes: None,
+            uses_own_seed: true,
         }
     }
 }

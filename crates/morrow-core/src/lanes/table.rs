@@ -103,7 +103,12 @@ impl LaneTable {
             .map(|lane| lane.store.get_byte_count())
             .sum();
         let free_bytes = role.get_pool_bytes().saturating_sub(total_bytes);
-        if level >= free_bytes.max(role.get_guaranteed_bytes(self.lanes.len())) {
+        if level >= free_bytes.max(role.get_guaranteed_bytes(self.lanes.len()))
+            || self
+                .limits
+                .max_total_bytes
+                .is_some_and(|limit| total_bytes >= limit)
+        {
             return None;
         }
         self.get_lane(lane)
