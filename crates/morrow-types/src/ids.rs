@@ -74,6 +74,12 @@ impl ValidatorSet {
         is_new
     }
 
+    /// Removes `index`.
+    pub fn remove(&mut self, index: ValidatorIndex) {
+        self.count -= u16::from(self.contains(index));
+        self.words[index.as_usize() / 64] &= !(1 << (index.0 % 64));
+    }
+
     /// Returns whether `index` is in the set.
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         let word = self.words.get(index.as_usize() / 64);

@@ -94,6 +94,17 @@ impl Availability {
         is_new
     }
 
+    /// A validator that restarts forgets what was available, and hostile ones need not repeat their
+    /// part of the proof. So its earlier statements no longer show that voters will accept a batch.
+    pub fn withdraw_statements(&mut self, io: &Io, sender: ValidatorIndex) {
+        for (id, batch) in &mut self.available {
+            self.reports.withdraw_statement(sender, id);
+            if self.echoes.withdraw_statement(sender, id) < io.network.quorum {
+                *batch = AvailableBatch::default();
+            }
+        }
+    }
+
     pub fn is_available(&self, id: &BatchId) -> bool {
         self.available.contains_key(id)
     }

@@ -160,7 +160,9 @@ impl Lanes {
         }
         match is_snapshot {
             true => self.reporter.record_snapshot(from, report.number),
-            false => self.reporter.record_message(io, from, report.number),
+            false => self
+                .reporter
+                .record_message(io, &mut self.table, from, report.number),
         }
         self.count_statements(io, from, report)
     }

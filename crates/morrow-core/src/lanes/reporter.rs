@@ -18,6 +18,9 @@ use crate::policy::delays::{MAX_REPORT_DELAY, REPORT_BURST, RESEND_PERIOD, get_r
 /// The most statements of each kind in one message, which fits the control channel's limit.
 const MAX_STATEMENT_COUNT: usize = 700;
 
+/// Numbers start at a random value, so one that is further away is from another process.
+const MAX_NUMBER_DISTANCE: u64 = 1 << 40;
+
 /// The numbered messages from one peer.
 #[derive(Clone, Copy, Default)]
 struct Stream {
@@ -25,6 +28,8 @@ struct Stream {
     complete: Option<u64>,
     /// The first and the last number of the latest run of consecutive messages.
     run: Option<(u64, u64)>,
+    /// Whether statements of an earlier process of the peer may still be counted.
+    has_restarted: bool,
     next_request_at: Duration,
     next_answer_at: Duration,
 }
@@ -32,11 +37,10 @@ struct Stream {
 impl Stream {
     fn has_gap(&self) -> bool {
         self.run.is_some_and(|(first, _)| {
-            // Numbers start at a random value, so those of an earlier process are far away.
             let overlap = self
                 .complete
                 .map(|complete| complete.wrapping_sub(first).wrapping_add(1));
-            overlap.is_none_or(|overlap| overlap > u64::from(u32::MAX))
+            overlap.is_none_or(|overlap| overlap > MAX_NUMBER_DISTANCE)
         })
     }
 }
@@ -165,13 +169,24 @@ impl Reporter {
         }
     }
 
-    pub fn record_message(&mut self, io: &mut Io, from: ValidatorIndex, number: u64) {
-        let run = &mut self.streams[from.as_usize()].run;
+    pub fn record_message(
+        &mut self,
+        io: &mut Io,
+        table: &mut LaneTable,
+        from: ValidatorIndex,
+        number: u64,
+    ) {
+        let Stream {
+            run, has_restarted, ..
+        } = &mut self.streams[from.as_usize()];
+        *has_restarted |= run.is_some_and(|(_, last)| {
+            number.wrapping_sub(last).cast_signed().unsigned_abs() > MAX_NUMBER_DISTANCE
+        });
         *run = match *run {
             Some((first, last)) if number.wrapping_sub(last) <= 1 => Some((first, number)),
             _ => Some((number, number)),
         };
-        self.request_snapshot(io, from);
+        self.request_snapshot(io, table, from);
     }
 
     pub fn record_snapshot(&mut self, from: ValidatorIndex, number: u64) {
@@ -188,18 +203,28 @@ impl Reporter {
         is_allowed
     }
 
-    fn request_snapshot(&mut self, io: &mut Io, peer: ValidatorIndex) {
+    fn request_snapshot(&mut self, io: &mut Io, table: &mut LaneTable, peer: ValidatorIndex) {
         let stream = &mut self.streams[peer.as_usize()];
         if stream.has_gap() && io.now >= stream.next_request_at && !io.is_inactive(peer) {
             stream.next_request_at = io.now + io.get_delay(RESEND_PERIOD);
             io.send(peer, Message::GetReports);
+            if std::mem::take(&mut stream.has_restarted) {
+                // The snapshot must restore what the messages so far have said.
+                stream.run = stream.run.map(|(_, last)| (last.wrapping_add(1), last));
+                for lane in io.network.iter_validators() {
+                    table
+                        .get_lane_mut(lane)
+                        .availability
+                        .withdraw_statements(io, peer);
+                }
+            }
         }
     }
 
     /// Repeats unanswered requests. An empty message shows peers a loss of the previous ones.
-    pub fn maintain(&mut self, io: &mut Io, table: &LaneTable) {
+    pub fn maintain(&mut self, io: &mut Io, table: &mut LaneTable) {
         for peer in io.network.iter_validators() {
-            self.request_snapshot(io, peer);
+            self.request_snapshot(io, table, peer);
         }
         if io.now >= self.sent_at + io.get_delay(RESEND_PERIOD) && self.due_at == Duration::MAX {
             let snapshot = self.build_snapshot(table);

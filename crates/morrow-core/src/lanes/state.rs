@@ -256,7 +256,7 @@ impl Lanes {
             }
         }
         self.drop_obsolete(io);
-        self.reporter.maintain(io, &self.table);
+        self.reporter.maintain(io, &mut self.table);
         self.producer
             .retransmit_batches(io, &self.table, &mut self.controller);
     }

@@ -61,6 +61,14 @@ impl StatementCounter {
         }
     }
 
+    /// Removes `sender` from a statement that others have made too, and returns how many remain.
+    pub fn withdraw_statement(&mut self, sender: ValidatorIndex, id: &BatchId) -> usize {
+        if let Some(Senders::Many(senders)) = self.statements.get_mut(&(id.index, id.digest)) {
+            senders.remove(sender);
+        }
+        self.get_senders(id).len()
+    }
+
     pub fn get_senders(&self, id: &BatchId) -> ValidatorSet {
         (self
             .statements

@@ -88,7 +88,7 @@ impl LaneTable {
 
     /// Returns the size of the largest batch that `lane` may add beside `reserved`, if any.
     ///
-    /// An equal share of the pool is guaranteed. Beyond it, a lane may hold as much as the pool has
+    /// An equal share of the pool is guaranteed. Beyond it, a lane may hold four times what the pool has
     /// free, so unused memory goes to busy lanes, and lanes that all want more get equal amounts.
     /// The total stays below twice the pool.
     pub(super) fn get_room(
@@ -103,7 +103,7 @@ impl LaneTable {
             .map(|lane| lane.store.get_byte_count())
             .sum();
         let free_bytes = role.get_pool_bytes().saturating_sub(total_bytes);
-        if level >= free_bytes.max(role.get_guaranteed_bytes(self.lanes.len()))
+        if level >= (4 * free_bytes).max(role.get_guaranteed_bytes(self.lanes.len()))
             || self
                 .limits
                 .max_total_bytes
