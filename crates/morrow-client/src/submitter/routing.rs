@@ -73,13 +73,14 @@ impl<C> Submitter<C> {
         if is_new && preferred_link.is_some_and(is_probe_due) {
             return Some(preferred);
         }
-        let mut excluded = pending.tried;
-        if is_new && preferred_link.is_some_and(|link| link.bypass_count > 0) {
-            excluded.insert(preferred);
-            let other = self.find_validator(now, preferred, &excluded);
-            return other.or_else(|| self.find_validator(now, preferred, &pending.tried));
+        if is_new
+            && preferred_link.is_some_and(|link| link.bypass_count > 0)
+            && let Some(other) =
+                self.find_validator(now, preferred, &ValidatorSet::from_iter([preferred]))
+        {
+            return Some(other);
         }
-        let untried = self.find_validator(now, preferred, &excluded);
+        let untried = self.find_validator(now, preferred, &pending.tried);
         if let Some(other) = untried.filter(|index| is_new && *index != preferred) {
             // A full window costs one round trip at worst, and a hostile validator a timeout.
             if !self.links[other.as_usize()].is_proven(now)

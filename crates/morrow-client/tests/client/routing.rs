@@ -50,6 +50,37 @@ fn refusals_of_the_own_validator_cost_at_most_one_block() {
 }
 
 #[test]
+fn validators_that_deliver_and_then_turn_hostile_cost_at_most_two_blocks() {
+    for (behavior, stride) in iter_cases() {
+        let mut model = Model::new(150);
+        model.behaviors[0] = Behavior::AlwaysBusy;
+        model.run_load_ms(3500, 2000, |_| 0);
+        model.behaviors = create_model(behavior, stride).behaviors;
+        model.run_load(6, 2000, |_| 0);
+        model.finish();
+        let case = format!("{behavior:?}, stride {stride}");
+        assert!(
+            model.get_latency_ms(0, 1.0) <= FAULT_FREE_MS + 2000,
+            "{case}"
+        );
+    }
+}
+
+/// Otherwise each outage would shrink the set of usable validators, until only hostile ones remain.
+#[test]
+fn recovered_validator_is_used_for_failover_again() {
+    let mut model = Model::new(7);
+    model.behaviors[..2].copy_from_slice(&[Behavior::Crashed, Behavior::Censor]);
+    model.run_load(4, 2000, |_| 0);
+    model.behaviors[1] = Behavior::Honest;
+    model.run_load(6, 2000, |_| 0);
+    model.send_counts.fill(0);
+    model.run_load(3, 2000, |_| 0);
+    assert_eq!(model.finish().suspension_count, 1);
+    assert_eq!(model.send_counts[1], 1000);
+}
+
+#[test]
 fn omission_of_the_own_lane_costs_nothing_once_it_ends() {
     for (behavior, stride) in iter_cases() {
         let mut model = create_model(behavior, stride);
