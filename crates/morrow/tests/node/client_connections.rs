@@ -1,1 +1,54 @@
-//! Clients replace dead connections.
+//! The client commands with addresses that refuse, hang or never resolve.
+
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+
+use crate::support::{TestNetwork, assert_failure, wait_until};
+
+/// It fails only after the test's timeout.
+const HANGING_RESOLVER: &str =
+    "unsigned sleep(unsigned); int getaddrinfo() { sleep(300); return -3; }";
+
+#[test]
+fn status_fails_over_unless_a_validator_is_named() {
+    let mut network = TestNetwork::start(&[]);
+    for index in [0, 1] {
+        network.stop_validator(index, Signal::KILL);
+    }
+    let _silent = std::net::TcpListener::bind(network.get_address(1, 1)).unwrap();
+    let status = network.run_json("status --directory .").remove(0);
+    assert!(status["validator"].as_u64().unwrap() >= 2);
+    let named = network.run_client("status --directory . --validator 0");
+    assert_failure(&named, 1, &network.get_address(0, 1));
+}
+
+#[test]
+fn name_that_never_resolves_blocks_neither_a_command_nor_its_exit() {
+    let network = TestNetwork::start(&[]);
+    network.write_file("resolver.c", HANGING_RESOLVER);
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "resolver.c", "-o", "resolver.so"]);
+    assert!(
+        compiler
+            .current_dir(&network.directory)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let nodes = String::from_utf8(network.read_file("nodes.json")).unwrap();
+    network.write_file("nodes.json", nodes.replacen("127.0.0.1", "localhost", 1));
+    for line in [
+        "follow --to-height 1",
+        "status",
+        "bench load --rate 20 --duration 1",
+    ] {
+        let mut command = network.create_client_command(&format!("{line} --directory ."));
+        command.env("LD_PRELOAD", network.directory.path().join("resolver.so"));
+        let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+        wait_until(&format!("{line} exits"), || {
+            child.try_wait().unwrap().is_some()
+        });
+        assert!(child.wait().unwrap().success(), "{line}");
+    }
+}
