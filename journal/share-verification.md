@@ -52,7 +52,7 @@ acquit a validator that the verifier rightly blamed. A failed batch never blames
 
 ## Identity signatures
 
-The first rule, which [the last section](#halving-the-honest-view) relaxes: a vote with valid shares and an invalid identity signature could have counted. Then a validator could equivocate with no
+The first rule, later [relaxed](#halving-the-honest-view) and then [restored](#every-counted-vote-is-signed): a vote with valid shares and an invalid identity signature could have counted. Then a validator could equivocate with no
 evidence against it, so the signatures are checked first, at 5.5 µs each in a batch: 2.5 ms per view.
 
 ## Suspects
@@ -141,3 +141,26 @@ The batch threshold fell from 40 votes to 20, since the proof path alone still p
 With 49 of the 150 processes running `offset-shares` on Zen 3, on a busy host, a view went from 393, 287 and 179 ms per
 validator to 140, 136 and 138. That is still twice the honest figure. The likely cause is the suspects' proofs, which are
 checked as soon as they could complete a quorum. A short wait for honest votes would avoid most of them, and was not tried.
+
+## Every counted vote is signed
+
+"Skipping identity signatures loses little evidence" was wrong. With 52 zeroed signatures, 236 of 256 rounds were certified with no blame,
+so enough equivocators to fork the log would have left no signed vote at any validator. Every job of an open round now checks them first.
+
+| Option | Result |
+|---|---|
+| Check them after the certificate | Unsound: the certificate exists, and the signatures do not. |
+| Check them in a job before the quorum is complete | Not built. It moves under 1 ms out of a latency of 1.3 s, and two batches cost more CPU time than one. |
+| Check those of late votes too | Not needed, since they never count. They keep the audit. |
+
+A failed batch does not repeat the check. `morrow bench shares --validators 150 --invalid K`, in CPU ms for all votes, three alternating runs
+on a Zen machine with IFMA and more runnable threads than cores:
+
+| | Before | After |
+|---|---|---|
+| K = 0 | 5.1, 7.1, 7.3 | 7.8, 6.6, 8.0 |
+| K = 49, worst order | 29.2, 27.7, 31.9 | 28.6, 31.0, 30.3 |
+| Whole view, K = 0 | 16.4, 17.9, 19.2 | 21.3, 18.9, 21.5 |
+
+The runs are noisy, but the honest round is about a tenth slower, which agrees with 101 signatures at 5.5 µs. Tables for the 150 fixed
+identity keys would remove part of that, and were not built.
