@@ -18,3 +18,28 @@ Python asks for the status as a second asynchronous call. A blocking call, made 
 would let one validator stall every pending transfer.
 
 These held: the 2 MiB response limit, host name checks, IPv6 addresses, and grpcio's capped reconnect backoff.
+
+## Pings are not progress
+
+Pings and heartbeats prove that the other end's HTTP/2 task runs. Tests with a proxy that forgets its connections, and with
+servers that answer pings only, found these faults.
+
+| Fault | Fix |
+|---|---|
+| A Rust submit stream with heartbeats and no results was kept for ever | Reopen it after eight attempt timeouts without a result |
+| Lookups, and every Python call, reused a dead channel until the pings gave up after 30 s or more, or for ever if they were answered | Replace the channel when a call times out. A Rust lookup's calls outlive the lookup, or they would never time out. Python block streams get channels of their own. |
+| A follower waited 5 s for each dead address in turn | Open streams to a doubling number of validators after 2 s |
+| tonic resolves names in tokio's blocking pool, and dropping a runtime waits for that pool | One detached thread for each validator |
+| A follower with a slow clock took old blocks for live ones, and stayed with a validator that replayed them at the live rate | Ask another validator for a much later certified header |
+
+Options that were rejected:
+
+- **Reopen a stream without results whatever its heartbeats say.** A stalled network would then make every client resend
+  everything. A validator that is not ready keeps its stream.
+- **Compare heights with `GetStatus`.** It is cheaper than a header, but unproven, so a hostile validator could move a follower at will.
+- **Always demand twice the live rate.** It needs no clock, but a live follower would switch every 8 s, a third of the time to a hostile validator.
+
+A follower keeps the turns of the validators that a faster one overtook. Otherwise a hostile validator that opens at once and
+stalls could be chosen for ever.
+
+grpcio's resolver was not tested with a name that hangs.

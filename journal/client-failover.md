@@ -101,7 +101,7 @@ real processes with two censors, p99 was 2,288, 2,693 and 2,574 ms before and 2,
 3,540 to 2,980 ms and the maximum from 5,230 to 4,230, with 49 scattered censors. With censors at consecutive indexes it gains
 nothing, because the round robin picks eight of them.
 
-## Result
+## Result of the first design
 
 | 49 of 150, from second 5 | p99 of the whole run | Maximum | Resends of 120,000 |
 |---|---|---|---|
@@ -120,8 +120,48 @@ nothing, because the round robin picks eight of them.
 For the last five, p99 from second 10 on is at most 1,240 ms. A 15 s stall suspends nobody and resends under 6,000 of
 60,000 transfers.
 
+## One bank among hostile validators
+
+Nearly every test above used one client for all banks, which knows every validator's record. A real bank knows only its
+own validator. On 150 machines under `withhold-batches`, p99 was 5.7 s with many `busy` answers and resends, and one guess
+was that a refusal sends transfers through hostile validators in series. `tests/client/routing.rs` models one bank. It adds
+a validator that says `busy` after 350 ms, and a relay, which orders nothing but is first with the receipt of anything that
+another lane orders. The model shows that the mechanism exists. It does not show that it caused the run on 150 machines.
+
+| Case | Cause | Rule | Before | After |
+|---|---|---|---|---|
+| The own validator is `busy` for 300 ms, among 49 censors | A refused transfer returned only after all 149 others | Copy to the preferred validator | maximum 2,440 ms | 1,440 ms |
+| Commits take 1.8 s, among 49 relays | A relayed receipt counted as overtaking the validator that had ordered the transfer | Contested receipts earn no credit | p99 5,640 ms, 50 suspensions | 2,780 ms, none |
+| The own validator is a relay | It looked like a backlog | A few new transfers bypass it | `unknown` after 60 s | maximum 6,380 ms |
+| The own validator is down, and 49 censors come first | One timeout each, in index order | Random order; 1, 4, 16, 50 recipients | `unknown` after 60 s | 6,240 ms in the worst order |
+| One validator delivers before the load starts | It alone was proven, so it got everything and stayed so | Four must be proven, and others get probes | 10,001 of 10,001 transfers | at most 134 |
+| 80,000/s, and the lane misses every third block | Each miss resent the whole backlog | A budget for bulk resends | 288,901 resends | 55,663, with the same p99 |
+
+Each row is the case that its rule was written for. The rules were not measured one at a time.
+
+| Option | Why not |
+|---|---|
+| After `busy`, wait a block for the own validator | By reasoning, not measured: a lane that is really full would add that wait to every transfer, and so would a validator that always refuses |
+| A receipt for a copy ends a suspension | A relay would end its own, again and again |
+| Suspend for an `expired` that is early by the client's clock | A slow clock suspended honest validators. Now the transfer's receipt convicts the claimants. That comes a block later: 4,173 resends of 120,000 instead of 251, with the same p99. |
+
+What went wrong on the way:
+
+- **No copy was ever sent.** The client declared an overload whenever a transfer waited and *any* validator was full, which one
+  `busy` satisfies. Now every healthy validator must be full. Under real overload this costs refusals, 6,413 instead of 3,387
+  for 40,000 transfers, and no blocks.
+- **Widening made overload worse:** 7,642 resends instead of 2,687, and 46 blocks instead of 43. A timeout at a validator that
+  still delivers no longer counts as a failure.
+- **Copies under overload** gave 20,691 resends against the test's limit of 20,000. I first blamed the widening, and then the
+  preferred validator's own backlog. Neither change moved the number. Counting showed 1,440 copies. They now stop while most receipts
+  are late and some are stale, which gives 19,138, against 18,867 without any of these rules.
+- **Copies help a relay.** If the preferred validator gets a copy of everything, it can contest every receipt. So copies stop once
+  it holds a stale transfer, or has been suspended for 7.2 s.
+
 ## Open
 
 - A validator that keeps receipts just under the 1.8 s timeout is never suspended.
-- A hostile leader that omits an honest lane can get its validator suspended for some seconds.
+- A hostile leader that omits an honest lane can get its validator suspended. If that repeats within two minutes, the suspension
+  outlasts the copies, and some transfers pay one timeout at a hostile validator.
+- Validators that deliver and then turn hostile cost up to 2,740 ms once.
 - A single bank learns more slowly than a client that speaks for all banks.

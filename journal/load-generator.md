@@ -24,15 +24,35 @@ again into the same bytes.
 - **200,000/s without presigning on a shared machine.** With other work loading all 32 cores, the process got 2 to 6
   cores and the send lag reached 1 to 19 s. The report showed it, and the latency included it. Presigned, the same
   machine gave a send lag p99 of 46 and 50 ms in two 5 s runs, with every transfer acknowledged. I also suspected that
-  giving consecutive transfers to different clients cost a wake-up each, and now send 256 to one client in turn.
+  giving consecutive transfers to different clients cost a wake-up each, and sent 256 to one client in turn.
   The noise was too large to tell whether that helped.
 - **The busiest bank was not always the busiest.** With four validators and a share of 30%, the Zipf law gave the
   second bank 38%. A test on real processes failed for some seeds. The least share now grows as the network shrinks.
 - **Histogram files** were 300 KB compressed for a shard, with three digits for each of 150 banks and each
   second. Those now have two digits, and the overall latency keeps three.
 
+## Banks that share no knowledge
+
+At first one submitter spoke for all banks, so a faulty validator was detected once for all of them. That hid the faults in
+[client-failover.md](client-failover.md).
+
+| Option | Verdict |
+|---|---|
+| A whole client for each bank | By arithmetic: 22,500 connections, 112,500 heartbeats a second, and 150 checks of each certificate. A validator gives large flow-control windows to only 16 connections of one identity, so the busiest bank could get a small one. |
+| The same, with streams opened on demand | A failover would start on a cold connection, unlike a real client's |
+| **A submitter for each bank, over shared streams** | They share heartbeats, disconnections and valid certificates, which each would see for itself. Suspensions, windows, budgets and the order of failover are separate. |
+
+Separate banks pay for it when their own validator censors. With seven validators at 5,000/s and the busiest one a censor, alternating
+runs gave a p99 of 3,797, 2,339 and 2,419 ms with shared knowledge and the old routing, and 2,875, 2,968 and 3,213 ms now. With that
+validator killed or stopped, the ranges overlap. A comparison at 200,000/s proved nothing: other work overloaded the machine, send lag
+reached 16 s, and resends were 121,358 and 109,491 before, and 54,755 and 275,472 after.
+
+A process that needs several clients for CPU keeps a bank on one of them up to 5,000 transfers a second. A busier bank is split,
+and each part has its own knowledge and resend budget.
+
+With `--banks`, each site's process draws the whole schedule and drops the other banks' transfers before signing. The sites
+need no communication, and their union is exactly the load of a single process.
+
 ## What it does not model
 
-One process speaks for all banks, so a faulty validator is detected once for all of them. Independent banks would
-each pay the detection time for their own validator, which is the same, but would fail over with less knowledge of
-which others are good.
+Banks of one process share each stream's flow control, and a validator's quotas for one client identity.
