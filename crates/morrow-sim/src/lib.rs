@@ -34,9 +34,9 @@ pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, writ
 pub use report::{BankLatency, Counters, Distribution, Percentiles, Promise, Report, Violation};
 pub use runtime::{RunOptions, run, run_with_options};
 pub use scenario::{
-    BuiltinScenario, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault, FaultKind,
-    LinkFault, LoadSettings, MachineSettings, NetworkSettings, ProtocolSettings, Scenario,
-    ScenarioError, Sharing, list_scenarios, list_sweep_scenarios,
+    BuiltinScenario, ChannelKind, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault,
+    FaultKind, LinkFault, LoadSettings, LogKind, MachineSettings, NetworkSettings,
+    ProtocolSettings, Scenario, ScenarioError, Sharing, list_scenarios, list_sweep_scenarios,
 };
 pub use search::{Evaluation, SearchOptions, list_search_behaviors, search_strategies};
 pub use shrink::{Shrunk, shrink};

@@ -22,6 +22,7 @@ fn chaos_injects_every_fault_and_reaches_every_outcome() {
     });
     let counters = summary.counters;
     let expected_faults = [
+        "blocked-sync",
         "clock-skew",
         "corruption",
         "crash",
@@ -31,6 +32,8 @@ fn chaos_injects_every_fault_and_reaches_every_outcome() {
         "pause",
         "power-loss",
         "rollback",
+        "rolling-wipe",
+        "silent-connection",
         "slow-disk",
         "wipe",
     ];

@@ -3,7 +3,9 @@
 mod answers;
 mod durability;
 mod log;
+mod payments;
 mod shares;
+mod signals;
 mod transfer_index;
 mod views;
 
@@ -12,7 +14,9 @@ use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet};
 
 pub(crate) use durability::{SyncedRecords, find_missing_part};
 pub(crate) use log::LogChecker;
+pub(crate) use payments::PaymentChecker;
 pub(crate) use shares::ShareChecker;
+pub(crate) use signals::{Observation, SignalChecker, StoredBlocks};
 pub(crate) use views::{ViewChecker, ViewRecord};
 
 use crate::keys::Keys;
@@ -54,6 +58,8 @@ pub(crate) struct Checkers<'a> {
     pub views: ViewChecker<'a>,
     pub log: LogChecker<'a>,
     pub shares: ShareChecker<'a>,
+    pub signals: SignalChecker<'a>,
+    pub payments: PaymentChecker,
     /// The validators that an honest validator blamed.
     pub attributed: ValidatorSet,
     /// By validator index.
@@ -65,13 +71,15 @@ pub(crate) struct Checkers<'a> {
 }
 
 impl<'a> Checkers<'a> {
-    pub fn new(scenario: &Scenario, keys: &'a Keys, keeps_timeline: bool) -> Self {
+    pub fn new(scenario: &'a Scenario, keys: &'a Keys, keeps_timeline: bool) -> Self {
         let stabilization = scenario.get_stabilization_time();
         Self {
             violations: Violations::default(),
             views: ViewChecker::new(keys, scenario, keeps_timeline),
             log: LogChecker::new(keys, stabilization),
             shares: ShareChecker::new(keys),
+            signals: SignalChecker::new(scenario),
+            payments: PaymentChecker::new(scenario, &keys.network),
             attributed: ValidatorSet::default(),
             roles: (0..scenario.validators as u16)
                 .map(|index| scenario.get_role(index))

@@ -12,6 +12,7 @@ use morrow_types::{BlockChunk, DataRecord, Height, Network, Transfer, ValidatorI
 use rangemap::RangeInclusiveSet;
 
 use super::temporary_disk::TemporaryDisk;
+use crate::check::StoredBlocks;
 
 /// Production storage with one copy of each block that any of its users has synced.
 pub(super) struct SharedBlocks {
@@ -130,6 +131,29 @@ impl BlockStore {
         match self {
             Self::Private(data_log, _) => data_log.sync(),
             Self::Shared(view) => appended.try_for_each(|record| view.add_record(record)),
+        }
+    }
+
+    pub fn list_blocks(&self) -> StoredBlocks {
+        let reader = match self {
+            Self::Private(_, reader) => reader,
+            Self::Shared(view) => &view.blocks.reader,
+        };
+        let (first_height, height) = (reader.get_first_height().0, reader.get_height().0);
+        if let Self::Shared(view) = self {
+            return StoredBlocks {
+                first_height,
+                heights: view.heights.clone(),
+            };
+        }
+        let mut heights =
+            RangeInclusiveSet::from_iter((first_height <= height).then_some(first_height..=height));
+        for gap in reader.get_missing() {
+            heights.remove(gap.start().0..=gap.end().0);
+        }
+        StoredBlocks {
+            first_height,
+            heights,
         }
     }
 

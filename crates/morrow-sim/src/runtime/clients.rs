@@ -256,10 +256,14 @@ impl World<'_, '_> {
             &mut checkers.violations,
         );
         *self.counters.answers.entry(outcome.get_name()).or_default() += 1;
-        if let Some((_, submitted, _)) = self.clients.pending.remove(&submission.number)
-            && submission.is_measured
-            && matches!(outcome, Outcome::Acknowledged(_))
-        {
+        let pending = self.clients.pending.remove(&submission.number);
+        let Some((_, submitted, _)) = pending.filter(|_| submission.is_measured) else {
+            return;
+        };
+        checkers
+            .payments
+            .check_resumption(now, submitted, outcome, &mut checkers.violations);
+        if matches!(outcome, Outcome::Acknowledged(_)) {
             self.get_bank(bank).latency.record(now - submitted);
             self.clients.phase_latencies[usize::from(submitted >= STARTUP_END)]
                 .record(now - submitted);
@@ -306,12 +310,13 @@ impl World<'_, '_> {
     fn get_bank(&mut self, bank: u16) -> &mut Bank {
         let (keys, now) = (self.keys, Duration::from_micros(self.now));
         self.clients.banks[usize::from(bank)].get_or_insert_with(|| {
-            let config = SubmitterConfig {
+            let mut config = SubmitterConfig {
                 timeout: Duration::MAX,
                 silence_timeout: Duration::MAX,
                 is_validly_signed: keys.is_validly_signed,
                 ..SubmitterConfig::new(&keys.network)
             };
+            config.shuffle_validators(self.scenario.seed ^ u64::from(bank) << 48);
             let submitter = Submitter::new(keys.network, keys.strict_verifier.clone(), config, now);
             Bank {
                 submitter,
@@ -393,6 +398,11 @@ impl World<'_, '_> {
                 &answer,
                 &mut checkers.violations,
             );
+        }
+        if is_checked && matches!(answer, Answer::Expired) {
+            checkers
+                .payments
+                .check_expiry_age(now, &request.transfer, &mut checkers.violations);
         }
         let label = get_answer_label(&answer);
         let hash = self.trace.hash_value(&(ticket.0, label)).0;

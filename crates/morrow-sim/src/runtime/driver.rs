@@ -270,7 +270,7 @@ impl World<'_, '_> {
         let (trusted, faulty): (Vec<_>, Vec<_>) = validators
             .iter()
             .filter(|state| state.role != Role::Crashed)
-            .partition(|state| state.role == Role::Honest && !state.has_lost_state);
+            .partition(|state| state.role == Role::Honest && state.state_loss_count == 0);
         let required_count = self.keys.network.quorum.saturating_sub(faulty.len());
         let (mut copy_count, mut example) = (0, None);
         for state in trusted {

@@ -3,7 +3,7 @@
 use morrow_storage::DiskFault;
 
 use super::{Action, World};
-use crate::scenario::{Fault, FaultKind};
+use crate::scenario::{Fault, FaultKind, LogKind};
 use crate::time::MILLISECOND;
 use crate::trace::Entry;
 
@@ -50,6 +50,7 @@ impl<'a> World<'a, '_> {
             } => {
                 self.get_process(fault.validators[0]).armed_cut = Some((index, step_count));
             }
+            FaultKind::RollingWipe { .. } => self.start_wipe(index, 0),
             _ => self.fire_fault(index),
         }
     }
@@ -96,6 +97,12 @@ impl<'a> World<'a, '_> {
         self.links.start_fault(index as usize, fault);
         for (position, &process) in fault.validators.iter().enumerate() {
             self.affect_process(process, &fault.kind);
+            if let FaultKind::BlockedSync { log } = fault.kind {
+                for log in log.map_or([LogKind::Votes, LogKind::Data], |log| [log; 2]) {
+                    let until = &mut self.get_process(process).sync_blocked_until[log as usize];
+                    *until = (*until).max(fault.get_end_ms() * MILLISECOND);
+                }
+            }
             if let Some(backups) = self.backups.get(&index) {
                 self.processes[usize::from(process)]
                     .disk
@@ -114,7 +121,7 @@ impl<'a> World<'a, '_> {
         }
     }
 
-    fn affect_process(&mut self, process: u16, kind: &FaultKind) {
+    pub(super) fn affect_process(&mut self, process: u16, kind: &FaultKind) {
         let state = &mut self.processes[usize::from(process)];
         if let (FaultKind::PowerLoss { .. }, Some(instance)) = (kind, &state.instance) {
             self.counters.unsynced_records += instance.storage.count_unsynced_records() as u64;
@@ -124,9 +131,14 @@ impl<'a> World<'a, '_> {
             self.stop_process(process, kind.get_name());
         }
         let (state, random) = (&mut self.processes[usize::from(process)], &mut self.random);
-        state.has_lost_state |= kind.loses_state();
+        state.state_loss_count += u32::from(kind.loses_state());
         match *kind {
-            FaultKind::Partition { .. } | FaultKind::Link(_) | FaultKind::Crash {} => {}
+            FaultKind::Partition { .. }
+            | FaultKind::Link(_)
+            | FaultKind::Crash {}
+            | FaultKind::BlockedSync { .. }
+            | FaultKind::SilentConnection { .. }
+            | FaultKind::RollingWipe { .. } => {}
             FaultKind::PowerLoss { .. } => state.disk.lose_power(random.u64(..)),
             FaultKind::DiskError {} => {
                 state.disk_error_count += 1;
@@ -171,7 +183,7 @@ impl<'a> World<'a, '_> {
         }
     }
 
-    fn release_process(&mut self, process: u16, kind: &FaultKind) {
+    pub(super) fn release_process(&mut self, process: u16, kind: &FaultKind) {
         let state = &mut self.processes[usize::from(process)];
         match *kind {
             FaultKind::DiskError {} => {
@@ -195,7 +207,7 @@ impl<'a> World<'a, '_> {
         }
     }
 
-    fn get_fault(&self, index: u32) -> &'a Fault {
+    pub(super) fn get_fault(&self, index: u32) -> &'a Fault {
         &self.scenario.faults[index as usize]
     }
 }

@@ -88,6 +88,7 @@ impl World<'_, '_> {
         };
         state.instance = Some(Instance {
             machine,
+            started_at: self.now,
             timer: Micros::MAX,
             has_new_records: false,
             busy_worker_count: 0,

@@ -13,6 +13,8 @@ mod packet_loss;
 mod process;
 mod progress;
 mod queue;
+mod rolling_wipe;
+mod signals;
 mod storage;
 mod temporary_disk;
 mod work;
@@ -33,13 +35,12 @@ use self::network::Links;
 use self::process::Process;
 use self::progress::Phase;
 use self::queue::EventQueue;
-use self::storage::LogKind;
 use crate::adversary::Adversary;
 use crate::check::{Checkers, ViewRecord};
 use crate::keys::Keys;
 use crate::random::create_stream;
 use crate::report::{Counters, Report};
-use crate::scenario::{Scenario, ScenarioError, Sharing};
+use crate::scenario::{LogKind, Scenario, ScenarioError, Sharing};
 use crate::time::Micros;
 use crate::trace::{Entry, Trace, TraceSink, describe_message};
 
@@ -106,6 +107,14 @@ enum Action {
     },
     EndFault {
         fault: u32,
+    },
+    StartWipe {
+        fault: u32,
+        position: u16,
+    },
+    EndWipe {
+        fault: u32,
+        position: u16,
     },
     Client {
         action: u32,
@@ -241,6 +250,8 @@ impl<'a, 'sink> World<'a, 'sink> {
             Action::TakeBackup { fault } => self.take_backup(fault),
             Action::StartFault { fault } => self.start_fault(fault),
             Action::EndFault { fault } => self.end_fault(fault),
+            Action::StartWipe { fault, position } => self.start_wipe(fault, position),
+            Action::EndWipe { fault, position } => self.end_wipe(fault, position),
             Action::Client { action } => self.run_client_action(action),
             Action::CheckProgress => self.check_progress(),
         }

@@ -6,7 +6,7 @@ use morrow_types::{Channel, Message};
 use super::packet_loss::PacketLoss;
 use crate::random::{create_stream, draw_chance};
 use crate::report::Counters;
-use crate::scenario::{Fault, FaultKind, LinkFault, Scenario};
+use crate::scenario::{ChannelKind, Fault, FaultKind, LinkFault, Scenario};
 use crate::time::{MILLISECOND, Micros};
 use crate::trace::get_message_label;
 
@@ -58,6 +58,8 @@ pub(crate) struct Links {
     egress_free_ns: Vec<[u64; 2]>,
     /// The latest arrival per sender, channel and receiver, which keeps a connection in order.
     last_arrivals: Vec<Micros>,
+    /// Until when each connection loses everything, indexed like `last_arrivals`. Empty until one does.
+    silent_until: Vec<Micros>,
     rules: Vec<LinkRule>,
     /// The indexes in `rules` that apply to the current transmission.
     selected_rules: Vec<usize>,
@@ -106,6 +108,7 @@ impl Links {
             bandwidth_mbit_s: network.bandwidth_mbit_s,
             egress_free_ns: vec![[0; 2]; process_count],
             last_arrivals: vec![0; 2 * process_count * process_count],
+            silent_until: Vec::new(),
             rules: Vec::new(),
             selected_rules: Vec::new(),
             random: create_stream(scenario.seed, "network"),
@@ -117,8 +120,17 @@ impl Links {
         self.delays[usize::from(self.endpoints[from].site)][usize::from(self.endpoints[to].site)]
     }
 
-    /// Activates a partition or link fault.
+    /// Activates a fault of the network, and ignores any other.
     pub fn start_fault(&mut self, fault_index: usize, fault: &Fault) {
+        if let FaultKind::SilentConnection { to, channel } = &fault.kind {
+            let is_selected = |kind: &ChannelKind| channel.is_none_or(|selected| selected == *kind);
+            for channel in [ChannelKind::Control, ChannelKind::Bulk]
+                .into_iter()
+                .filter(is_selected)
+            {
+                self.silence_connections(fault, to, channel);
+            }
+        }
         let to_mask = |members: &[u16]| -> Vec<bool> {
             (0..self.endpoints.len() as u16)
                 .map(|process| members.contains(&process))
@@ -152,6 +164,24 @@ impl Links {
                 end,
             });
         }
+    }
+
+    fn silence_connections(&mut self, fault: &Fault, receivers: &[u16], channel: ChannelKind) {
+        self.silent_until.resize(self.last_arrivals.len(), 0);
+        let is_receiver = |to: &usize| receivers.is_empty() || receivers.contains(&(*to as u16));
+        for &from in &fault.validators {
+            for to in (0..self.endpoints.len()).filter(is_receiver) {
+                let duration_ms = self.random.u64(channel.get_replacement_range_ms());
+                let end = (fault.at_ms + duration_ms.min(fault.duration_ms)) * MILLISECOND;
+                let connection = self.get_connection(from.into(), channel as usize, to);
+                self.silent_until[connection] = end.max(self.silent_until[connection]);
+            }
+        }
+    }
+
+    #[inline]
+    fn get_connection(&self, from: usize, channel: usize, to: usize) -> usize {
+        (2 * from + channel) * self.endpoints.len() + to
     }
 
     pub fn end_fault(&mut self, fault_index: usize) {
@@ -224,7 +254,15 @@ impl Links {
         if !is_colluder {
             arrival = (arrival + poll_offset).next_multiple_of(self.poll_interval) - poll_offset;
         }
-        let connection = (2 * from + transmission.channel) * self.endpoints.len() + to;
+        let connection = self.get_connection(from, transmission.channel, to);
+        if self
+            .silent_until
+            .get(connection)
+            .is_some_and(|end| transmission.now < *end)
+        {
+            counters.lost_messages += 1;
+            return;
+        }
         let last_arrival = &mut self.last_arrivals[connection];
         *last_arrival = arrival.max(*last_arrival);
         let arrival = *last_arrival;

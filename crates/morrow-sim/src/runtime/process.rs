@@ -19,6 +19,7 @@ use crate::time::{Micros, to_unix_ms};
 /// The state that a stop discards.
 pub(super) struct Instance {
     pub machine: Box<dyn Machine>,
+    pub started_at: Micros,
     /// When the pending timer action is due.
     pub timer: Micros,
     /// Whether a record may be waiting for an idle log.
@@ -47,6 +48,8 @@ pub(super) struct Process {
     pub deferred: Vec<Action>,
     pub clock_offset_ms: i64,
     pub extra_sync_time: Micros,
+    /// By log.
+    pub sync_blocked_until: [Micros; 2],
     /// A power loss that waits for this process: its fault index and the steps that remain.
     pub armed_cut: Option<(u32, u32)>,
     pub disk: MemoryDisk,
@@ -54,8 +57,8 @@ pub(super) struct Process {
     pub shared_blocks: Option<Rc<SharedBlocks>>,
     pub hardware: Hardware,
     pub synced: SyncedRecords,
-    /// Whether the disk ever lost synced data, after which its attestations prove nothing.
-    pub has_lost_state: bool,
+    /// How often the disk lost synced data, after which its attestations prove nothing.
+    pub state_loss_count: u32,
     /// Whether the next start has `--recover`.
     pub recover: bool,
     /// Whether the disk is a backup that nobody declared, and does not record that.
@@ -83,12 +86,13 @@ impl Process {
             deferred: Vec::new(),
             clock_offset_ms,
             extra_sync_time: 0,
+            sync_blocked_until: [0; 2],
             armed_cut: None,
             disk: MemoryDisk::new(),
             shared_blocks: shared_blocks.filter(|_| !scenario.may_restart(process)),
             hardware: Hardware::new(scenario, process),
             synced: SyncedRecords::default(),
-            has_lost_state: false,
+            state_loss_count: 0,
             recover: false,
             is_on_backup: false,
             view: View(0),

@@ -38,6 +38,7 @@ impl World<'_, '_> {
     pub(super) fn check_progress(&mut self) {
         self.queue
             .push(self.now + CHECK_INTERVAL, Action::CheckProgress);
+        self.check_signals();
         if let Some(cache) = &mut self.job_cache {
             cache.evict_entries(self.now);
         }

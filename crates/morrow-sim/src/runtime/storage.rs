@@ -6,14 +6,7 @@ use morrow_types::{DataRecord, LogRecord};
 
 use super::block_store::BlockStore;
 use crate::check::SyncedRecords;
-use crate::scenario::Scenario;
-
-/// Selects one of the two logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LogKind {
-    Votes,
-    Data,
-}
+use crate::scenario::{LogKind, Scenario};
 
 pub(super) enum Record {
     Vote(LogRecord),

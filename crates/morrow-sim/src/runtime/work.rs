@@ -6,11 +6,11 @@ use morrow_types::{DataRecord, LogRecord};
 
 use super::cost::compute_cost;
 use super::process::Instance;
-use super::storage::{LogKind, Record};
+use super::storage::Record;
 use super::{Action, World};
 use crate::Weakening;
 use crate::report::Promise;
-use crate::scenario::Role;
+use crate::scenario::{LogKind, Role};
 use crate::time::{Micros, SECOND};
 use crate::trace::{Entry, SubjectText, get_certificate_label};
 
@@ -122,13 +122,14 @@ impl World<'_, '_> {
                     .hardware
                     .draw_sync_time(settings, self.now, byte_count),
             };
+            let start = self.now.max(state.sync_blocked_until[log as usize]);
             let action = Action::FinishSync {
                 process,
                 epoch: state.epoch,
                 log,
             };
             self.queue
-                .push(self.now + duration + state.extra_sync_time, action);
+                .push(start + duration + state.extra_sync_time, action);
         }
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::schedule::ScheduleBuilder;
 use super::validate::check_name;
-use super::{FaultKind, Scenario, ScenarioError};
+use super::{FaultKind, Scenario, ScenarioError, operations};
 use crate::adversary::list_behaviors;
 use crate::random::draw_subset;
 
@@ -27,7 +27,7 @@ const BURST_PERIOD_SECONDS: u64 = 12;
 
 type Generator = fn(&mut ScheduleBuilder);
 
-const GENERATORS: [(&str, &str, Generator); 7] = [
+const GENERATORS: [(&str, &str, Generator); 11] = [
     ("honest", "no faults", |_| {}),
     ("crashed", "f validators never start", generate_crashed),
     (
@@ -49,6 +49,26 @@ const GENERATORS: [(&str, &str, Generator); 7] = [
         "disk-rollback",
         "up to f disks are rolled back, wiped or corrupted",
         generate_disk_rollback,
+    ),
+    (
+        "clock-step",
+        "the clocks of a quorum or of all step forward or back, with retention on",
+        operations::generate_clock_step,
+    ),
+    (
+        "silent-connection",
+        "connections lose everything until the transport replaces them",
+        operations::generate_silent_connection,
+    ),
+    (
+        "blocked-sync",
+        "syncs of one log or of both block, at few validators or at all",
+        operations::generate_blocked_sync,
+    ),
+    (
+        "rolling-wipe",
+        "validators are wiped in turn, each once it reports that it is safe to stop",
+        operations::generate_rolling_wipe,
     ),
     (
         "chaos",
@@ -160,7 +180,7 @@ fn generate_chaos(builder: &mut ScheduleBuilder) {
     if !victims.is_empty() {
         builder.add_repeatedly(6_000, |builder| builder.add_state_loss(&victims));
     }
-    let generators: [(u64, Generator); 9] = [
+    let generators: [(u64, Generator); 11] = [
         (6_000, ScheduleBuilder::add_partition),
         (3_000, ScheduleBuilder::add_link_fault),
         (5_000, ScheduleBuilder::add_power_loss),
@@ -170,11 +190,19 @@ fn generate_chaos(builder: &mut ScheduleBuilder) {
         (6_000, |builder| builder.add_fault(FaultKind::Crash {})),
         (6_000, |builder| builder.add_fault(FaultKind::Pause {})),
         (9_000, |builder| builder.add_fault(FaultKind::DiskError {})),
+        (18_000, operations::add_silent_connection),
+        (9_000, operations::add_blocked_sync),
     ];
     for (mean_gap_ms, generate) in generators {
         if builder.random.bool() {
             builder.add_repeatedly(mean_gap_ms, generate);
         }
+    }
+    if builder.random.u8(..4) == 0 {
+        operations::add_clock_step(builder, 7_000);
+    }
+    if !victims.is_empty() && builder.random.bool() {
+        operations::add_rolling_wipe(builder, victims);
     }
 }
 

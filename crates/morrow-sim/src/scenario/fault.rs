@@ -1,5 +1,7 @@
 //! The faults that a scenario schedules.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 /// One fault, which affects `validators` for `duration_ms` from `at_ms`.
@@ -69,6 +71,59 @@ pub enum FaultKind {
         /// Added to each sync.
         sync_ms: u64,
     },
+    /// No sync that starts completes before the fault ends.
+    BlockedSync {
+        /// The default is both logs.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        log: Option<LogKind>,
+    },
+    /// What the validators send on a connection is lost, until the transport replaces it.
+    SilentConnection {
+        /// The receivers. Empty means all.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        to: Vec<u16>,
+        /// The default is both channels.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        channel: Option<ChannelKind>,
+    },
+    /// The validators are wiped in the listed order, each once it and the previous one report that
+    /// they are safe to stop. Those whose turn does not come before the fault ends are spared.
+    RollingWipe {
+        /// The time from each wipe to its restart.
+        downtime_ms: u64,
+        /// Wipes each validator as soon as the previous one has restarted.
+        #[serde(default)]
+        ignore_signal: bool,
+    },
+}
+
+/// One of a validator's two logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum LogKind {
+    Votes,
+    Data,
+}
+
+/// One of the two connections between a pair of validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum ChannelKind {
+    Control,
+    Bulk,
+}
+
+impl ChannelKind {
+    /// Returns how long the node takes to replace a silent connection: its reply timeout of 3 s,
+    /// up to the channel's idle interval, and 0.5 s for the check and the handshake.
+    pub(crate) fn get_replacement_range_ms(self) -> RangeInclusive<u64> {
+        match self {
+            Self::Control => 3_500..=5_000,
+            Self::Bulk => 3_500..=13_500,
+        }
+    }
 }
 
 /// Loss, duplication, delay and reordering of selected messages.
@@ -113,6 +168,9 @@ impl FaultKind {
             Self::Pause {} => "pause",
             Self::ClockSkew { .. } => "clock-skew",
             Self::SlowDisk { .. } => "slow-disk",
+            Self::BlockedSync { .. } => "blocked-sync",
+            Self::SilentConnection { .. } => "silent-connection",
+            Self::RollingWipe { .. } => "rolling-wipe",
         }
     }
 

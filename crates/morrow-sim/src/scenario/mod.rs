@@ -2,6 +2,7 @@
 
 mod builtin;
 mod fault;
+mod operations;
 mod schedule;
 mod validate;
 
@@ -11,7 +12,7 @@ use morrow_types::{Parameters, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
 pub use builtin::{BuiltinScenario, list_scenarios, list_sweep_scenarios};
-pub use fault::{Fault, FaultKind, LinkFault};
+pub use fault::{ChannelKind, Fault, FaultKind, LinkFault, LogKind};
 pub use validate::ScenarioError;
 
 use crate::Weakening;
@@ -334,7 +335,11 @@ impl Scenario {
     /// Returns whether a fault can make `process` reopen its disk.
     pub(crate) fn may_restart(&self, process: u16) -> bool {
         self.faults.iter().any(|fault| {
-            (fault.kind.stops_process() || fault.kind == FaultKind::DiskError {})
+            (fault.kind.stops_process()
+                || matches!(
+                    fault.kind,
+                    FaultKind::DiskError {} | FaultKind::RollingWipe { .. }
+                ))
                 && fault.validators.contains(&process)
         })
     }

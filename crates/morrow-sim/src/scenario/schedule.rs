@@ -203,14 +203,14 @@ impl ScheduleBuilder {
         }
     }
 
-    fn draw_processes(&mut self, max_count: usize) -> Vec<u16> {
+    pub fn draw_processes(&mut self, max_count: usize) -> Vec<u16> {
         let processes: Vec<u16> = (0..self.scenario.count_processes() as u16).collect();
         let count = self.random.usize(1..=max_count);
         draw_subset(&mut self.random, &processes, count)
     }
 
     /// Returns a start and a duration. Most faults are shorter than a few views.
-    fn draw_interval(&mut self) -> (u64, u64) {
+    pub fn draw_interval(&mut self) -> (u64, u64) {
         let max_duration_ms = [300, 2_000, 2_000, 7_000][self.random.usize(..4)];
         (
             self.random

@@ -236,6 +236,8 @@ impl Scenario {
                 check_range("backup_age_ms", *backup_age_ms, 0..=fault.at_ms)
             }
             FaultKind::ClockSkew { offset_ms } => check_time("offset_ms", offset_ms.unsigned_abs()),
+            FaultKind::SilentConnection { to, .. } => check_indexes(to),
+            FaultKind::RollingWipe { downtime_ms, .. } => check_time("downtime_ms", *downtime_ms),
             FaultKind::SlowDisk { sync_ms } => check_time("sync_ms", *sync_ms),
             _ => Ok(()),
         }

@@ -1,0 +1,80 @@
+//! P4 and P7 in true time: no id expires early, and payments resume once the faults have ended.
+
+use morrow_client::Outcome;
+use morrow_types::{Network, Transfer};
+
+use super::Violations;
+use crate::report::Promise;
+use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds, to_unix_ms};
+
+/// The time after the last fault within which payments must resume.
+const RESUMPTION_TIMEOUT: Micros = 60 * SECOND;
+
+pub(crate) struct PaymentChecker {
+    /// The least true age of an expired id.
+    min_expiry_age_ms: u64,
+    last_fault_end: Option<Micros>,
+}
+
+impl PaymentChecker {
+    pub fn new(scenario: &Scenario, network: &Network) -> Self {
+        // Block time follows a wrong step up to the budget, and a leader up to the allowed skew.
+        let is_clock_fault = |fault: &Fault| matches!(fault.kind, FaultKind::ClockSkew { .. });
+        let step_ms = match scenario.faults.iter().any(is_clock_fault) {
+            true => network.get_step_budget_ms(),
+            false => 0,
+        };
+        let lead_ms =
+            step_ms + network.parameters.clock_skew_ms + u64::from(scenario.machine.clock_error_ms);
+        Self {
+            min_expiry_age_ms: network
+                .parameters
+                .transfer_lifetime_ms
+                .saturating_sub(lead_ms),
+            last_fault_end: scenario
+                .faults
+                .iter()
+                .map(|fault| fault.get_end_ms() * MILLISECOND)
+                .max(),
+        }
+    }
+
+    /// Checks that `transfer`, which an honest validator calls expired, is that old.
+    pub fn check_expiry_age(&self, now: Micros, transfer: &Transfer, violations: &mut Violations) {
+        let id = transfer.to_ref().get_id();
+        let age_ms = to_unix_ms(now).saturating_sub(id.get_created_ms());
+        if age_ms < self.min_expiry_age_ms {
+            let message = format!(
+                "transfer {id} expired at the age of {age_ms} ms, expected at least {}",
+                self.min_expiry_age_ms
+            );
+            violations.add(now, Promise::P7, "early-expiry", message);
+        }
+    }
+
+    /// Checks the outcome of a valid transfer that was new at `submitted_at`.
+    pub fn check_resumption(
+        &self,
+        now: Micros,
+        submitted_at: Micros,
+        outcome: &Outcome,
+        violations: &mut Violations,
+    ) {
+        let Some(fault_end) = self.last_fault_end else {
+            return;
+        };
+        let is_late = now > submitted_at.max(fault_end) + RESUMPTION_TIMEOUT;
+        let is_refused =
+            matches!(outcome, Outcome::Expired) && submitted_at > fault_end + RESUMPTION_TIMEOUT;
+        if is_late || is_refused {
+            let message = format!(
+                "a new transfer of {} ms ended as {} only now, and the last fault ended at {} ms",
+                to_milliseconds(submitted_at),
+                outcome.get_name(),
+                to_milliseconds(fault_end),
+            );
+            violations.add(now, Promise::P4, "payments-not-resumed", message);
+        }
+    }
+}

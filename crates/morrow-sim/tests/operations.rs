@@ -1,0 +1,87 @@
+//! Wrong clocks, silent connections, blocked syncs and wipes in turn, each under load.
+
+mod common;
+
+use common::{generate, has_failed_check, run_without_violation, sweep_without_violation};
+use morrow_sim::{Scenario, run};
+
+/// Returns a scenario in which all four validators have the fault with the keys `fault`.
+fn parse_scenario(views: u64, fault: &str) -> Scenario {
+    let text = format!(
+        "validators = 4\nviews = {views}\nload.rate = 50\nfaults = [{{ validators = [0, 1, 2, 3], {fault} }}]"
+    );
+    Scenario::from_toml(&text).unwrap()
+}
+
+#[test]
+fn clock_steps_neither_expire_new_transfers_nor_prune_blocks() {
+    let summary = sweep_without_violation(32, |seed| {
+        generate("clock-step", seed, 4 + seed as usize % 2 * 3, 20)
+    });
+    assert!(summary.counters.faults["clock-skew"] >= 32 * 3 && summary.counters.restarts > 0);
+}
+
+#[test]
+fn clock_steps_keep_every_promise_while_retention_prunes() {
+    sweep_without_violation(4, |seed| generate("clock-step", seed, 4, 800));
+}
+
+#[test]
+fn checkers_report_a_log_whose_first_block_is_hours_ahead() {
+    let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
+    let report = run(&parse_scenario(80, fault)).unwrap();
+    assert!(has_failed_check(&report, "early-expiry"));
+    assert!(has_failed_check(&report, "payments-not-resumed"));
+}
+
+#[test]
+fn transfers_resume_once_silent_connections_are_replaced() {
+    for (channel, carries_votes) in [("bulk", false), ("control", true)] {
+        let fault = format!(
+            r#"kind = "silent-connection", channel = "{channel}", at_ms = 3000, duration_ms = 30000"#
+        );
+        let report = run_without_violation(&parse_scenario(10, &fault));
+        let max_ms = report.latency_ms.get_percentiles().max;
+        assert!((3_000.0..20_000.0).contains(&max_ms), "{channel}: {max_ms}");
+        let mut idle = parse_scenario(10, &fault);
+        idle.load.rate = 0;
+        assert_eq!(
+            run_without_violation(&idle).counters.lost_messages > 0,
+            carries_votes
+        );
+    }
+}
+
+#[test]
+fn no_transfer_is_acknowledged_while_every_sync_is_blocked() {
+    for log in ["votes", "data"] {
+        let fault =
+            format!(r#"kind = "blocked-sync", log = "{log}", at_ms = 3000, duration_ms = 90000"#);
+        let report = run_without_violation(&parse_scenario(10, &fault));
+        assert!(report.latency_ms.get_percentiles().max > 90_000.0, "{log}");
+    }
+}
+
+#[test]
+fn wipes_that_wait_for_the_signal_lose_no_block() {
+    let summary = sweep_without_violation(20, |seed| {
+        let fault = format!(
+            r#"kind = "rolling-wipe", downtime_ms = {}, at_ms = 20000, duration_ms = 40000"#,
+            20 + 100 * seed
+        );
+        Scenario {
+            seed,
+            ..parse_scenario(10, &fault)
+        }
+    });
+    assert_eq!(summary.counters.faults["rolling-wipe"], 20 * 4);
+}
+
+#[test]
+fn wipes_that_ignore_the_signal_lose_blocks() {
+    let fault = r#"kind = "rolling-wipe", downtime_ms = 1, ignore_signal = true, at_ms = 20000, duration_ms = 1000"#;
+    assert!(has_failed_check(
+        &run(&parse_scenario(10, fault)).unwrap(),
+        "lost-block"
+    ));
+}
