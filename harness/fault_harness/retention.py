@@ -81,7 +81,7 @@ def create_old_blocks(network: Network, records: Path) -> tuple[dict[str, Any], 
         processes.start_validators(validators)
         network.wait_until_recovered(validators)
         account = commands.read_output("keygen", "--output", "account.key")["public_key"]
-        flags = list_payment_flags(account)
+        flags = [*list_payment_flags(account), "--reference", "first"]
         payment = commands.read_output("submit", "--directory", ".", *flags, "--receipt", "a.json")
         commands.run_load()
         [sample] = network.wait_until_recovered([0])

@@ -9,7 +9,6 @@ mod commands;
 mod logging;
 mod network;
 mod output;
-#[allow(dead_code)]
 mod output_file;
 
 use std::process::ExitCode;
@@ -47,6 +46,7 @@ define_commands! {
     Bench => bench,
     Keygen => keygen,
     Submit => submit,
+    Reconcile => reconcile,
     Receipt => receipt,
     Verify => verify,
     Status => status,

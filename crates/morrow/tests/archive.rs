@@ -43,12 +43,17 @@ impl Fixture {
         }
     }
 
-    /// Returns standard output after exit code 0, and standard error after any other.
-    fn run(&self, arguments: &str, expected_code: i32) -> String {
+    fn read_output(&self, arguments: &str, expected_code: i32) -> std::process::Output {
         let mut command = Command::new(env!("CARGO_BIN_EXE_morrow"));
         command.current_dir(&self.root).args(arguments.split(' '));
         let output = command.output().unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+        output
+    }
+
+    /// Returns standard output after exit code 0, and standard error after any other.
+    fn run(&self, arguments: &str, expected_code: i32) -> String {
+        let output = self.read_output(arguments, expected_code);
         let text = if expected_code == 0 {
             output.stdout
         } else {
@@ -93,6 +98,30 @@ fn exported_ranges_verify_link_and_give_receipts() {
     assert_eq!(receipt["sequence"], 38);
     let error = fixture.run(&format!("{find} b --output a"), 1);
     assert!(error.contains("cannot create a"), "{error}");
+}
+
+#[test]
+fn transfer_is_absent_only_if_the_archive_covers_the_range_of_its_id() {
+    let fixture = Fixture::new();
+    fixture.run(&format!("{EXPORT} --output whole"), 0);
+    fixture.run(&format!("{EXPORT} --output start --to-height 3"), 0);
+    fixture.run(&format!("{EXPORT} --output end --from-height 2"), 0);
+    let expiry_ms = fixture.chain.get_block(4).certified.header.timestamp_ms;
+    let id = morrow_types::TransferId::new(
+        expiry_ms - Parameters::default().transfer_lifetime_ms,
+        &[0; 10],
+    );
+    let find = format!(
+        "archive receipt --genesis genesis.json --json --sender {} --id {id}",
+        "01".repeat(32)
+    );
+    for name in ["start", "end"] {
+        let error = fixture.run(&format!("{find} {name}"), 1);
+        assert!(error.contains("may be in other blocks"), "{error}");
+    }
+    let output = fixture.read_output(&format!("{find} whole"), 1);
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(result["status"], "absent");
 }
 
 #[test]

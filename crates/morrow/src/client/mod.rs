@@ -1,9 +1,10 @@
 //! What the client commands share: connection flags, input files and result lines.
 
+pub mod account;
+pub mod archive_file;
 pub mod connection;
 pub mod key_file;
 pub mod result;
-pub mod state_file;
 pub mod table;
 
 use anyhow::Context;

@@ -2,29 +2,47 @@
 
 use std::fmt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use morrow_client::ReceiptFile;
-use morrow_crypto::PublicKey;
-use morrow_types::{Height, Network, Receipt, TransferId};
+use morrow_crypto::{GroupVerifier, PublicKey};
+use morrow_payments::{Payment, Settlement};
+use morrow_types::{Height, Network, Receipt, TransferId, read_text_file};
 use serde::Serialize;
 
 use crate::output::{print_json, print_line};
 
+/// The last millisecond of the year 9999, after which RFC 3339 has no notation.
+const MAX_PRINTABLE_MS: u64 = 253_402_300_799_999;
+
 /// The result of a submission, a lookup or a verification.
 #[derive(Serialize)]
 pub struct TransferResult {
-    pub status: &'static str,
-    pub sender: PublicKey,
-    pub id: TransferId,
+    status: &'static str,
+    sender: PublicKey,
+    /// A reference has none before it is first sent.
+    id: Option<TransferId>,
+    #[serde(flatten)]
+    pub reference: Option<ReferenceResult>,
     /// For a conflict, this is the other transfer.
     #[serde(flatten)]
-    pub ordered: Option<OrderedTransfer>,
+    ordered: Option<OrderedTransfer>,
+    /// The block time, if the result comes from a receipt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timestamp_ms: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct ReferenceResult {
+    pub reference: String,
+    /// Whether the reference was found to be paid without sending it.
+    pub is_recorded: bool,
 }
 
 /// The proven position and contents of a transfer in the log.
 #[derive(Serialize)]
-pub struct OrderedTransfer {
+struct OrderedTransfer {
     height: Height,
     sequence: u64,
     receiver: PublicKey,
@@ -35,22 +53,50 @@ pub struct OrderedTransfer {
 }
 
 impl TransferResult {
-    /// Describes a verified receipt.
-    pub fn from_receipt(status: &'static str, receipt: &Receipt) -> Self {
-        let transfer = receipt.transfer.to_ref();
-        let ordered = OrderedTransfer {
-            height: receipt.certified.header.height,
-            sequence: receipt.get_sequence(),
-            receiver: transfer.get_receiver(),
-            amount: transfer.get_amount(),
-            currency: transfer.get_currency().to_string(),
-            memo: hex::encode(transfer.get_memo()),
-        };
+    /// Describes a transfer that is not known to be in the log.
+    pub fn new(status: &'static str, sender: PublicKey, id: Option<TransferId>) -> Self {
         Self {
             status,
-            sender: transfer.get_sender(),
-            id: transfer.get_id(),
+            sender,
+            id,
+            reference: None,
+            ordered: None,
+            timestamp_ms: None,
+        }
+    }
+
+    /// Describes a payment that the record has as paid.
+    pub fn from_settlement(
+        status: &'static str,
+        sender: PublicKey,
+        settlement: Settlement,
+        payment: &Payment,
+    ) -> Self {
+        let ordered = OrderedTransfer {
+            height: settlement.height,
+            sequence: settlement.sequence,
+            receiver: payment.receiver,
+            amount: payment.amount,
+            currency: payment.currency.to_string(),
+            memo: hex::encode(&payment.memo),
+        };
+        Self {
             ordered: Some(ordered),
+            ..Self::new(status, sender, Some(settlement.id))
+        }
+    }
+
+    /// Describes a verified receipt.
+    pub fn from_receipt(status: &'static str, receipt: &Receipt) -> Self {
+        let (transfer, header) = (receipt.transfer.to_ref(), &receipt.certified.header);
+        let settlement = Settlement {
+            id: transfer.get_id(),
+            height: header.height,
+            sequence: receipt.get_sequence(),
+        };
+        Self {
+            timestamp_ms: Some(header.timestamp_ms),
+            ..Self::from_settlement(status, transfer.get_sender(), settlement, &transfer.into())
         }
     }
 
@@ -65,34 +111,66 @@ impl TransferResult {
 
 impl fmt::Display for TransferResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "status    {}\nid        {}\nsender    {}",
-            self.status, self.id, self.sender
-        )?;
-        let Some(OrderedTransfer {
-            height,
-            sequence,
-            receiver,
-            amount,
-            currency,
-            ..
-        }) = &self.ordered
-        else {
-            return Ok(());
-        };
-        write!(
-            formatter,
-            "\nreceiver  {receiver}\namount    {amount} minor units of {currency}\nheight    {height}\nsequence  {sequence}"
-        )
+        write!(formatter, "status    {}", self.status)?;
+        if let Some(ReferenceResult {
+            reference,
+            is_recorded,
+        }) = &self.reference
+        {
+            let note = if *is_recorded {
+                " (paid in an earlier run)"
+            } else {
+                ""
+            };
+            write!(formatter, "\nreference {reference}{note}")?;
+        }
+        if let Some(id) = self.id {
+            write!(formatter, "\nid        {id}")?;
+        }
+        write!(formatter, "\nsender    {}", self.sender)?;
+        if let Some(ordered) = &self.ordered {
+            write!(
+                formatter,
+                "\nreceiver  {}\namount    {} minor units of {}\nheight    {}\nsequence  {}",
+                ordered.receiver,
+                ordered.amount,
+                ordered.currency,
+                ordered.height,
+                ordered.sequence
+            )?;
+        }
+        if let Some(timestamp_ms) = self
+            .timestamp_ms
+            .filter(|time_ms| *time_ms <= MAX_PRINTABLE_MS)
+        {
+            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms);
+            write!(
+                formatter,
+                "\ntime      {}",
+                humantime::format_rfc3339_millis(time)
+            )?;
+        }
+        Ok(())
     }
+}
+
+/// Reads and verifies a file from [`write_receipt_file`].
+pub fn read_receipt_file(
+    path: &Path,
+    network: &Network,
+    verifier: &GroupVerifier,
+) -> Result<Receipt> {
+    let file: ReceiptFile = serde_json::from_str(&read_text_file(path)?)
+        .with_context(|| format!("{} is not a receipt file", path.display()))?;
+    file.verify(network, verifier)
+        .with_context(|| format!("{} is not valid", path.display()))
 }
 
 /// Writes `receipt` for `morrow verify`. An existing file is kept, and must have the same bytes.
 pub fn write_receipt_file(path: &Path, network: &Network, receipt: &Receipt) -> Result<()> {
     let text = serde_json::to_string_pretty(&ReceiptFile::new(network, receipt))? + "\n";
-    if morrow_types::read_text_file(path).is_ok_and(|existing| existing == text) {
+    if read_text_file(path).is_ok_and(|existing| existing == text) {
         return Ok(());
     }
-    morrow_node::create_public_file(path, text)
+    morrow_node::create_secret_file(path, text)
 }

@@ -1,5 +1,6 @@
 //! Reads CSV files by column name, with errors that name the line, the column and the value.
 
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
@@ -12,15 +13,36 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 pub struct Row<'a> {
     columns: &'a [String],
     record: &'a csv::StringRecord,
+    /// The line as it is in the file, with its quotes and delimiters.
+    pub source: &'a str,
 }
 
 impl Row<'_> {
     /// Returns the cell as written, or "" if the file has no such column.
     pub fn get_text(&self, column: &str) -> &str {
+        self.get_cell(column, 0)
+    }
+
+    /// Returns the cell after that of `column`, or "" if there is none.
+    pub fn get_next_text(&self, column: &str) -> &str {
+        self.get_cell(column, 1)
+    }
+
+    fn get_cell(&self, column: &str, offset: usize) -> &str {
         let position = self.columns.iter().position(|name| name == column);
         position
-            .and_then(|position| self.record.get(position))
+            .and_then(|position| self.record.get(position + offset))
             .unwrap_or("")
+    }
+
+    /// Returns whether the row has more cells than the header. The extra ones are empty.
+    pub fn has_extra_cells(&self) -> bool {
+        self.record.len() > self.columns.len()
+    }
+
+    /// Returns whether `column` is the last one that has a name.
+    pub fn is_last_column(&self, column: &str) -> bool {
+        (self.columns.iter().rfind(|name| !name.is_empty())).is_some_and(|name| name == column)
     }
 
     /// Parses the cell without surrounding white space. An empty cell is `None`.
@@ -60,23 +82,29 @@ fn read_rows(
     mut handle_row: impl FnMut(Row) -> Result<()>,
 ) -> Result<()> {
     let mut reader = open_reader(path)?;
-    let mut record = csv::StringRecord::new();
+    let (mut record, mut source) = (csv::StringRecord::new(), Vec::new());
     let mut header: Option<Vec<String>> = None;
     while reader
         .read_record(&mut record)
         .map_err(describe_csv_error)?
     {
+        let end_offset = reader.position().byte();
+        reader.get_mut().take_source(end_offset, &mut source);
         if record.iter().all(|cell| cell.trim().is_empty()) {
             continue;
         }
         let result = match &header {
             None => parse_header(&record, required, optional).map(|columns| header = Some(columns)),
-            Some(columns) => check_cells(columns, &record).and_then(|()| {
-                handle_row(Row {
+            Some(columns) => {
+                let source = str::from_utf8(&source)?.trim_start_matches(['\r', '\n']);
+                let row = Row {
                     columns,
                     record: &record,
-                })
-            }),
+                    source,
+                };
+                (check_cells(columns, &record).and_then(|()| check_quotes(&row)))
+                    .and_then(|()| handle_row(row))
+            }
         };
         result.with_context(|| format!("line {}", get_line_number(&record, reader.position())))?;
     }
@@ -88,8 +116,33 @@ fn read_rows(
     Ok(())
 }
 
+/// Keeps the bytes that the CSV parser has read, because the parser does not report quotes.
+struct RecordingReader<R> {
+    inner: R,
+    bytes: VecDeque<u8>,
+    /// The file offset of the first of `bytes`.
+    offset: u64,
+}
+
+impl<R> RecordingReader<R> {
+    /// Moves the bytes before `end_offset` to `source`.
+    fn take_source(&mut self, end_offset: u64, source: &mut Vec<u8>) {
+        source.clear();
+        source.extend(self.bytes.drain(..(end_offset - self.offset) as usize));
+        self.offset = end_offset;
+    }
+}
+
+impl<R: Read> Read for RecordingReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let byte_count = self.inner.read(buffer)?;
+        self.bytes.extend(&buffer[..byte_count]);
+        Ok(byte_count)
+    }
+}
+
 /// Spreadsheets separate values with a comma, a semicolon or a tab, and the header shows which.
-fn open_reader(path: &Path) -> Result<csv::Reader<impl Read>> {
+fn open_reader(path: &Path) -> Result<csv::Reader<RecordingReader<impl Read>>> {
     let mut file = BufReader::new(File::open(path)?);
     let start = file.fill_buf()?;
     let delimiter = start.iter().find(|byte| b",;\t".contains(byte));
@@ -102,7 +155,11 @@ fn open_reader(path: &Path) -> Result<csv::Reader<impl Read>> {
         // The default ends a record at the CR of a CRLF, which makes line numbers lag by one.
         builder.terminator(csv::Terminator::Any(b'\n'));
     }
-    Ok(builder.from_reader(file.chain(&b"\n"[..])))
+    Ok(builder.from_reader(RecordingReader {
+        inner: file.chain(&b"\n"[..]),
+        bytes: VecDeque::new(),
+        offset: 0,
+    }))
 }
 
 /// A record's own position is that of the empty lines before it, so this counts back from its `end`.
@@ -181,6 +238,28 @@ fn check_cells(columns: &[String], record: &csv::StringRecord) -> Result<()> {
             "value {cell:?} is in column {}, which has no name in the header",
             position + 1
         );
+    }
+    Ok(())
+}
+
+/// The parser reads `"Big" order` as `Big order`, so text after a closing quote is refused.
+fn check_quotes(row: &Row) -> Result<()> {
+    let mut source = row.source;
+    for (position, cell) in row.record.iter().enumerate() {
+        let mut length = cell.len();
+        if source.starts_with('"') {
+            length += 2 + cell.matches('"').count();
+            let is_closed = |quoted: &str| {
+                let value = quoted[1..].trim_end().strip_suffix('"');
+                value.is_some_and(|value| value.trim_end() == cell.trim_end().replace('"', "\"\""))
+            };
+            ensure!(
+                source.get(..length).is_some_and(is_closed),
+                "the value in column {} has text after its closing quote; put the whole value in double quotes, and double each quote inside it",
+                position + 1
+            );
+        }
+        source = source.get(length + 1..).unwrap_or("");
     }
     Ok(())
 }

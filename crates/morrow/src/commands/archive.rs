@@ -1,19 +1,18 @@
 //! `morrow archive`.
 
-use std::fs::File;
-use std::io::{BufReader, BufWriter};
-use std::ops::ControlFlow;
+use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use morrow_client::{ChainVerifier, VerifiedBlock};
+use anyhow::{Result, bail, ensure};
+use morrow_client::VerifiedBlock;
 use morrow_crypto::{Digest, GroupVerifier, PublicKey};
 use morrow_node::create_file_atomically;
-use morrow_storage::{ArchiveReader, FileDisk, export_archive, open_reader};
+use morrow_storage::{FileDisk, export_archive, open_reader};
 use morrow_types::{Height, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
 
+use crate::client::archive_file::ArchiveFile;
 use crate::client::connection::load_network;
 use crate::client::result::{TransferResult, write_receipt_file};
 use crate::output::{UsageError, print_json, print_line};
@@ -74,7 +73,8 @@ struct VerifyArguments {
 
 /// Build the receipt of an archived transfer, offline
 ///
-/// Exits 0 only if the archive holds the transfer.
+/// Exits 0 only if the archive holds the transfer. Otherwise the status is `absent` if the archive
+/// has every block that can order the id.
 #[derive(clap::Args)]
 struct ReceiptArguments {
     /// A file from `morrow archive export`
@@ -150,65 +150,51 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
 
 fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -> Result<Summary> {
     let mut summary = Summary::default();
-    visit_blocks(path, network, verifier, |block| {
+    let mut archive = ArchiveFile::open(path, network, verifier)?;
+    while let Some(block) = archive.read_block()? {
         let header = block.get_header();
         if summary.first_height == Height(0) {
             (summary.first_height, summary.previous_digest) = (header.height, header.previous);
         }
         (summary.last_height, summary.last_digest) = (header.height, header.compute_digest());
         summary.transfer_count += u64::from(header.transfer_count);
-        ControlFlow::<()>::Continue(())
-    })?;
+    }
     Ok(summary)
 }
 
 fn find_receipt(arguments: ReceiptArguments) -> Result<()> {
     let ReceiptArguments { sender, id, .. } = arguments;
     let (network, verifier) = load_network(&arguments.common.genesis)?;
-    let receipt = visit_blocks(&arguments.archive, network, verifier, |block| {
-        let mut transfers = block.iter().map(|(_, transfer)| transfer).zip(0..);
-        let found = transfers.find(|(t, _)| t.get_id() == id && t.get_sender() == sender);
-        let Some((transfer, position)) = found else {
-            return ControlFlow::Continue(());
-        };
-        let leaves = block.iter().map(|(_, t)| hash_leaf(t.as_bytes()));
-        ControlFlow::Break(Receipt {
-            certified: *block.get_certified(),
-            position,
-            path: MerkleTree::new(leaves.collect()).get_path(position as usize),
-            transfer: transfer.to_transfer(),
-        })
-    })?;
-    let receipt = receipt.with_context(|| {
-        let path = arguments.archive.display();
-        format!("{path} does not hold transfer {id} of {sender}; it may be in other blocks")
-    })?;
-    if let Some(path) = &arguments.output {
-        write_receipt_file(path, &network, &receipt)?;
+    let mut archive = ArchiveFile::open(&arguments.archive, network, verifier)?;
+    let (path, is_json) = (arguments.archive.display(), arguments.common.json);
+    while let Some(block) = archive.read_block()? {
+        if let Some(receipt) = build_receipt(&block, sender, id) {
+            if let Some(path) = &arguments.output {
+                write_receipt_file(path, &network, &receipt)?;
+            }
+            return TransferResult::from_receipt("verified", &receipt).print(is_json);
+        }
+        if (archive.span.as_ref()).is_some_and(|span| span.covers_id(&network, &id)) {
+            TransferResult::new("absent", sender, Some(id)).print(is_json)?;
+            bail!(
+                "transfer {id} of {sender} is absent from the log: {path} has every block that can order it, and does not hold it"
+            );
+        }
     }
-    TransferResult::from_receipt("verified", &receipt).print(arguments.common.json)
+    bail!("{path} does not hold transfer {id} of {sender}; it may be in other blocks")
 }
 
-/// Passes each verified block of the archive to `visit`, until that returns a value.
-fn visit_blocks<T>(
-    path: &Path,
-    network: Network,
-    verifier: Arc<GroupVerifier>,
-    mut visit: impl FnMut(&VerifiedBlock) -> ControlFlow<T>,
-) -> Result<Option<T>> {
-    let read = || -> Result<Option<T>> {
-        let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &network)?;
-        let mut chain = ChainVerifier::new(network, verifier, *archive.get_heights().start());
-        while let Some(chunk) = archive.read_chunk()? {
-            if let Some(block) = chain.handle_chunk(chunk)?
-                && let ControlFlow::Break(value) = visit(&block)
-            {
-                return Ok(Some(value));
-            }
-        }
-        Ok(None)
-    };
-    read().with_context(|| format!("cannot verify {}", path.display()))
+fn build_receipt(block: &VerifiedBlock, sender: PublicKey, id: TransferId) -> Option<Receipt> {
+    let mut transfers = block.iter().map(|(_, transfer)| transfer).zip(0..);
+    let (transfer, position) =
+        transfers.find(|(t, _)| t.get_id() == id && t.get_sender() == sender)?;
+    let leaves = block.iter().map(|(_, t)| hash_leaf(t.as_bytes()));
+    Some(Receipt {
+        certified: *block.get_certified(),
+        position,
+        path: MerkleTree::new(leaves.collect()).get_path(position as usize),
+        transfer: transfer.to_transfer(),
+    })
 }
 
 fn print_summary(summary: &Summary, is_json: bool) -> Result<()> {

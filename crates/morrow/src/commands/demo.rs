@@ -32,16 +32,24 @@ pub struct Arguments {
     /// The number of validator processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(MIN_VALIDATORS as i64..=MAX_VALIDATORS as i64))]
     validators: u16,
+    /// Validator I uses ports P+3I to P+3I+2 [default: free ports from 10000 to 20000]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
 }
 
-pub fn run(Arguments { validators }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        validators,
+        base_port,
+    }: Arguments,
+) -> Result<()> {
     run_on_main_thread(async {
         let stop_signal = listen_for_stop_signal()?;
         let directory = tempfile::Builder::new().prefix("morrow-demo-").tempdir()?;
         let network = NetworkArguments {
             validators: Some(validators),
             directory: directory.path().to_owned(),
-            base_port: Some(find_free_ports(3 * validators)?),
+            base_port: Some(base_port.map_or_else(|| find_free_ports(3 * validators), Ok)?),
             ..NetworkArguments::default()
         };
         let quorum = network.write_development_network()?.to_network().quorum;

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use morrow_crypto::SigningKey;
+use morrow_payments::Record;
 
+use crate::client::account::get_state_path;
 use crate::client::key_file::create_key_file;
-use crate::client::state_file::{StateFile, get_state_path};
 use crate::output::{print_json, print_line};
 
 /// Create an account's Ed25519 key and print its public key
@@ -26,12 +27,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let key = SigningKey::from_seed(rand::random());
     let state_path = get_state_path(&arguments.output);
     ensure!(
+        !arguments.output.exists(),
+        "{} already exists; nothing was changed. Choose another --output for a new key",
+        arguments.output.display()
+    );
+    ensure!(
         !state_path.exists(),
-        "{} exists and belongs to another key; choose another --output",
+        "{} exists and records the payments of an earlier key with this name. Keep it, and choose another --output",
         state_path.display()
     );
     create_key_file(&arguments.output, &key)?;
-    StateFile::create(&state_path, key.public_key())?;
+    Record::create(&state_path, &key.public_key())?;
     if arguments.json {
         return print_json(&serde_json::json!({ "public_key": key.public_key() }));
     }

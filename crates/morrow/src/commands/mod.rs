@@ -13,6 +13,7 @@ pub mod follow;
 pub mod init;
 pub mod keygen;
 pub mod receipt;
+pub mod reconcile;
 #[cfg(feature = "simulation")]
 pub mod sim;
 pub mod status;

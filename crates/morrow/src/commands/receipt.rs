@@ -64,12 +64,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ),
         Lookup::Unknown(cause) => ("unknown", format!("the result is unknown: {cause}")),
     };
-    TransferResult {
-        status,
-        sender,
-        id,
-        ordered: None,
-    }
-    .print(json)?;
+    TransferResult::new(status, sender, Some(id)).print(json)?;
     bail!(message)
 }

@@ -2,12 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use morrow_client::ReceiptFile;
-use morrow_types::read_text_file;
+use anyhow::Result;
 
 use crate::client::connection::load_network;
-use crate::client::result::TransferResult;
+use crate::client::result::{TransferResult, read_receipt_file};
 
 /// Check offline that a receipt file proves its transfer final and durable
 #[derive(clap::Args)]
@@ -25,11 +23,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (network, verifier) = load_network(&arguments.genesis)?;
-    let path = arguments.receipt.display();
-    let file: ReceiptFile = serde_json::from_str(&read_text_file(&arguments.receipt)?)
-        .with_context(|| format!("{path} is not a receipt file"))?;
-    let receipt = file
-        .verify(&network, &*verifier)
-        .with_context(|| format!("{path} is not valid"))?;
+    let receipt = read_receipt_file(&arguments.receipt, &network, &verifier)?;
     TransferResult::from_receipt("verified", &receipt).print(arguments.json)
 }

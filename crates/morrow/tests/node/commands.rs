@@ -2,19 +2,25 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::Signal;
 
 use crate::support::*;
 
 /// Kills the devnet if a test fails.
-struct Devnet(Child);
+pub struct Devnet(Child);
 
 impl Devnet {
     fn start(network: &TestNetwork, flags: &[&str]) -> Self {
         let mut command = network.create_network_command("devnet");
-        let mut child = command.args(flags).stdout(Stdio::piped()).spawn().unwrap();
+        command.args(flags);
+        Self::spawn(command)
+    }
+
+    /// Runs a `devnet` command until the network is ready.
+    pub fn spawn(mut command: Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("is ready")));
         Self(child)
@@ -26,6 +32,15 @@ impl Drop for Devnet {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+#[test]
+fn demo_uses_the_given_ports() {
+    let network = TestNetwork::reserve();
+    let mut command = create_command(&["demo", "--base-port", &network.base_port.to_string()]);
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+    network.wait_until_ready(3);
+    assert!(child.wait().unwrap().success());
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn ceremony_step_syncs_what_a_killed_run_may_have_left() {
 }
 
 #[test]
-fn receipts_archives_and_a_resumed_state_file_are_durable() {
+fn receipts_archives_and_the_state_file_are_durable() {
     let (shim, network) = (DiskShim::compile(), TestNetwork::start(&[]));
     let root = network.directory.path();
     let key = network.run_json("keygen --output bank.key").remove(0);
@@ -73,7 +73,9 @@ fn receipts_archives_and_a_resumed_state_file_are_durable() {
     let submit = "submit --directory . --key bank.key";
     let export = "archive export --data-directory validator-0/data --genesis genesis.json";
     for line in [
-        format!("{submit} --receiver {key} --currency EUR --amount 1 --receipt receipt.json"),
+        format!(
+            "{submit} --reference a --receiver {key} --currency EUR --amount 1 --receipt receipt.json"
+        ),
         format!("{export} --output blocks.archive"),
     ] {
         let calls = shim.record_calls(network.create_client_command(&line));
@@ -84,11 +86,17 @@ fn receipts_archives_and_a_resumed_state_file_are_durable() {
     let rows = format!("reference,receiver,amount,currency,memo\nr1,{key},1,EUR,\n");
     network.write_file("rows.csv", rows);
     let line = format!("{submit} --file rows.csv");
-    network.run_json(&line);
-    let state = root.join("bank.key.state");
-    let rewrite = format_call("write", &state, state.metadata().unwrap().len());
+    shim.create_trigger();
+    let command = network.create_client_command(&line);
+    let output = shim
+        .inject_sync_error(command, "bank.key.state", Errno::IO)
+        .output();
+    assert_failure(&output.unwrap(), 1, "cannot use state file");
+    assert_eq!(network.read_ordered_transfers().len(), 1);
     let calls = shim.record_calls(network.create_client_command(&line));
-    assert_eq!(calls[..2], [rewrite, format_call("sync", &state, 0)]);
+    assert_synced(&calls, &root.join("bank.key.state"));
+    // The deletion of the journal commits a transaction.
+    assert_eq!(calls.last(), Some(&format_call("sync", root, 0)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

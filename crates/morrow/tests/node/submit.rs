@@ -8,6 +8,7 @@ use morrow_types::TransferId;
 use rustix::process::Signal;
 
 use crate::client_support::parse_json_lines;
+use crate::payments::Account;
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
 const SUBMIT_FILE: &str = "submit --directory . --key bank.key --file payments.csv";
@@ -66,15 +67,27 @@ fn one_transfer_is_retried_looked_up_and_verified() {
     let submit =
         format!("submit --directory . --key bank.key --receiver {key} --currency eur --amount");
     let first = network
-        .run_json(&format!("{submit} 1 --receipt first.json"))
+        .run_json(&format!("{submit} 1 --reference a --receipt first.json"))
         .remove(0);
     assert_eq!(
         (&first["status"], &first["sequence"]),
         (&"acknowledged".into(), &1.into())
     );
     let id = first["id"].as_str().unwrap();
+    let again = network.run_json(&format!("{submit} 1 --reference a --receipt first.json"));
+    assert_eq!(
+        (&again[0]["id"], &again[0]["is_recorded"]),
+        (&id.into(), &true.into())
+    );
+    let mut verified = network
+        .run_json("verify first.json --genesis genesis.json")
+        .remove(0);
+    verified["status"] = "acknowledged".into();
+    for (field, value) in verified.as_object().unwrap() {
+        assert!(field == "timestamp_ms" || first[field] == *value, "{field}");
+    }
     assert_failure(
-        &network.run_client(&format!("{submit} 1 --receipt first.json")),
+        &network.run_client(&format!("{submit} 1 --reference b --receipt first.json")),
         1,
         "nothing was submitted",
     );
@@ -82,7 +95,7 @@ fn one_transfer_is_retried_looked_up_and_verified() {
     network.stop_validator(0, Signal::KILL);
     assert_eq!(
         network.run_json(&format!("{submit} 1 --id {id} --receipt first.json"))[0],
-        first
+        verified
     );
     assert_failure(
         &network.run_client(&format!("{submit} 2 --id {id}")),
@@ -95,7 +108,7 @@ fn one_transfer_is_retried_looked_up_and_verified() {
     let lookup = format!("receipt --genesis genesis.json {nodes} --sender {key} --id");
     assert_eq!(
         network.run_json(&format!("{lookup} {id} --output second.json"))[0],
-        first
+        verified
     );
     assert_eq!(
         network.read_file("second.json"),
@@ -147,7 +160,7 @@ fn file_is_paid_once_across_kills_and_edits() {
     let key = generate_key(&network);
     network.write_file("payments.csv", format_payments(&key, ROW_COUNT));
     let state_path = network.directory.path().join("bank.key.state");
-    for state_bytes in [1_000, 1_000_000, 2_000_000, 3_500_000] {
+    for state_bytes in [1_000, 200_000, 800_000, 1_600_000] {
         let mut command = network.create_client_command(SUBMIT_FILE);
         let mut child = command.stdout(Stdio::null()).spawn().unwrap();
         wait_until("the state file grows", || {
@@ -177,8 +190,8 @@ fn file_is_paid_once_across_kills_and_edits() {
     for (edited, expected) in [
         (extended.replace(",7,EUR", ",8,EUR"), "other contents"),
         (
-            extended.replace("r7,", "7,"),
-            "same contents as the earlier payment \"r7\"",
+            extended.replace("r7,", "R7,"),
+            "the earlier reference \"r7\"",
         ),
     ] {
         network.write_file("payments.csv", edited);
@@ -203,53 +216,57 @@ fn copies_of_a_file_or_of_the_key_pay_nothing_again() {
     let submit_copy = SUBMIT_FILE.replace("payments", "copy");
     let rows = network.run_json(&submit_copy);
     assert!(rows.len() == 3 && rows.iter().all(|row| row["is_recorded"] == true));
-    for (key_name, expected) in [("lone", "it is missing"), ("standby", "it is a copy")] {
-        let output = network.run_client(&submit_copy.replace("bank", key_name));
-        assert_failure(&output, 1, expected);
-    }
+    let output = network.run_client(&submit_copy.replace("bank", "lone"));
+    assert_failure(&output, 1, "it is missing");
+    network.run_json(&submit_copy.replace("bank", "standby"));
     network.write_file("copy.csv", payments.replace("\n00", "\n"));
-    assert_failure(&network.run_client(&submit_copy), 1, "--allow-repeats");
+    assert_failure(&network.run_client(&submit_copy), 1, "another spelling");
     assert_each_paid_once(&network, 3);
 
-    let rows = network.run_json(&format!("{submit_copy} --allow-repeats"));
-    assert!(rows.len() == 3 && rows.iter().all(|row| row["is_recorded"] == false));
     network.write_file("copy.csv.state", "");
     assert_failure(&network.run_client(&submit_copy), 1, "pass --state");
 }
 
 #[test]
-fn repeated_command_resumes_a_transfer_until_its_result_is_reported() {
+fn repeated_command_pays_once_after_an_outage() {
     let mut network = TestNetwork::initialize(&[]);
     let key = generate_key(&network);
-    let submit =
-        format!("submit --directory . --key bank.key --receiver {key} --currency EUR --amount 1");
+    let submit = format!(
+        "submit --directory . --key bank.key --reference a --receiver {key} --currency EUR --amount 1"
+    );
     let output = network.run_client(&format!("{submit} --timeout 1 --json"));
     assert_failure(&output, 1, "Run the same command again");
-    let id = parse_json_lines(&output.stdout).remove(0)["id"].take();
+    assert_eq!(parse_json_lines(&output.stdout)[0]["status"], "unknown");
 
     network.start_validators(0..4);
-    assert_eq!(network.run_json(&submit)[0]["id"], id);
-    assert_ne!(network.run_json(&submit)[0]["id"], id);
-    assert_eq!(network.read_ordered_transfers().len(), 2);
+    assert_eq!(
+        network.run_json(&submit)[0]["id"],
+        network.run_json(&submit)[0]["id"]
+    );
+    assert_each_paid_once(&network, 1);
 }
 
 #[test]
 fn rerun_after_an_outage_replaces_expired_ids() {
-    const LIFETIME_MS: u64 = 10_000;
-    let mut network =
-        TestNetwork::initialize(&["--transfer-lifetime-ms", &LIFETIME_MS.to_string()]);
-    network.write_file("payments.csv", format_payments(&generate_key(&network), 50));
-    let output = network.run_client(&format!("{SUBMIT_FILE} --timeout 1 --json"));
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "10000"]);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let submit = account.write_rows(&network, 1..=50);
+    // Without a quorum, validator 0 provides the latest header and orders nothing.
+    for index in 1..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    let output = network.run_client(&format!("{submit} --timeout 1 --json"));
     assert_failure(&output, 1, "Run the same command again");
     let (unknown_rows, expired_at_ms) = (
         parse_json_lines(&output.stdout),
-        get_unix_ms() + LIFETIME_MS,
+        account.get_slot_end_ms(&network),
     );
     assert!(unknown_rows.len() == 50 && unknown_rows.iter().all(|row| row["status"] == "unknown"));
 
-    network.start_validators(0..4);
+    network.stop_validator(0, Signal::KILL);
+    network.start_validators(1..4);
     wait_until("the ids expire", || get_unix_ms() > expired_at_ms);
-    let rows = network.run_json(SUBMIT_FILE);
+    let rows = network.run_json(&submit);
     assert!(rows.iter().all(|row| {
         unknown_rows
             .iter()
@@ -287,7 +304,7 @@ fn bad_row_is_named_before_anything_is_sent() {
         (
             "r2,",
             "1.23457E+11,",
-            "line 3: reference \"1.23457E+11\" is a number",
+            "line 3: invalid reference \"1.23457E+11\": it is a number",
         ),
         ("memo", "mmeo", "line 1: unknown column \"mmeo\""),
         (",", "|", "line 1: column reference is missing"),

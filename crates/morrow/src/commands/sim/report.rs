@@ -1,5 +1,6 @@
 //! `morrow sim report`.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -7,6 +8,13 @@ use serde_json::json;
 
 use super::selection::{Selection, to_usage_error};
 use crate::output::{print_json, print_line};
+use crate::output_file::OutputFormat;
+
+const REPORT_FORMAT: OutputFormat = OutputFormat {
+    name: "simulation report",
+    marker: "<title>Morrow simulation",
+    is_private: false,
+};
 
 /// Writes a run's views, leaders, votes, faults and blame as one self-contained HTML page
 #[derive(clap::Args)]
@@ -25,7 +33,9 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let scenario = arguments.selection.to_scenario()?;
     let (report, page) = morrow_sim::render_html(&scenario).map_err(to_usage_error)?;
     let path = arguments.output.display();
-    std::fs::write(&arguments.output, page).with_context(|| format!("cannot write {path}"))?;
+    let mut file = REPORT_FORMAT.create_file(&arguments.output)?;
+    file.write_all(page.as_bytes())
+        .with_context(|| format!("cannot write {path}"))?;
     if arguments.json {
         return print_json(&json!({"output": path.to_string(), "report": report}));
     }

@@ -1,6 +1,5 @@
 //! `morrow sim run`.
 
-use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
@@ -10,6 +9,13 @@ use morrow_sim::{Detail, Report, RunOptions, Scenario, TraceSink, run_with_optio
 use super::selection::{Selection, parse_variant};
 use super::summary::finish_run;
 use crate::output::print_line;
+use crate::output_file::OutputFormat;
+
+const TRACE_FORMAT: OutputFormat = OutputFormat {
+    name: "simulation trace",
+    marker: "\"morrow_trace\":",
+    is_private: false,
+};
 
 /// Runs one scenario and checks every promise. Exits with 1 on a violation
 #[derive(clap::Args)]
@@ -38,7 +44,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let report = match &arguments.trace {
         Some(path) => {
             let describe = || format!("cannot write trace {}", path.display());
-            let file = File::create(path).with_context(describe)?;
+            let file = TRACE_FORMAT.create_file(path)?;
             write_trace(&scenario, BufWriter::new(file)).with_context(describe)?
         }
         None => run_and_show(&scenario, arguments.show)?,

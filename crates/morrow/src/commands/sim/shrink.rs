@@ -1,5 +1,6 @@
 //! `morrow sim shrink`.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -7,6 +8,13 @@ use serde_json::json;
 
 use super::selection::Selection;
 use crate::output::{print_json, print_line};
+use crate::output_file::OutputFormat;
+
+const SHRUNK_FORMAT: OutputFormat = OutputFormat {
+    name: "scenario from `sim shrink`",
+    marker: " faults remain after ",
+    is_private: false,
+};
 
 /// Reduces a failing run to a minimal scenario file that fails the same check
 #[derive(clap::Args)]
@@ -42,7 +50,9 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     );
     let text = format!("{comment}\n{}", scenario.to_toml());
     if let Some(path) = &arguments.output {
-        std::fs::write(path, &text).with_context(|| format!("cannot write {}", path.display()))?;
+        let mut file = SHRUNK_FORMAT.create_file(path)?;
+        file.write_all(text.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     if arguments.json {
         let runs = shrunk.run_count;

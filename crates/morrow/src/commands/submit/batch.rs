@@ -1,25 +1,20 @@
-//! Submits a file of payments so that any rerun pays each reference at most once.
-//!
-//! A reference's id is synced to the state file before its transfer is sent. Signing is
-//! deterministic, so a rerun sends the same bytes. An id is replaced only once it has expired.
+//! Pays the rows of a file, and prints their results.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use morrow_client::{Client, Outcome};
-use morrow_crypto::{PublicKey, SigningKey};
+use anyhow::{Result, bail};
+use futures::stream::{FuturesUnordered, StreamExt};
+use morrow_crypto::PublicKey;
+use morrow_payments::{Order, Payer, PaymentStatus};
 use morrow_types::{Height, TransferId};
-use rayon::prelude::*;
 use serde::Serialize;
-use tokio::sync::mpsc;
 
-use super::payment::Payment;
-use super::{generate_id, log_stream_failure};
-use crate::client::state_file::{Binding, LogPosition, StateFile};
-use crate::output::{print_json, print_line};
+use super::{describe_failure, get_status_name};
+use crate::output::print_line;
 
-/// The rows whose ids share one sync.
-const ROWS_PER_SYNC: usize = 4096;
+/// With the 4,096 rows of a chunk, this bounds the transfers that are signed and without a result.
+const MAX_PENDING_CHUNKS: usize = 24;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
@@ -27,206 +22,135 @@ struct RowResult<'a> {
     reference: &'a str,
     status: &'static str,
     sender: PublicKey,
-    id: TransferId,
+    id: Option<TransferId>,
     height: Option<Height>,
     sequence: Option<u64>,
-    /// Whether an earlier run had already recorded the receipt.
+    /// Whether the reference was found to be paid without sending it.
     is_recorded: bool,
 }
 
-struct Batch<'a> {
-    client: &'a Client,
-    key: &'a SigningKey,
-    payments: &'a [(String, Payment)],
-    /// By row.
-    bindings: Vec<Option<Binding>>,
-    state: StateFile,
+struct Report {
+    sender: PublicKey,
     is_json: bool,
+    row_count: usize,
     acknowledged_count: usize,
-    /// Rows whose id is proven never to be ordered.
-    expired_rows: Vec<usize>,
-    /// The first outcome that was neither acknowledged nor expired.
+    recorded_count: usize,
     first_failure: Option<String>,
     progress_at: Instant,
 }
 
-pub async fn submit_payments(
-    client: &Client,
-    key: &SigningKey,
-    payments: &[(String, Payment)],
-    (state, bindings): (StateFile, Vec<Option<Binding>>),
+pub async fn pay_chunks(
+    payer: &Payer,
+    sender: PublicKey,
+    chunks: Vec<Arc<[Order]>>,
     is_json: bool,
 ) -> Result<()> {
-    let mut batch = Batch {
-        client,
-        key,
-        payments,
-        bindings,
-        state,
+    let mut report = Report {
+        sender,
         is_json,
+        row_count: chunks.iter().map(|orders| orders.len()).sum(),
         acknowledged_count: 0,
-        expired_rows: Vec::new(),
+        recorded_count: 0,
         first_failure: None,
         progress_at: Instant::now() + PROGRESS_INTERVAL,
     };
-    let mut open_rows = Vec::new();
-    for row in 0..payments.len() {
-        match batch.bindings[row].filter(|binding| binding.ordered.is_some()) {
-            Some(binding) => batch.report_row(row, "acknowledged", &binding, true)?,
-            None => open_rows.push(row),
+    let (mut paid_chunks, mut open_chunks) = (Vec::new(), Vec::new());
+    for orders in chunks {
+        match check_chunk(payer, &orders).await? {
+            Some(statuses) => paid_chunks.push((orders, statuses)),
+            None => open_chunks.push(orders),
         }
     }
-    let recorded_count = batch.acknowledged_count;
-    batch.submit_rows(&open_rows).await?;
-    let expired_rows = std::mem::take(&mut batch.expired_rows);
-    for row in &expired_rows {
-        batch.bindings[*row] = None;
+    for (orders, statuses) in paid_chunks {
+        report.add_rows(&orders, &statuses)?;
     }
-    batch.submit_rows(&expired_rows).await?;
-    batch.finish(recorded_count).await
+    let pay_chunk =
+        |orders: Arc<[Order]>| async { (payer.pay_orders(orders.clone()).await, orders) };
+    let mut unstarted = open_chunks.into_iter().map(pay_chunk);
+    let mut pending: FuturesUnordered<_> = unstarted.by_ref().take(MAX_PENDING_CHUNKS).collect();
+    while let Some((statuses, orders)) = pending.next().await {
+        report.add_rows(&orders, &statuses?)?;
+        // An outage then costs one timeout, and not one for each chunk.
+        if report.first_failure.is_none() {
+            pending.extend(unstarted.next());
+        }
+    }
+    report.finish()
 }
 
-impl Batch<'_> {
-    /// Stops sending at the first failure, so that an outage costs one timeout and not one a chunk.
-    async fn submit_rows(&mut self, rows: &[usize]) -> Result<()> {
-        let (sender, mut outcomes) = mpsc::unbounded_channel();
-        for chunk in rows.chunks(ROWS_PER_SYNC) {
-            if self.first_failure.is_some() {
-                break;
-            }
-            let ids = self.bind_rows(chunk)?;
-            let (network, key, payments) = (self.client.get_network(), self.key, self.payments);
-            let sign = |(row, id): (&usize, TransferId)| {
-                payments[*row]
-                    .1
-                    .to_fields(key.public_key(), id)
-                    .sign(network, key)
+/// Fails if the record refuses an order. Returns the statuses if all orders are already paid.
+async fn check_chunk(payer: &Payer, orders: &Arc<[Order]>) -> Result<Option<Vec<PaymentStatus>>> {
+    let statuses = payer.check_orders(orders.clone()).await?;
+    let mut rows = orders.iter().zip(&statuses);
+    if let Some(failure) =
+        rows.find_map(|(order, status)| describe_failure(&order.reference, status.as_ref()?))
+    {
+        bail!("nothing was submitted: {failure}");
+    }
+    Ok(statuses.into_iter().collect())
+}
+
+impl Report {
+    fn add_rows(&mut self, orders: &[Order], statuses: &[PaymentStatus]) -> Result<()> {
+        let mut lines = Vec::new();
+        for (order, status) in orders.iter().zip(statuses) {
+            let (id, settlement, is_recorded) = match *status {
+                PaymentStatus::Paid {
+                    settlement,
+                    is_recorded,
+                } => (Some(settlement.id), Some(settlement), is_recorded),
+                PaymentStatus::Refused(_) => (None, None, false),
+                PaymentStatus::Unknown { id, .. } => (id, None, false),
             };
-            let transfers: Vec<_> = chunk
-                .par_iter()
-                .zip(ids)
-                .map(sign)
-                .collect::<Result<_, _>>()?;
-            for (&row, transfer) in chunk.iter().zip(transfers) {
-                let sender = sender.clone();
-                let send_outcome = move |outcome| drop(sender.send((row, outcome)));
-                self.client
-                    .start_submission(transfer, None, send_outcome)
-                    .await;
+            self.acknowledged_count += usize::from(settlement.is_some());
+            self.recorded_count += usize::from(is_recorded);
+            if self.first_failure.is_none() {
+                self.first_failure = describe_failure(&order.reference, status);
             }
-            while let Ok((row, outcome)) = outcomes.try_recv() {
-                self.handle_outcome(row, outcome)?;
-            }
-        }
-        drop(sender);
-        while let Some((row, outcome)) = outcomes.recv().await {
-            self.handle_outcome(row, outcome)?;
-        }
-        self.state.sync()
-    }
-
-    /// Returns the id of each row, durable in the state file.
-    fn bind_rows(&mut self, rows: &[usize]) -> Result<Vec<TransferId>> {
-        let mut ids = Vec::with_capacity(rows.len());
-        for &row in rows {
-            let binding = match self.bindings[row] {
-                Some(binding) => binding,
-                None => {
-                    let ((reference, payment), id) = (&self.payments[row], generate_id());
-                    let binding = Binding {
-                        id,
-                        digest: payment.compute_digest(&id),
-                        fingerprint: Some(payment.compute_fingerprint()),
-                        ordered: None,
-                    };
-                    self.state.append(reference, &binding)?;
-                    *self.bindings[row].insert(binding)
-                }
-            };
-            ids.push(binding.id);
-        }
-        self.state.sync()?;
-        Ok(ids)
-    }
-
-    fn handle_outcome(&mut self, row: usize, outcome: Outcome) -> Result<()> {
-        let mut binding = self.bindings[row].expect("a submitted row is bound");
-        let reference = &self.payments[row].0;
-        match &outcome {
-            Outcome::Acknowledged(receipt) => {
-                binding.ordered = Some(LogPosition {
-                    height: receipt.certified.header.height,
-                    sequence: receipt.get_sequence(),
-                });
-                self.state.append(reference, &binding)?;
-            }
-            Outcome::Expired => {
-                self.expired_rows.push(row);
-                return Ok(());
-            }
-            Outcome::Unknown(cause) => {
-                self.first_failure
-                    .get_or_insert_with(|| format!("reference {reference:?} is unknown: {cause}"));
-            }
-            Outcome::Conflict(_) | Outcome::Invalid => {
-                self.first_failure.get_or_insert_with(|| {
-                    format!("reference {reference:?} has status {}", outcome.get_name())
-                });
+            if self.is_json {
+                lines.push(serde_json::to_string(&RowResult {
+                    reference: order.reference.as_str(),
+                    status: get_status_name(status),
+                    sender: self.sender,
+                    id,
+                    height: settlement.map(|settlement| settlement.height),
+                    sequence: settlement.map(|settlement| settlement.sequence),
+                    is_recorded,
+                })?);
             }
         }
-        self.report_row(row, outcome.get_name(), &binding, false)
-    }
-
-    fn report_row(
-        &mut self,
-        row: usize,
-        status: &'static str,
-        binding: &Binding,
-        is_recorded: bool,
-    ) -> Result<()> {
-        self.acknowledged_count += usize::from(binding.ordered.is_some());
         if Instant::now() >= self.progress_at {
             self.progress_at = Instant::now() + PROGRESS_INTERVAL;
             tracing::info!(
                 "{} of {} transfers are acknowledged",
                 self.acknowledged_count,
-                self.payments.len()
+                self.row_count
             );
         }
-        if !self.is_json {
-            return Ok(());
+        if self.is_json {
+            print_line(lines.join("\n"))?;
         }
-        print_json(&RowResult {
-            reference: &self.payments[row].0,
-            status,
-            sender: self.key.public_key(),
-            id: binding.id,
-            height: binding.ordered.map(|position| position.height),
-            sequence: binding.ordered.map(|position| position.sequence),
-            is_recorded,
-        })
+        Ok(())
     }
 
-    async fn finish(mut self, recorded_count: usize) -> Result<()> {
-        for row in std::mem::take(&mut self.expired_rows) {
-            let binding = self.bindings[row].expect("a submitted row is bound");
-            self.report_row(row, "expired", &binding, false)?;
-            self.first_failure
-                .get_or_insert_with(|| "a new id expired; check this machine's clock".to_owned());
-        }
-        let (acknowledged_count, row_count) = (self.acknowledged_count, self.payments.len());
+    fn finish(self) -> Result<()> {
+        let Self {
+            acknowledged_count,
+            row_count,
+            recorded_count,
+            ..
+        } = self;
         if !self.is_json {
             print_line(format_args!(
                 "{acknowledged_count} of {row_count} transfers are acknowledged, {recorded_count} of them in an earlier run"
             ))?;
         }
-        let Some(failure) = self.first_failure else {
-            return Ok(());
-        };
-        log_stream_failure(self.client).await;
-        anyhow::bail!(
-            "{failure}. Run the same command again to finish the {} remaining transfers",
-            row_count - acknowledged_count
-        )
+        match self.first_failure {
+            Some(failure) => bail!(
+                "{} transfers remain: {failure}",
+                row_count - acknowledged_count
+            ),
+            None => Ok(()),
+        }
     }
 }

@@ -1,0 +1,41 @@
+//! Pays each of an account's references at most once.
+//!
+//! The network orders an id at most once, but an id expires, so a reference may need several. Two
+//! rules keep all but one of them out of the log:
+//!
+//! 1. Block time is divided into *slots*, and a reference has exactly one id in each slot. The id
+//!    is derived from the key, so every process that holds the key computes the same one. It
+//!    expires when its slot ends.
+//! 2. An id is signed only after the log has shown that the reference's ids of all earlier slots
+//!    expired without being ordered.
+//!
+//! The [`Record`] caches what the log has shown, and up to which block time. An old copy of it
+//! therefore makes a [`Payer`] read more of the log, and does not make it pay again.
+
+mod decision;
+mod headers;
+mod id;
+mod log_import;
+mod log_reader;
+mod payer;
+mod payment;
+mod record;
+mod reference;
+mod similarity;
+
+pub use decision::Refusal;
+pub use log_import::{LogImport, LogSpan};
+pub use payer::{Payer, PayerConfig, PaymentStatus};
+pub use payment::{Order, Payment};
+pub use record::{Record, Settlement};
+pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
+
+/// Returns a regular expression that is compiled once.
+macro_rules! get_regex {
+    ($pattern:expr) => {{
+        static REGEX: std::sync::LazyLock<regex::Regex> =
+            std::sync::LazyLock::new(|| regex::Regex::new($pattern).expect("a valid pattern"));
+        &*REGEX
+    }};
+}
+use get_regex;

@@ -1,0 +1,109 @@
+//! Copies the account's transfers from verified blocks into the record.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use morrow_client::VerifiedBlock;
+use morrow_types::{ClockState, Height, LogHeader, Network, TransferId};
+
+use crate::Record;
+use crate::record::{Cursor, OrderedTransfer};
+
+/// Limits the work that an interruption loses.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_BUFFERED_TRANSFERS: usize = 1 << 17;
+
+/// A run of consecutive verified blocks.
+#[derive(Clone, Debug)]
+pub struct LogSpan {
+    /// The header of the first block.
+    pub first: LogHeader,
+    /// The clock state of the first block, which tells whether earlier blocks hold later ids.
+    pub first_clock: ClockState,
+    /// The header of the last block.
+    pub last: LogHeader,
+}
+
+impl LogSpan {
+    /// Returns whether the span has every block that can order `id`.
+    pub fn covers_id(&self, network: &Network, id: &TransferId) -> bool {
+        let range = network.get_id_range(id.get_created_ms());
+        let mut early_heights = self
+            .first_clock
+            .early_ranges
+            .iter_heights(id.get_created_ms());
+        let covers_start = self.first.height == Height(1)
+            || (self.first.timestamp_ms <= *range.start()
+                && early_heights.all(|heights| *heights.start() >= self.first.height.0));
+        covers_start && self.last.timestamp_ms >= *range.end()
+    }
+}
+
+/// Imports consecutive blocks, from validators or from an archive.
+pub struct LogImport<'a> {
+    record: &'a Record,
+    /// The headers of the first and the latest block.
+    headers: Option<(LogHeader, LogHeader)>,
+    transfers: Vec<OrderedTransfer>,
+    committed_at: Instant,
+    /// The cursor's `read_ms` after the latest commit.
+    pub(crate) read_ms: u64,
+}
+
+impl<'a> LogImport<'a> {
+    /// Starts an import at any height.
+    pub fn new(record: &'a Record) -> Self {
+        Self {
+            record,
+            headers: None,
+            transfers: Vec::new(),
+            committed_at: Instant::now(),
+            read_ms: 0,
+        }
+    }
+
+    /// Adds the next block, and commits from time to time.
+    pub async fn add_block(&mut self, block: &VerifiedBlock) -> Result<()> {
+        let header = *block.get_header();
+        let continued = self
+            .headers
+            .filter(|(_, last)| last.height.plus(1) == header.height);
+        self.headers = Some((continued.map_or(header, |(first, _)| first), header));
+        for (sequence, transfer) in block.iter() {
+            if transfer.get_sender() == self.record.account.sender {
+                self.transfers
+                    .push(OrderedTransfer::new(transfer, header.height, sequence));
+            }
+        }
+        if self.transfers.len() >= MAX_BUFFERED_TRANSFERS
+            || self.committed_at.elapsed() >= COMMIT_INTERVAL
+        {
+            self.commit().await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the added blocks durable. The record's cursor advances only if they leave no gap.
+    pub async fn commit(&mut self) -> Result<()> {
+        let Some((first, last)) = self.headers else {
+            return Ok(());
+        };
+        let transfers = std::mem::take(&mut self.transfers);
+        let commit = self.record.execute(move |tables| {
+            tables.settle_transfers(&transfers)?;
+            let is_continued = |cursor: Cursor| {
+                first.timestamp_ms <= cursor.read_ms || cursor.next_height == Some(first.height)
+            };
+            if first.height == Height(1) || tables.get_cursor()?.is_some_and(is_continued) {
+                tables.advance_cursor(Cursor {
+                    read_ms: last.timestamp_ms + 1,
+                    next_height: Some(last.height.plus(1)),
+                })?;
+            }
+            tables.get_read_ms()
+        });
+        self.read_ms = commit.await?;
+        self.committed_at = Instant::now();
+        Ok(())
+    }
+}

@@ -1,0 +1,256 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use morrow_crypto::{Bls, Digest};
+use morrow_types::{Genesis, Parameters};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::*;
+use crate::decision::{Decider, Decision};
+use crate::{Order, Payment, Refusal};
+
+/// A copy of the files that a released binary wrote: five paid rows, and one without a result.
+struct Fixture {
+    directory: TempDir,
+    path: PathBuf,
+    text: String,
+    key: SigningKey,
+    network: Network,
+}
+
+impl Fixture {
+    fn load(version: u32) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let source = format!(
+            "{}/tests/fixtures/version-{version}",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let name = ["payments.csv.state", "bank.key.state"][version as usize - 1];
+        let path = directory.path().join(name);
+        let text = fs::read_to_string(&path).unwrap();
+        let header: Value = text
+            .lines()
+            .rfind(|line| line.starts_with('{'))
+            .unwrap()
+            .parse()
+            .unwrap();
+        let key_file: Value = fs::read_to_string(directory.path().join("bank.key"))
+            .unwrap()
+            .parse()
+            .unwrap();
+        let seed = hex::decode(key_file["secret_key"].as_str().unwrap()).unwrap();
+        let network = Network {
+            id: serde_json::from_value(header["network_id"].clone()).unwrap(),
+            ..Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32])
+                .0
+                .to_network()
+        };
+        Self {
+            directory,
+            path,
+            text,
+            key: SigningKey::from_seed(seed.try_into().unwrap()),
+            network,
+        }
+    }
+
+    fn open_record(&self) -> Result<Record> {
+        Record::open(&self.path, &self.key, &self.network, true)
+    }
+
+    fn read_orders(&self) -> Vec<Order> {
+        let text = fs::read_to_string(self.directory.path().join("payments.csv")).unwrap();
+        let parse_order = |line: &str| {
+            let cells: Vec<_> = line.split(',').collect();
+            let payment = Payment {
+                receiver: cells[1].parse().unwrap(),
+                amount: cells[2].parse().unwrap(),
+                currency: cells[3].parse().unwrap(),
+                memo: cells[4].into(),
+            };
+            Order {
+                reference: cells[0].parse().unwrap(),
+                payment,
+                is_repeat_allowed: false,
+            }
+        };
+        text.lines().skip(1).map(parse_order).collect()
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, expected: &str) {
+        let message = format!("{:#}", self.open_record().err().unwrap());
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+async fn decide_order(record: &Record, order: &Order) -> Decision {
+    let order = order.clone();
+    record
+        .execute(move |tables| Decider::new(tables)?.decide_order(&order))
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn released_state_files_migrate_whole() {
+    for version in [1, 2] {
+        let fixture = Fixture::load(version);
+        let error = Record::open(&fixture.path, &fixture.key, &fixture.network, false)
+            .err()
+            .unwrap();
+        assert!(format!("{error:#}").contains("it is a copy"));
+        drop(fixture.open_record().unwrap());
+        assert_eq!(
+            fixture.path.metadata().unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+
+        let record = Record::open(&fixture.path, &fixture.key, &fixture.network, false).unwrap();
+        assert_eq!(record.count_paid_references().await.unwrap(), 5);
+        for order in fixture.read_orders() {
+            let mut lines = fixture
+                .text
+                .lines()
+                .map(|line| line.parse::<Value>().unwrap());
+            let expected = &lines
+                .rfind(|line| line[0] == order.reference.as_str())
+                .unwrap()[1];
+            let (id, position) = match decide_order(&record, &order).await {
+                Decision::Paid(paid) => (
+                    paid.id,
+                    serde_json::json!({ "height": paid.height, "sequence": paid.sequence }),
+                ),
+                Decision::Attempted { entry, .. } if entry.needs_proof => (entry.id, Value::Null),
+                _ => panic!("reference {} was lost", order.reference),
+            };
+            assert_eq!(
+                (&expected["id"], &expected["ordered"]),
+                (&id.to_string().into(), &position)
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn pending_file_guards_its_contents_until_a_repeat_is_allowed() {
+    let fixture = Fixture::load(2);
+    let pending_path = fixture
+        .path
+        .with_added_extension("4aff021a14cdc51b2fa9603a.pending");
+    let expected_id = fs::read_to_string(&pending_path)
+        .unwrap()
+        .trim()
+        .parse()
+        .unwrap();
+    let record = fixture.open_record().unwrap();
+    assert!(!pending_path.exists());
+
+    let mut order = fixture.read_orders().pop().unwrap();
+    (order.reference, order.payment.amount) = ("new-1".parse().unwrap(), 7);
+    let decision = decide_order(&record, &order).await;
+    assert!(matches!(decision, Decision::Refused(Refusal::Interrupted(id)) if id == expected_id));
+    let repeat = Order {
+        reference: "new-2".parse().unwrap(),
+        is_repeat_allowed: true,
+        ..order.clone()
+    };
+    record
+        .execute(move |tables| Decider::new(tables)?.start_attempt(&repeat, 1))
+        .await
+        .unwrap();
+    assert!(matches!(
+        decide_order(&record, &order).await,
+        Decision::New { .. }
+    ));
+}
+
+#[tokio::test]
+async fn migration_keeps_a_last_line_without_its_end_and_drops_a_torn_one() {
+    for (removed_byte_count, expected_attempt_count) in [(1, 1), (2, 0), (100, 0)] {
+        let fixture = Fixture::load(2);
+        fs::write(
+            &fixture.path,
+            &fixture.text[..fixture.text.len() - removed_byte_count],
+        )
+        .unwrap();
+        let record = fixture.open_record().unwrap();
+        assert_eq!(record.count_paid_references().await.unwrap(), 5);
+        assert_eq!(
+            record.remove_expired_attempts().await.unwrap().len(),
+            expected_attempt_count
+        );
+    }
+}
+
+#[tokio::test]
+async fn migration_keeps_the_entries_of_each_network() {
+    let mut fixture = Fixture::load(2);
+    let (first_id, second_id) = (fixture.network.id, Digest([2; 32]));
+    let second_text = fixture
+        .text
+        .replace(&first_id.to_string(), &second_id.to_string());
+    fs::write(&fixture.path, fixture.text.clone() + &second_text).unwrap();
+    for id in [first_id, second_id] {
+        fixture.network.id = id;
+        let record = fixture.open_record().unwrap();
+        for order in &fixture.read_orders()[..5] {
+            assert!(matches!(
+                decide_order(&record, order).await,
+                Decision::Paid(_)
+            ));
+        }
+    }
+    fixture.network.id = Digest([3; 32]);
+    let decision = decide_order(&fixture.open_record().unwrap(), &fixture.read_orders()[5]).await;
+    assert!(matches!(
+        decision,
+        Decision::Refused(Refusal::UnknownOnOtherNetwork(_))
+    ));
+}
+
+#[test]
+fn locked_foreign_or_damaged_old_file_is_refused_and_kept() {
+    let fixture = Fixture::load(2);
+    let (sender, other_sender) = (fixture.key.public_key().to_string(), "01".repeat(32));
+    let holder = fs::File::open(&fixture.path).unwrap();
+    holder.lock().unwrap();
+    fixture.assert_refused("an older release");
+    drop(holder);
+    for (contents, expected) in [
+        (fixture.text.replace(&sender, &other_sender), "is for key"),
+        (fixture.text.replacen("[\"INV", "?", 1), "line 3 is damaged"),
+        ("notes".to_owned(), "not a state file"),
+        (String::new(), "not a state file"),
+    ] {
+        fs::write(&fixture.path, &contents).unwrap();
+        fixture.assert_refused(expected);
+        assert_eq!(fs::read_to_string(&fixture.path).unwrap(), contents);
+    }
+}
+
+#[test]
+fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
+    for (statements, expected) in [
+        ("UPDATE account SET sender = zeroblob(32)", "is for key"),
+        ("PRAGMA user_version = 4", "format version is 4"),
+        (
+            "UPDATE account SET is_open = 1; DELETE FROM payments WHERE sequence = 1",
+            "it is damaged",
+        ),
+    ] {
+        let fixture = Fixture::load(2);
+        drop(fixture.open_record().unwrap());
+        rusqlite::Connection::open(&fixture.path)
+            .unwrap()
+            .execute_batch(statements)
+            .unwrap();
+        fixture.assert_refused(expected);
+        fixture.assert_refused(expected);
+    }
+}

@@ -1,0 +1,139 @@
+//! The payer's name for a payment.
+
+use std::fmt;
+use std::str::FromStr;
+
+use caseless::Caseless;
+use unicode_normalization::UnicodeNormalization;
+
+use crate::get_regex;
+
+/// The longest reference.
+pub const MAX_REFERENCE_BYTES: usize = 140;
+
+/// A reason why text cannot name a payment.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReferenceError {
+    #[error("it has no visible character")]
+    Empty,
+    #[error("it has {0} bytes, above the limit of {MAX_REFERENCE_BYTES}")]
+    TooLong(usize),
+    #[error("it has a control character, or the replacement character of a wrong encoding")]
+    InvalidCharacter,
+    #[error("it is a number that a spreadsheet has rounded; format the column as text")]
+    RoundedNumber,
+    #[error("it is what a spreadsheet or a program writes for an error or a missing value")]
+    Placeholder,
+}
+
+/// A reference as the user spelled it, without surrounding white space.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Reference(pub(crate) Box<str>);
+
+impl Reference {
+    /// Returns the text as it was spelled.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Returns the form that all spellings of one reference share. It ignores letter case, Unicode
+    /// normalization, invisible characters, repeated spaces and an integer's leading zeros.
+    ///
+    /// Ids are derived from it, so a change of this function can pay a reference again.
+    pub fn normalize(&self) -> String {
+        normalize_text(&self.0)
+    }
+}
+
+pub(crate) fn normalize_text(text: &str) -> String {
+    let mut text = if text.is_ascii() {
+        text.to_ascii_lowercase()
+    } else {
+        let visible = get_regex!(r"\p{Default_Ignorable_Code_Point}").replace_all(text, "");
+        visible.nfkd().default_case_fold().nfkc().collect()
+    };
+    if text.contains(char::is_whitespace) {
+        text = text.split_whitespace().collect::<Vec<_>>().join(" ");
+    }
+    if text.starts_with('0') && text.bytes().all(|byte| byte.is_ascii_digit()) {
+        let digit_count = text.trim_start_matches('0').len().max(1);
+        text.drain(..text.len() - digit_count);
+    }
+    text
+}
+
+impl FromStr for Reference {
+    type Err = ReferenceError;
+
+    fn from_str(text: &str) -> Result<Self, ReferenceError> {
+        let text = text.trim();
+        if text.len() > MAX_REFERENCE_BYTES {
+            return Err(ReferenceError::TooLong(text.len()));
+        }
+        if text.contains(|character: char| character.is_control() || character == '\u{fffd}') {
+            return Err(ReferenceError::InvalidCharacter);
+        }
+        let normalized = normalize_text(text);
+        if normalized.is_empty() {
+            return Err(ReferenceError::Empty);
+        }
+        if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$").is_match(&normalized) {
+            return Err(ReferenceError::RoundedNumber);
+        }
+        let placeholder = get_regex!(r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a|nan|none|null|undefined)$");
+        if placeholder.is_match(&normalized) {
+            return Err(ReferenceError::Placeholder);
+        }
+        Ok(Self(text.into()))
+    }
+}
+
+/// Quoted, with invisible characters escaped.
+impl fmt::Display for Reference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}", self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spellings_of_one_reference_have_one_normalized_form() {
+        for (expected, spellings) in [
+            ("inv-1", ["INV-1", "INV-\u{200b}1", "ＩＮＶ-1"]),
+            (
+                "müller 1",
+                ["Mu\u{308}ller 1", "MÜLLER  1", "Müller\u{a0}1"],
+            ),
+            ("7", ["007", "\u{feff}07", "7"]),
+            ("0", ["000", "00", "0"]),
+        ] {
+            assert_eq!(spellings.map(normalize_text), [expected; 3]);
+        }
+        assert_eq!(normalize_text("007-A"), "007-a");
+    }
+
+    #[test]
+    fn error_values_are_not_references() {
+        for text in [
+            "#N/A",
+            "#REF!",
+            "#DIV/0!",
+            "#NAME?",
+            "#¡VALOR!",
+            "####",
+            "Err:502",
+            "NULL",
+            "2.1E+26",
+            "\u{200b}",
+            "a\u{1b}b",
+            "M\u{fffd}ller",
+        ] {
+            assert!(text.parse::<Reference>().is_err(), "{text}");
+        }
+        assert!("#1001".parse::<Reference>().is_ok());
+    }
+}

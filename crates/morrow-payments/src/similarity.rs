@@ -1,0 +1,232 @@
+//! Recognizes two references of which one may be a spreadsheet's rewriting of the other.
+//!
+//! Equal contents cannot decide that, because a recurring payment has them too, and because the
+//! spreadsheet rewrites the memo as well.
+
+use encoding_rs::WINDOWS_1252;
+
+use crate::reference::normalize_text;
+use crate::{Reference, get_regex};
+
+/// The precision of a spreadsheet's numbers.
+const SIGNIFICANT_DIGIT_COUNT: usize = 15;
+/// The prefixes of each month's name in English, German, French, Spanish, Italian and Dutch.
+const MONTH_PREFIXES: [&str; 12] = [
+    "jan ene gen",
+    "feb fév",
+    "mar mär mrz mrt",
+    "apr avr abr",
+    "may mai mag mei",
+    "jun juin giu",
+    "jul juil lug",
+    "aug aoû ago",
+    "sep set",
+    "oct okt ott",
+    "nov",
+    "dec dez déc dic",
+];
+
+/// How to find the references that resemble one reference, and how they find it.
+pub struct Similarity {
+    /// The normalized references that a spreadsheet may turn this one into, or made it from.
+    pub rewritings: Vec<String>,
+    /// The key under which the record indexes this reference.
+    pub stored_key: Option<String>,
+    /// The stored keys of the references that may resemble this one.
+    pub search_keys: Vec<String>,
+}
+
+impl Similarity {
+    pub fn new(reference: &Reference) -> Self {
+        let text = reference.normalize();
+        let mut rewritings = list_rewritings(reference.as_str(), &text);
+        rewritings.retain(|rewriting| *rewriting != text);
+        let (mut stored_key, mut search_keys) = (rewritings.first().cloned(), Vec::new());
+        if let Some(date) = Date::parse(&text) {
+            let fields = &date.fields[..];
+            stored_key.get_or_insert_with(|| format_date_key(fields));
+            search_keys.push(format_date_key(fields));
+            // A spreadsheet completes a date of two fields with a day or a year.
+            if let [first, second, third] = *fields {
+                let pairs = [[first, second], [second, third], [first, third]];
+                search_keys.extend(pairs.map(|pair| format_date_key(&pair)));
+            }
+        } else if !text.is_ascii() || text.contains('?') {
+            // An encoding that lacks a character writes a question mark.
+            let masked = get_regex!(r"[?[^\x00-\x7f]]+").replace_all(&text, "?");
+            let is_masked = text.contains('?');
+            stored_key.get_or_insert_with(|| format!("MASKED {is_masked} {masked}"));
+            search_keys.push(format!("MASKED {} {masked}", !is_masked));
+        }
+        // 1.250 is stored under 1.25, but becomes 1250 in other locales.
+        if let Ok(number @ 1000..1_000_000) = text.parse::<u32>() {
+            let decimal = (f64::from(number) / 1000.0).to_string();
+            search_keys.extend([decimal.replace('.', ","), decimal]);
+        }
+        search_keys.push(text);
+        Self {
+            rewritings,
+            stored_key,
+            search_keys,
+        }
+    }
+}
+
+/// Returns whether `earlier`, which has one of the search keys of `new`, resembles it. Different
+/// dates in one format do not.
+pub fn confirm_match(earlier: &Reference, new: &Reference) -> bool {
+    let [first, second] = [earlier, new].map(|reference| Date::parse(&reference.normalize()));
+    let are_distinct_dates = first.zip(second).is_some_and(|(first, second)| {
+        first.format == second.format && first.written_fields != second.written_fields
+    });
+    !are_distinct_dates
+        || Similarity::new(earlier)
+            .rewritings
+            .contains(&new.normalize())
+}
+
+fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
+    let mut rewritings = Vec::new();
+    if !spelling.is_ascii() {
+        // UTF-8 that was read as Windows-1252, such as MÃ¼ller.
+        let (bytes, _, has_errors) = WINDOWS_1252.encode(spelling);
+        let original = str::from_utf8(&bytes).ok().filter(|_| !has_errors);
+        rewritings.extend(original.map(normalize_text));
+    }
+    let unquoted = normalized.trim_matches(['#', '=', '\'', '"', '+', ' ']);
+    if unquoted != normalized {
+        rewritings.push(normalize_text(unquoted));
+    }
+    if normalized.bytes().all(|byte| byte.is_ascii_digit()) {
+        if let Some((kept, lost)) = normalized.split_at_checked(SIGNIFICANT_DIGIT_COUNT) {
+            let zeros = "0".repeat(lost.len());
+            rewritings.push(format!("{kept}{zeros}"));
+            let rounded_up = kept.parse::<u64>().ok().filter(|_| lost >= "5");
+            rewritings.extend(rounded_up.map(|kept| format!("{}{zeros}", kept + 1)));
+        }
+    } else if get_regex!(r"^-?[0-9][0-9.,]*(e-?[0-9]{1,2})?$").is_match(normalized) {
+        if let Ok(number) = normalized.replace(',', ".").parse::<f64>() {
+            let separator = if normalized.contains(',') { "," } else { "." };
+            rewritings.push(number.to_string().replace('.', separator));
+        }
+        if get_regex!(r"^[0-9]{1,3}([.,][0-9]{3})+$").is_match(normalized) {
+            rewritings.push(normalize_text(&normalized.replace(['.', ','], "")));
+        }
+    }
+    rewritings
+}
+
+/// Text that a spreadsheet may read as a date or a time.
+struct Date {
+    /// In the order of the text, without centuries.
+    written_fields: Vec<u32>,
+    /// The same without zeros, and with the hour on a 12-hour clock.
+    fields: Vec<u32>,
+    /// The text with each field replaced by a letter for its kind.
+    format: String,
+}
+
+impl Date {
+    fn parse(text: &str) -> Option<Self> {
+        let (mut fields, mut format) = (Vec::new(), String::new());
+        for token in get_regex!(r"[0-9]+|\p{L}+|.").find_iter(text) {
+            let token = token.as_str();
+            let (field, kind) = match (token, token.parse::<u32>()) {
+                ("-" | "/" | "." | "," | ":" | " " | "t" | "z" | "am" | "pm", _) => {
+                    format.push_str(token);
+                    continue;
+                }
+                (_, Ok(year @ 1900..=2199)) if token.len() == 4 => (year % 100, 'Y'),
+                (_, Ok(number)) if token.len() <= 2 => (number, 'N'),
+                _ => (find_month(token)?, 'M'),
+            };
+            fields.push(field);
+            format.push(kind);
+        }
+        if !(2..=6).contains(&fields.len()) {
+            return None;
+        }
+        let written_fields = fields.clone();
+        // The field before the first colon is the hour.
+        if let Some((prefix, _)) = format.split_once(':') {
+            fields[prefix.matches(char::is_uppercase).count().checked_sub(1)?] %= 12;
+        }
+        fields.retain(|field| *field != 0);
+        Some(Self {
+            written_fields,
+            fields,
+            format,
+        })
+    }
+}
+
+fn find_month(word: &str) -> Option<u32> {
+    let is_month = |prefixes: &str| prefixes.split(' ').any(|prefix| word.starts_with(prefix));
+    let mut months = (1..).zip(MONTH_PREFIXES);
+    months.find_map(|(month, prefixes)| is_month(prefixes).then_some(month))
+}
+
+/// The order of the fields depends on the locale. A normalized reference has no capital letter, so
+/// it never equals such a key.
+fn format_date_key(fields: &[u32]) -> String {
+    let mut fields = fields.to_vec();
+    fields.sort_unstable();
+    format!("DATE {fields:?}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Repeats the search of the record for one earlier reference.
+    fn is_similar(earlier: &str, new: &str) -> bool {
+        let [earlier, new] = [earlier, new].map(|text| text.parse::<Reference>().unwrap());
+        let (stored_key, search) = (Similarity::new(&earlier).stored_key, Similarity::new(&new));
+        search.rewritings.contains(&earlier.normalize())
+            || stored_key.is_some_and(|key| {
+                search.search_keys.contains(&key) && confirm_match(&earlier, &new)
+            })
+    }
+
+    #[test]
+    fn rewritten_references_are_similar() {
+        for (original, rewritten) in [
+            ("2027-01-05", "1/5/2027"),
+            ("2027-01-05", "05-01-2027"),
+            ("01/05/2027", "1/5/2027"),
+            ("2027-01-05 14:30:00", "1/5/27 2:30 PM"),
+            ("2027-01", "Jan-27"),
+            ("1-2", "2-Jan"),
+            ("MAR1", "1-Mar"),
+            ("2027.10", "2027.1"),
+            ("1.10", "1.1"),
+            ("12E3", "12000"),
+            ("1234567890123456789", "1234567890123450000"),
+            ("+4930123", "4930123"),
+            ("=\"007\"", "007"),
+            ("Müller-1", "MÃ¼ller-1"),
+            ("Łódź-1", "?ód?-1"),
+        ] {
+            assert!(is_similar(original, rewritten), "{original}");
+            assert!(is_similar(rewritten, original), "{rewritten}");
+        }
+        assert!(is_similar("2027-03", "3/1/2027"));
+        assert!(is_similar("1.250", "1250"));
+    }
+
+    #[test]
+    fn references_of_a_recurring_payment_are_not_similar() {
+        for (earlier, next) in [
+            ("RENT-2027-01", "RENT-2027-02"),
+            ("1001", "1002"),
+            ("2027-01", "2027-02"),
+            ("2027-01-02", "2027-02-01"),
+            ("2027-01-05 02:00", "2027-01-05 14:00"),
+            ("Jan-27", "Feb-27"),
+            ("1234567890123456781", "1234567890123456782"),
+            ("家賃一月", "家賃二月"),
+        ] {
+            assert!(!is_similar(earlier, next), "{next}");
+        }
+    }
+}

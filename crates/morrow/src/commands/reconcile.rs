@@ -1,0 +1,135 @@
+//! `morrow reconcile`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use morrow_client::ClientConfig;
+use morrow_crypto::GroupVerifier;
+use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Record, Reference};
+use serde_json::json;
+
+use crate::client::account::AccountArguments;
+use crate::client::archive_file::ArchiveFile;
+use crate::client::connection::ConnectionArguments;
+use crate::client::result::read_receipt_file;
+use crate::client::run_async;
+use crate::output::{print_json, print_line};
+
+/// Bring a key's state file up to date with the log, without paying anything
+///
+/// It adds the payments that the file lacks, removes the attempts that expired, and lists the
+/// references whose result is still unknown.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("offline").multiple(true))]
+pub struct Arguments {
+    #[command(flatten)]
+    account: AccountArguments,
+    /// Skip the blocks that no validator has. You confirm that no other state file paid in them
+    #[arg(long, conflicts_with = "offline")]
+    skip_pruned: bool,
+    /// Skip all unread blocks. You confirm that no other state file paid in them
+    #[arg(long, conflicts_with_all = ["offline", "skip_pruned"])]
+    skip_unread: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// Read an archive. Repeat the flag for several, oldest first
+    #[arg(long, value_name = "FILE", group = "offline", help_heading = OFFLINE_HEADING)]
+    archive: Vec<PathBuf>,
+    /// Record a receipt file
+    #[arg(long, value_name = "FILE", group = "offline", help_heading = OFFLINE_HEADING)]
+    receipt: Vec<PathBuf>,
+    /// Forget an attempt with an unknown result. You confirm that it was not and will not be paid
+    #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
+    assume_unpaid: Vec<Reference>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+const OFFLINE_HEADING: &str = "Without contacting a validator";
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let key = arguments.account.read_key()?;
+    let (network, verifier) = arguments.connection.load_network()?;
+    let record = arguments.account.open_record(&key, &network)?;
+    let Arguments {
+        archive,
+        receipt,
+        assume_unpaid,
+        ..
+    } = &arguments;
+    run_async(1, async {
+        if archive.is_empty() && receipt.is_empty() && assume_unpaid.is_empty() {
+            let client = arguments
+                .connection
+                .connect(ClientConfig::default())
+                .await?;
+            let payer = Payer::new(client, key, record, PayerConfig::default());
+            if arguments.skip_pruned {
+                payer.skip_pruned_blocks().await?;
+            } else if arguments.skip_unread {
+                payer.skip_unread_blocks().await?;
+            }
+            payer.read_log().await?;
+            return print_summary(payer.get_record(), arguments.json).await;
+        }
+        import_archives(&record, archive, &verifier).await?;
+        for path in receipt {
+            let result = record
+                .add_receipt(read_receipt_file(path, &network, &verifier)?)
+                .await;
+            if !result.with_context(|| format!("cannot record {}", path.display()))? {
+                tracing::warn!("{} is for no unpaid reference", path.display());
+            }
+        }
+        for reference in assume_unpaid {
+            record.forget_attempt(reference.clone()).await?;
+        }
+        print_summary(&record, arguments.json).await
+    })
+}
+
+async fn import_archives(
+    record: &Record,
+    paths: &[PathBuf],
+    verifier: &Arc<GroupVerifier>,
+) -> Result<()> {
+    let mut import = LogImport::new(record);
+    let mut previous_span: Option<LogSpan> = None;
+    for path in paths {
+        let mut archive = ArchiveFile::open(path, *record.get_network(), verifier.clone())?;
+        while let Some(block) = archive.read_block()? {
+            import.add_block(&block).await?;
+        }
+        import.commit().await?;
+        let mut span = archive.span.context("the archive has no block")?;
+        if let Some(previous) =
+            previous_span.filter(|previous| previous.last.height.plus(1) == span.first.height)
+        {
+            span = LogSpan {
+                last: span.last,
+                ..previous
+            };
+        }
+        record.expire_covered_attempts(span.clone()).await?;
+        previous_span = Some(span);
+    }
+    Ok(())
+}
+
+async fn print_summary(record: &Record, is_json: bool) -> Result<()> {
+    let unknown = record.remove_expired_attempts().await?;
+    let paid_count = record.count_paid_references().await?;
+    if is_json {
+        let unknown: Vec<&str> = unknown.iter().map(Reference::as_str).collect();
+        return print_json(&json!({ "paid_count": paid_count, "unknown_references": unknown }));
+    }
+    print_line(format_args!(
+        "{paid_count} references are paid on this network, and {} have an unknown result",
+        unknown.len()
+    ))?;
+    unknown
+        .iter()
+        .try_for_each(|reference| print_line(format_args!("unknown   {reference}")))
+}

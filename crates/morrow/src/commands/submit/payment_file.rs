@@ -1,0 +1,119 @@
+//! Reads a CSV file of payments, and refuses a row that has more than one plausible reading.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use morrow_payments::{Order, Payment, Reference};
+use morrow_types::MAX_MEMO_BYTES;
+
+use crate::client::table::{Row, read_table};
+
+/// A file is validated whole before anything is sent, at about 200 bytes of memory for a row.
+const MAX_ROW_COUNT: usize = 10_000_000;
+/// The rows that are recorded, signed and sent together.
+const ROWS_PER_CHUNK: usize = 4096;
+/// The most digits that follow a thousands separator or a decimal comma.
+const MAX_FRACTION_DIGITS: usize = 3;
+
+/// Minor units. A separator is refused, because 1.000 is a thousand or one, by locale.
+#[derive(Clone, Copy, Debug)]
+pub struct Amount(pub u64);
+
+impl FromStr for Amount {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let message = || {
+            format!(
+                "expected a whole number of minor units from 0 to {}, such as 1250 for 12.50",
+                u64::MAX
+            )
+        };
+        text.parse().map(Self).map_err(|_| message())
+    }
+}
+
+/// Returns the rows in chunks. `allowed_repeats` are the values of `--allow-repeat`.
+pub fn read_orders(path: &Path, allowed_repeats: &[Reference]) -> Result<Vec<Arc<[Order]>>> {
+    let allowed_repeats: HashSet<_> = allowed_repeats.iter().collect();
+    let (mut chunks, mut orders, mut references) = (Vec::new(), Vec::new(), HashSet::new());
+    let required = ["reference", "receiver", "amount", "currency"];
+    read_table(path, &required, &["memo"], |row| {
+        ensure!(
+            references.len() < MAX_ROW_COUNT,
+            "the file has more than {MAX_ROW_COUNT} rows"
+        );
+        let reference: Reference = row.parse("reference")?;
+        check_comment_marker(&row)?;
+        ensure!(
+            references.insert(reference.normalize()),
+            "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"
+        );
+        orders.push(Order {
+            is_repeat_allowed: allowed_repeats.contains(&reference),
+            reference,
+            payment: parse_payment(&row)?,
+        });
+        if orders.len() == ROWS_PER_CHUNK {
+            chunks.push(orders.drain(..).collect());
+        }
+        Ok(())
+    })?;
+    chunks.extend((!orders.is_empty()).then(|| orders.into()));
+    ensure!(!chunks.is_empty(), "{} has no rows", path.display());
+    Ok(chunks)
+}
+
+fn parse_payment(row: &Row) -> Result<Payment> {
+    let memo = row.get_text("memo").trim();
+    ensure!(
+        memo.len() <= MAX_MEMO_BYTES,
+        "memo has {} bytes, above the limit of {MAX_MEMO_BYTES}",
+        memo.len()
+    );
+    let amount = row.parse::<Amount>("amount")?.0;
+    check_split_amount(row)?;
+    Ok(Payment {
+        receiver: row.parse("receiver")?,
+        amount,
+        currency: row.parse("currency")?,
+        memo: memo.into(),
+    })
+}
+
+fn check_comment_marker(row: &Row) -> Result<()> {
+    ensure!(
+        !["#", "//"]
+            .iter()
+            .any(|marker| row.source.trim_start().starts_with(marker)),
+        "the row starts with a comment marker, but CSV has no comments; delete the row, or put its first value in double quotes to pay it"
+    );
+    Ok(())
+}
+
+/// An unquoted comma, as in 1,250 or 12,50, moves the rest of the amount into the next cell. The row
+/// then has a cell too many, unless its writer left out the memo at its end.
+fn check_split_amount(row: &Row) -> Result<()> {
+    let (amount, next) = (row.get_text("amount"), row.get_next_text("amount"));
+    let rest = next
+        .trim()
+        .trim_start_matches(|character: char| character.is_ascii_digit());
+    let digit_count = next.trim().len() - rest.len();
+    let unit = rest.trim_matches(|character: char| !character.is_alphabetic());
+    let is_fraction = (1..=MAX_FRACTION_DIGITS).contains(&digit_count)
+        && !rest.starts_with(['/', '-', ':'])
+        && (unit.is_empty() || unit.eq_ignore_ascii_case(row.get_text("currency").trim()));
+    let may_be_split = (row.has_extra_cells() && digit_count > 0)
+        || (row.is_last_column("memo") && (is_fraction || next == "-"));
+    if may_be_split {
+        let joined = format!("{amount},{next}");
+        ensure!(
+            !row.source.contains(&joined),
+            "{joined:?} may be one amount with a comma. Write amounts in minor units without separators; if {next:?} is a value of its own, put it in double quotes"
+        );
+    }
+    Ok(())
+}

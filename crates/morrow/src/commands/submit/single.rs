@@ -1,0 +1,161 @@
+//! Submits one transfer, which a reference or an id names.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use morrow_client::{Client, Outcome};
+use morrow_crypto::{PublicKey, SigningKey};
+use morrow_payments::{Order, Payer, Payment, PaymentStatus, Reference};
+use morrow_types::{Currency, MAX_MEMO_BYTES, Network, Receipt, TransferId};
+
+use super::payment_file::Amount;
+use super::{describe_failure, get_status_name};
+use crate::client::result::{ReferenceResult, TransferResult, write_receipt_file};
+use crate::output::UsageError;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "One transfer")]
+pub struct TransferArguments {
+    /// Your name for the payment, such as an invoice number. A key pays each reference once
+    #[arg(long, value_name = "TEXT", group = "identity")]
+    pub reference: Option<Reference>,
+    /// Instead of --reference: a version 7 UUID that you store yourself. No state file is used
+    #[arg(long, group = "identity")]
+    pub id: Option<TransferId>,
+    /// The receiver's public key
+    #[arg(long, value_name = "KEY", required_unless_present = "file")]
+    receiver: Option<PublicKey>,
+    /// The amount in minor units, such as cents
+    #[arg(long, required_unless_present = "file")]
+    amount: Option<Amount>,
+    /// Three letters, such as EUR
+    #[arg(long, value_name = "CODE", required_unless_present = "file")]
+    currency: Option<Currency>,
+    /// Text of at most 4,096 bytes
+    #[arg(
+        long,
+        value_name = "TEXT",
+        default_value = "",
+        hide_default_value = true
+    )]
+    memo: String,
+    /// Write the receipt, for `morrow verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+}
+
+impl TransferArguments {
+    /// Finds every usage error before anything is paid.
+    pub fn to_payment(&self) -> Result<Payment> {
+        if self.memo.len() > MAX_MEMO_BYTES {
+            bail!(UsageError(format!(
+                "--memo has {} bytes, above the limit of {MAX_MEMO_BYTES}",
+                self.memo.len()
+            )));
+        }
+        if let Some(path) = &self.receipt {
+            let directory = std::path::absolute(path)?.with_file_name("");
+            ensure!(
+                directory.is_dir(),
+                "{} is not a directory; nothing was submitted",
+                directory.display()
+            );
+        }
+        Ok(Payment {
+            receiver: self.receiver.context("--receiver is required")?,
+            amount: self.amount.context("--amount is required")?.0,
+            currency: self.currency.context("--currency is required")?,
+            memo: self.memo.clone().into_bytes(),
+        })
+    }
+
+    pub async fn pay_order(&self, payer: &Payer, order: Order, is_json: bool) -> Result<()> {
+        let reference = order.reference.clone();
+        // The file exists after an earlier run of this command, which then has nothing to send.
+        if let Some(path) = self.receipt.as_ref().filter(|path| path.exists()) {
+            ensure!(
+                payer.check_orders([order.clone()].into()).await?[0].is_some(),
+                "--receipt {} exists; nothing was submitted",
+                path.display()
+            );
+        }
+        let status = payer.pay_orders([order.clone()].into()).await?.remove(0);
+        let (status_name, sender) = (get_status_name(&status), payer.get_record().get_sender());
+        let (mut result, is_recorded) = match status {
+            PaymentStatus::Paid {
+                settlement,
+                is_recorded,
+            } => {
+                if self.receipt.is_some() {
+                    let receipt = payer.get_receipt(reference.clone()).await?;
+                    let receipt = receipt.context("the state file lacks the payment")?;
+                    self.write_receipt(payer.get_record().get_network(), &receipt)?;
+                }
+                (
+                    TransferResult::from_settlement(
+                        status_name,
+                        sender,
+                        settlement,
+                        &order.payment,
+                    ),
+                    is_recorded,
+                )
+            }
+            PaymentStatus::Refused(_) => (TransferResult::new(status_name, sender, None), false),
+            PaymentStatus::Unknown { id, .. } => {
+                (TransferResult::new(status_name, sender, id), false)
+            }
+        };
+        result.reference = Some(ReferenceResult {
+            reference: reference.as_str().to_owned(),
+            is_recorded,
+        });
+        result.print(is_json)?;
+        describe_failure(&reference, &status).map_or(Ok(()), |failure| bail!(failure))
+    }
+
+    pub async fn submit_with_id(
+        &self,
+        client: &Client,
+        key: &SigningKey,
+        (id, payment): (TransferId, Payment),
+        is_json: bool,
+    ) -> Result<()> {
+        let (network, sender) = (client.get_network(), key.public_key());
+        let outcome = client
+            .submit(payment.to_fields(sender, id).sign(network, key)?)
+            .await;
+        if let Outcome::Acknowledged(receipt) = &outcome {
+            self.write_receipt(network, receipt)?;
+        }
+        let result = match &outcome {
+            Outcome::Acknowledged(receipt) | Outcome::Conflict(receipt) => {
+                TransferResult::from_receipt(outcome.get_name(), receipt)
+            }
+            _ => TransferResult::new(outcome.get_name(), sender, Some(id)),
+        };
+        result.print(is_json)?;
+        match outcome {
+            Outcome::Acknowledged(_) => Ok(()),
+            Outcome::Unknown(cause) => {
+                bail!("the result is unknown: {cause}. Run the same command again")
+            }
+            Outcome::Conflict(_) => {
+                bail!("id {id} belongs to a transfer with other contents; this one was not ordered")
+            }
+            Outcome::Expired => {
+                bail!("id {id} expired and was never ordered; submit again with a new id")
+            }
+            Outcome::Invalid => bail!("id {id} has an invalid signature"),
+        }
+    }
+
+    /// It precedes the printing of the result, which a closed pipe can cut short.
+    fn write_receipt(&self, network: &Network, receipt: &Receipt) -> Result<()> {
+        let Some(path) = &self.receipt else {
+            return Ok(());
+        };
+        write_receipt_file(path, network, receipt)
+            .context("the transfer is final; repeat the command with another --receipt")
+    }
+}

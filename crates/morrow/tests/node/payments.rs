@@ -1,1 +1,0 @@
-//! A reference is paid once.

@@ -1,0 +1,126 @@
+//! CSV files as people and spreadsheets write them.
+
+use super::{Account, HEADER};
+use crate::support::{TestNetwork, assert_failure};
+
+#[test]
+fn amount_with_a_comma_is_refused() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let header = "reference,receiver,currency,amount,memo";
+    let ends = [
+        "1,250,",
+        "1,250",
+        "12,50,",
+        "12,5",
+        "1,250.00",
+        "12,50 €",
+        "1,250 EUR",
+        "1,2500,",
+    ];
+    let mut files = ends
+        .map(|end| format!("{header}\nINV-1,KEY,EUR,{end}\r\n"))
+        .to_vec();
+    files.push("receiver,currency,amount,reference,memo\nKEY,EUR,1,250,INV-1".to_owned());
+    for text in files {
+        let output = network.run_client(&account.write_csv(&network, &text));
+        assert_failure(&output, 1, "may be one amount with a comma");
+    }
+    let rows =
+        "a,KEY,EUR,1,\"250\"\nb,KEY,EUR,2,20270105\nc,KEY,EUR,3,1/5/2027\nd,KEY,EUR,4,2 chairs";
+    network.run_json(&account.write_csv(&network, &format!("{header}\n{rows}")));
+    let text = format!("{header}\ne,KEY,EUR,5,250").replace(',', ";");
+    network.run_json(&account.write_csv(&network, &text));
+    account.assert_paid(&network, 1..=5);
+}
+
+#[test]
+fn rewritten_reference_is_not_paid_again() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let cases = [
+        (["007", "2027-01-05"], ["7", "1/5/2027"]),
+        (["008", "210000000003139471430009017"], ["8", "2.1E+26"]),
+        (["Müller-1", "Müller"], ["MÃ¼ller-1", "MÃ¼ller"]),
+        (["2027-01-05", ""], ["1/5/2027", ""]),
+        (["1.10", ""], ["1.1", ""]),
+        (["INV-1", "a"], ["inv-1", "b"]),
+        (["café", "a"], ["cafe\u{301}", "b"]),
+        (["INV-2", "a"], ["INV-2\u{200b}", "b"]),
+    ];
+    for (amount, (original, rewritten)) in (1..).zip(cases) {
+        let write_row = |[reference, memo]: [&str; 2]| {
+            account.write_csv(
+                &network,
+                &format!("{HEADER}{reference},KEY,{amount},EUR,{memo}"),
+            )
+        };
+        network.run_json(&write_row(original));
+        assert_failure(&network.run_client(&write_row(rewritten)), 1, original[0]);
+    }
+    account.assert_paid(&network, 1..=cases.len() as u64);
+}
+
+#[test]
+fn recurring_payment_needs_no_flag_and_the_flag_allows_one_reference() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let write_rows = |references: &[&str]| {
+        let rows = references
+            .iter()
+            .map(|reference| format!("{reference},KEY,1,EUR,rent\n"));
+        account.write_csv(&network, &(HEADER.to_owned() + &rows.collect::<String>()))
+    };
+    network.run_json(&write_rows(&[
+        "RENT-1",
+        "1001",
+        "2027-01-02",
+        "1.10",
+        "1.20",
+    ]));
+    network.run_json(&write_rows(&["RENT-2", "1002", "2027-02-01"]));
+    let command = write_rows(&["1.1", "1.2"]) + " --allow-repeat 1.1";
+    assert_failure(
+        &network.run_client(&command),
+        1,
+        "\"1.2\" may be the earlier payment",
+    );
+    network.run_json(&format!("{command} --allow-repeat 1.2"));
+    account.assert_paid(&network, [1; 10]);
+}
+
+#[test]
+fn error_values_comments_and_stray_quotes_are_refused() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let write_rows = |rows: &str| account.write_csv(&network, &format!("{HEADER}{rows}\n"));
+    for (rows, expected) in [
+        ("#N/A,KEY,1,EUR,", "an error or a missing value"),
+        ("\"#REF!\",KEY,1,EUR,", "an error or a missing value"),
+        (
+            "\n# INV-1,KEY,1,EUR,",
+            "line 3: the row starts with a comment marker",
+        ),
+        ("a,KEY,1,EUR,\"Big\" order", "text after its closing quote"),
+        (
+            "a,KEY,1,EUR,\"Big\" \"order\"",
+            "text after its closing quote",
+        ),
+        (
+            "INV-1,KEY,1,EUR,\ninv-1,KEY,2,EUR,",
+            "appears more than once",
+        ),
+    ] {
+        assert_failure(&network.run_client(&write_rows(rows)), 1, expected);
+    }
+    network.run_json(&write_rows(
+        "\"#1001\",KEY,1,EUR,\"\"\"Big\"\" order\" \r\nb,KEY,2,EUR,5\" disk",
+    ));
+    let mut transfers = network.read_ordered_transfers();
+    transfers.sort_by_key(|transfer| transfer["amount"].as_u64());
+    let memos: Vec<_> = transfers
+        .iter()
+        .map(|transfer| transfer["memo"].clone())
+        .collect();
+    assert_eq!(memos, ["\"Big\" order", "5\" disk"].map(hex::encode));
+}

@@ -1,0 +1,121 @@
+//! A reference is paid once, with the amount that the user meant, or `submit` names the cause.
+
+mod files;
+mod getting_started;
+mod outputs;
+mod property;
+mod records;
+mod recovery;
+mod single;
+
+use std::fs;
+use std::path::PathBuf;
+
+use morrow_client::get_unix_ms;
+use morrow_crypto::PublicKey;
+use morrow_types::MAX_ID_LEAD_MS;
+use serde_json::Value;
+
+use crate::support::{TestNetwork, wait_until};
+
+const HEADER: &str = "reference,receiver,amount,currency,memo\n";
+const SHORT_LIFETIME: [&str; 2] = ["--transfer-lifetime-ms", "10000"];
+
+/// A key from `keygen`, in the file `NAME.key`. It pays itself.
+pub struct Account {
+    name: String,
+    key: PublicKey,
+    state_path: PathBuf,
+}
+
+impl Account {
+    fn generate(network: &TestNetwork, name: &str) -> Self {
+        let output = network.run_json(&format!("keygen --output {name}.key"));
+        Self {
+            name: name.to_owned(),
+            key: output[0]["public_key"].as_str().unwrap().parse().unwrap(),
+            state_path: network.directory.path().join(format!("{name}.key.state")),
+        }
+    }
+
+    /// Generates keys until the current slot of one ends in three to seven seconds.
+    pub fn generate_before_slot_end(network: &TestNetwork, prefix: &str) -> Self {
+        let mut accounts = (0..).map(|index| Self::generate(network, &format!("{prefix}-{index}")));
+        let ends_soon =
+            |account: &Self| (3000..7000).contains(&account.get_remaining_slot_ms(network));
+        accounts.find(ends_soon).unwrap()
+    }
+
+    /// Follows the definition of a slot in docs/payments.md.
+    fn get_remaining_slot_ms(&self, network: &TestNetwork) -> u64 {
+        let length_ms = network.get_network().parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS + 1;
+        let offset_ms = u64::from_le_bytes(self.key.0.as_chunks().0[0]) % length_ms;
+        length_ms - (get_unix_ms() - offset_ms) % length_ms
+    }
+
+    pub fn get_slot_end_ms(&self, network: &TestNetwork) -> u64 {
+        self.get_remaining_slot_ms(network) + get_unix_ms()
+    }
+
+    fn format_command(&self, command: &str, flags: &str) -> String {
+        format!("{command} --directory . --key {}.key {flags}", self.name)
+    }
+
+    fn format_single(&self, reference: &str, amount: u64) -> String {
+        let flags = format!(
+            "--reference {reference} --receiver {} --amount {amount} --currency EUR",
+            self.key
+        );
+        self.format_command("submit", &flags)
+    }
+
+    /// Writes a CSV file in which `KEY` stands for the key, and returns the command that pays it.
+    fn write_csv(&self, network: &TestNetwork, text: &str) -> String {
+        let name = format!("{:016x}.csv", rand::random::<u64>());
+        network.write_file(&name, text.replace("KEY", &self.key.to_string()));
+        self.format_command("submit", &format!("--file {name}"))
+    }
+
+    /// Like [`Self::write_csv`], for rows in which reference `rN` has the amount N.
+    pub fn write_rows(
+        &self,
+        network: &TestNetwork,
+        amounts: impl IntoIterator<Item = u64>,
+    ) -> String {
+        let rows = amounts
+            .into_iter()
+            .map(|amount| format!("r{amount},KEY,{amount},EUR,\n"));
+        self.write_csv(network, &(HEADER.to_owned() + &rows.collect::<String>()))
+    }
+
+    fn read_state(&self) -> Vec<u8> {
+        fs::read(&self.state_path).unwrap()
+    }
+
+    /// Overwrites the state file in place, as `cp` does.
+    fn restore_state(&self, backup: &[u8]) {
+        fs::write(&self.state_path, backup).unwrap();
+    }
+
+    /// Returns the amounts of the account's transfers, ascending.
+    fn list_amounts(&self, transfers: &[Value]) -> Vec<u64> {
+        let own = transfers
+            .iter()
+            .filter(|transfer| transfer["sender"] == self.key.to_string());
+        let mut amounts: Vec<u64> = own
+            .map(|transfer| transfer["amount"].as_u64().unwrap())
+            .collect();
+        amounts.sort_unstable();
+        amounts
+    }
+
+    #[track_caller]
+    fn assert_paid(&self, network: &TestNetwork, expected: impl IntoIterator<Item = u64>) {
+        let amounts = self.list_amounts(&network.read_ordered_transfers());
+        assert_eq!(amounts, Vec::from_iter(expected));
+    }
+}
+
+fn wait_for_time(unix_ms: u64) {
+    wait_until("the slot ends", || get_unix_ms() > unix_ms);
+}

@@ -1,0 +1,97 @@
+//! Restored, copied and second state files.
+
+use std::fs;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+
+use super::{Account, SHORT_LIFETIME, wait_for_time};
+use crate::support::{TestNetwork, assert_failure};
+
+#[test]
+fn restored_state_file_pays_nothing_again() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let (backup, slot_end_ms) = (account.read_state(), account.get_slot_end_ms(&network));
+    // The larger file is above the limit for lookups, so its rerun reads the blocks.
+    let commands = [3, 2500].map(|row_count| account.write_rows(&network, 1..=row_count));
+    network.run_json(&commands[1]);
+    account.restore_state(&backup);
+    network.run_json(&commands[0]);
+
+    wait_for_time(slot_end_ms);
+    for command in &commands {
+        account.restore_state(&backup);
+        network.run_json(command);
+    }
+    account.assert_paid(&network, 1..=2500);
+    account.restore_state(&backup);
+    assert_failure(
+        &network.run_client(&account.format_single("r1", 2)),
+        1,
+        "other contents",
+    );
+    let summary = network.run_json(&account.format_command("reconcile", ""));
+    assert_eq!(summary[0]["paid_count"], 2500);
+}
+
+#[test]
+fn second_state_file_pays_nothing_again() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let (command, slot_end_ms) = (
+        account.write_rows(&network, 1..=3),
+        account.get_slot_end_ms(&network),
+    );
+    assert_failure(
+        &network.run_client(&format!("{command} --state other")),
+        1,
+        "it is missing",
+    );
+    network.run_json(&format!("{command} --state other --adopt-state"));
+    wait_for_time(slot_end_ms);
+    network.run_json(&command);
+    network.run_json(&format!("{command} --state third --adopt-state"));
+    account.assert_paid(&network, 1..=3);
+}
+
+#[test]
+fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let (command, slot_end_ms) = (
+        account.write_rows(&network, 1..=20),
+        account.get_slot_end_ms(&network),
+    );
+    fs::copy(&account.state_path, network.directory.path().join("copy")).unwrap();
+    for index in 2..4 {
+        network.stop_validator(index, Signal::TERM);
+    }
+    let spawn = |flags| {
+        let mut command = network.create_client_command(&format!("{command} {flags}"));
+        command.stdout(Stdio::null()).spawn().unwrap()
+    };
+    let mut first = spawn("");
+    wait_for_time(slot_end_ms);
+    let mut second = spawn("--state copy --adopt-state --validator 1");
+    network.start_validators(2..4);
+    assert!(first.wait().unwrap().success() & second.wait().unwrap().success());
+    account.assert_paid(&network, 1..=20);
+}
+
+#[test]
+fn reference_is_not_paid_again_on_a_successor_network() {
+    let [network, successor] = [(); 2].map(|()| TestNetwork::start(&[]));
+    let account = Account::generate(&network, "bank");
+    let directory_flag = format!("--directory {}", successor.directory.path().display());
+    let redirect = |command: String| command.replace("--directory .", &directory_flag);
+    network.run_json(&account.write_rows(&network, [1]));
+    let output = network.run_client(&redirect(account.write_rows(&network, 1..=2)));
+    assert_failure(
+        &output,
+        1,
+        &format!("was paid on network {}", network.get_network().id),
+    );
+    network.run_json(&redirect(account.write_rows(&network, [2])));
+    account.assert_paid(&successor, [2]);
+}

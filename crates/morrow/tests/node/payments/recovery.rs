@@ -1,0 +1,148 @@
+//! Every payment with an unknown result has a way forward.
+
+use std::os::unix::fs::symlink;
+
+use morrow_client::get_unix_ms;
+use morrow_crypto::hash_parts;
+use morrow_types::TransferId;
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{Account, SHORT_LIFETIME, wait_for_time};
+use crate::disk_shim::compile_shim;
+use crate::support::{TestNetwork, assert_failure, wait_until};
+
+const NINE_HOURS_MS: u64 = 9 * 3_600_000;
+
+impl Account {
+    /// Writes a state file of format 2 in which reference `r1` has an id and no receipt.
+    pub fn write_old_state(&self, network: &TestNetwork, created_ms: u64) -> TransferId {
+        let id = TransferId::new(created_ms, &rand::random());
+        let digest = hash_parts(&[id.as_bytes(), &self.key.0, &1u64.to_le_bytes(), b"EUR"]);
+        let file = json!({ "inode": 0, "created_at": std::time::SystemTime::now() });
+        let header = json!({ "format_version": 2, "network_id": network.get_network().id, "sender": self.key, "file": file });
+        let entry = json!(["r1", { "id": id, "digest": digest }]);
+        self.restore_state(format!("{header}\n{entry}\n").as_bytes());
+        id
+    }
+}
+
+#[test]
+fn wrong_client_clock_does_not_delay_or_repeat_a_payment() {
+    let (network, shim) = (TestNetwork::start(&[]), compile_shim("clock_shim.c"));
+    let account = Account::generate(&network, "bank");
+    for (amount, error_seconds) in [(1, "32400"), (2, "-32400")] {
+        let link = shim.path().join(error_seconds);
+        symlink(error_seconds, &link).unwrap();
+        let line = account.write_rows(&network, [amount]);
+        let mut command = network.create_client_command(&line);
+        command.env("LD_PRELOAD", shim.path().join("shim.so"));
+        let output = command.env("CLOCK_LINK", link).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        network.run_json(&line);
+    }
+    account.assert_paid(&network, 1..=2);
+}
+
+#[test]
+fn migrated_attempt_is_resumed_replaced_or_given_up() {
+    let network = TestNetwork::start(&[]);
+    let [current, expired, early] =
+        ["current", "expired", "early"].map(|name| Account::generate(&network, name));
+    let format_submit = |account: &Account| account.write_rows(&network, [1]) + " --adopt-state";
+    let id = current.write_old_state(&network, get_unix_ms());
+    assert_eq!(
+        network.run_json(&format_submit(&current))[0]["id"],
+        json!(id)
+    );
+    let id = expired.write_old_state(&network, get_unix_ms() - NINE_HOURS_MS);
+    assert_ne!(
+        network.run_json(&format_submit(&expired))[0]["id"],
+        json!(id)
+    );
+
+    early.write_old_state(&network, get_unix_ms() + NINE_HOURS_MS);
+    let output = network.run_client(&(format_submit(&early) + " --timeout 5"));
+    assert_failure(&output, 1, "a clock that was ahead");
+    network.run_json(&early.format_command("reconcile", "--assume-unpaid r1"));
+    network.run_json(&format_submit(&early));
+    let output = network.run_client(&early.format_command("reconcile", "--assume-unpaid r1"));
+    assert_failure(&output, 1, "has no attempt with an unknown result");
+    for account in [current, expired, early] {
+        account.assert_paid(&network, [1]);
+    }
+}
+
+#[test]
+fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let [paid, unsent] = ["paid", "unsent"].map(|name| Account::generate(&network, name));
+    let id = paid.write_old_state(&network, get_unix_ms());
+    unsent.write_old_state(&network, get_unix_ms());
+    let command = paid
+        .format_single("r1", 1)
+        .replace("--reference r1", &format!("--id {id}"));
+    network.run_json(&format!("{command} --receipt receipt.json"));
+    let restored = Account::generate_before_slot_end(&network, "restored");
+    let [backup, empty_backup] = [&paid, &restored].map(Account::read_state);
+    let original = network
+        .run_json(&restored.write_rows(&network, [1]))
+        .remove(0);
+    restored.restore_state(&empty_backup);
+
+    // Retention keeps the duplicate window, which is 40 s here, and is applied at a start.
+    wait_for_time(get_unix_ms() + 45_000);
+    network.run_json(
+        "archive export --data-directory validator-0/data --genesis genesis.json --output archive",
+    );
+    for index in 0..4 {
+        network.stop_validator(index, Signal::TERM);
+        network.edit_config(index, |config| {
+            config.retention_hours = "0.001".parse().ok()
+        });
+    }
+    network.start_validators(0..4);
+    let lookup = format!("receipt --directory . --sender {} --id {id}", paid.key);
+    wait_until("the receipt is pruned", || {
+        String::from_utf8_lossy(&network.run_client(&lookup).stderr).contains("pruned")
+    });
+
+    let format_submit = |account: &Account| account.write_rows(&network, [1]) + " --adopt-state";
+    let reconcile = |account: &Account, flags| {
+        network
+            .run_json(&account.format_command("reconcile", flags))
+            .remove(0)
+    };
+    for account in [&paid, &unsent, &restored] {
+        assert_failure(
+            &network.run_client(&format_submit(account)),
+            1,
+            "--skip-pruned",
+        );
+    }
+    for account in [&paid, &unsent] {
+        assert_eq!(
+            reconcile(account, "--skip-pruned")["unknown_references"],
+            json!(["r1"])
+        );
+        let output = network.run_client(&(format_submit(account) + " --timeout 5"));
+        assert_failure(&output, 1, "with the --archive or the --receipt");
+    }
+    reconcile(&paid, "--receipt receipt.json");
+    assert_eq!(network.run_json(&format_submit(&paid))[0]["id"], json!(id));
+    paid.restore_state(&backup);
+    for (account, expected_id) in [(&paid, &json!(id)), (&restored, &original["id"])] {
+        reconcile(account, "--archive archive --adopt-state");
+        assert_eq!(
+            network.run_json(&format_submit(account))[0]["id"],
+            *expected_id
+        );
+    }
+    assert_eq!(
+        reconcile(&unsent, "--archive archive")["unknown_references"],
+        json!([])
+    );
+    for command in [format_submit(&unsent), restored.write_rows(&network, [2])] {
+        assert_eq!(network.run_json(&command)[0]["is_recorded"], false);
+    }
+}
