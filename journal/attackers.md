@@ -82,10 +82,7 @@ A guarded view with an honest member always finalized, so the measured maximum i
 
 ## Not attacked
 
-- Many lanes with a scarce chain in one block.
 - A supplier that answers the first request for a chain and then one batch at a time.
-- Reports sent to voters and not to the leader, to make honest blocks look incomplete and so raise
-  the block rate.
 - Making the load heavy with replayed transfers. A scenario file can only lower the threshold.
 
 ## About the long runs

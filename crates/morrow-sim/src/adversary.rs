@@ -21,10 +21,11 @@ pub(crate) fn list_behaviors() -> Vec<(&'static str, &'static str)> {
 /// The number of views for which a simulated `saturate-lanes` sends, and for which it then pauses.
 const SATURATION_VIEW_COUNTS: (u32, u32) = (3, 61);
 const SATURATION_START_VIEW: u64 = 4;
-const SATURATION_KIB_PER_LANE: u32 = 1_024;
+/// 49 members then have the whole default window.
+const SATURATION_KIB_PER_LANE: u32 = 2_688;
 
-/// Returns the strategy of `behavior` for `member_count` members. Simulated disks are in memory, so
-/// `saturate-lanes` runs in bursts, with a window that is proportional to `member_count`.
+/// Returns the strategy of `behavior` for `member_count` members. Each simulated validator hashes
+/// every shard, so `saturate-lanes` runs in bursts, with a window proportional to `member_count`.
 pub(crate) fn create_strategy(behavior: Behavior, member_count: usize) -> Strategy {
     let mut strategy = Strategy::from(behavior);
     if behavior == Behavior::SaturateLanes {

@@ -110,7 +110,7 @@ impl Behavior {
     pub const KNOWN_FAILURES: &[Self] = &[Self::ForkReports, Self::EchoAmplification];
 
     /// Returns whether a random mix may include the behavior. `SaturateLanes` sends more data than
-    /// a simulation can store.
+    /// a simulation can process.
     pub fn is_drawable(self) -> bool {
         self != Self::SaturateLanes && !Self::KNOWN_FAILURES.contains(&self)
     }

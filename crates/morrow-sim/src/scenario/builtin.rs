@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::schedule::ScheduleBuilder;
 use super::validate::check_name;
-use super::{FaultKind, Scenario, ScenarioError, operations};
+use super::{FaultKind, Scenario, ScenarioError, Sharing, operations};
 use crate::adversary::list_behaviors;
 use crate::random::draw_subset;
 
@@ -129,6 +129,10 @@ impl Scenario {
                 builder.scenario.network.is_adversary_everywhere =
                     name.parse().is_ok_and(Behavior::is_timed);
                 builder.scenario.byzantine = builder.draw_honest(get_fault_count(validators));
+                // Its data would fill the memory with one data log per validator.
+                if name.parse() == Ok(Behavior::SaturateLanes) {
+                    builder.scenario.sharing = Some(Sharing::Blocks);
+                }
             }
         }
         Ok(builder.finish())

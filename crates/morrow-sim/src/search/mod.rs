@@ -6,6 +6,7 @@
 mod mutation;
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::ops::Range;
 
@@ -18,8 +19,11 @@ use crate::{Distribution, Report, Scenario, ScenarioError, SweepControl, sweep};
 
 /// One in this many strategies of a population survives.
 const SURVIVOR_RATIO: usize = 4;
+/// The limit on survivors with the same set of leader behaviors. Without it, one set takes over the
+/// population after a few favorable seeds.
+const MAX_NICHE_SIZE: usize = 2;
 /// The final selection and the confirmation each use this many times the seeds of a generation.
-const CONFIRMATION_SEED_FACTOR: u64 = 4;
+const CONFIRMATION_SEED_FACTOR: u64 = 8;
 /// The limit on attempts per new strategy. An attempt fails if the population has its result.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
@@ -32,7 +36,7 @@ pub struct SearchOptions {
     pub generation_count: u16,
     /// The number of strategies in each of those generations.
     pub population_size: NonZero<u16>,
-    /// The number of runs of each strategy in a generation.
+    /// The number of runs of each strategy in a generation. The better half get twice as many.
     pub seed_count: NonZero<u16>,
     /// The number of runs at once.
     pub thread_count: NonZero<usize>,
@@ -61,11 +65,11 @@ impl Evaluation {
         !self.worst_run.violations.is_empty()
     }
 
-    fn add_report(&mut self, report: &Report) {
-        self.latency_ms.merge(&report.latency_ms);
+    fn add_runs(&mut self, latency_ms: &Distribution, worst_run: &Report) {
+        self.latency_ms.merge(latency_ms);
         let to_key = |run: &Report| (compute_fitness(run, &run.latency_ms), run.seed);
-        if to_key(report) > to_key(&self.worst_run) {
-            self.worst_run = report.clone();
+        if to_key(worst_run) > to_key(&self.worst_run) {
+            self.worst_run = worst_run.clone();
         }
     }
 }
@@ -131,14 +135,12 @@ pub fn search_strategies(
             add_offspring(&mut population, population_size, &mut mutator);
         }
         let mut ranking = evaluator.rank_strategies(&population, seed_count)?;
+        evaluator.refine_ranking(&mut ranking, seed_count)?;
         observe(generation, &ranking[0]);
         if ranking[0].has_violation() {
             return Ok(ranking.remove(0));
         }
-        let survivors = ranking
-            .into_iter()
-            .take(population_size.div_ceil(SURVIVOR_RATIO));
-        population = survivors.map(|evaluation| evaluation.strategy).collect();
+        population = select_survivors(ranking, population_size.div_ceil(SURVIVOR_RATIO));
     }
     let seed_count = seed_count * CONFIRMATION_SEED_FACTOR;
     let best = evaluator
@@ -150,6 +152,23 @@ pub fn search_strategies(
     Ok(evaluator
         .rank_strategies(&[best.strategy], seed_count)?
         .remove(0))
+}
+
+fn sort_by_fitness(evaluations: &mut [Evaluation]) {
+    // The sort is stable, so a mutation that changes no result does not displace its parent.
+    evaluations.sort_by_key(|entry| Reverse(compute_fitness(&entry.worst_run, &entry.latency_ms)));
+}
+
+fn select_survivors(ranking: Vec<Evaluation>, count: usize) -> Vec<Strategy> {
+    let mut niche_sizes: BTreeMap<BTreeSet<Behavior>, usize> = BTreeMap::new();
+    let is_admitted = |strategy: &Strategy| {
+        let leaders = strategy.phases.iter().flat_map(|phase| &phase.leaders);
+        let size = niche_sizes.entry(leaders.copied().collect()).or_default();
+        *size += 1;
+        *size <= MAX_NICHE_SIZE
+    };
+    let strategies = ranking.into_iter().map(|evaluation| evaluation.strategy);
+    strategies.filter(is_admitted).take(count).collect()
 }
 
 fn add_offspring(population: &mut Vec<Strategy>, size: usize, mutator: &mut Mutator) {
@@ -222,13 +241,37 @@ impl Evaluator<'_> {
                     latency_ms: Distribution::default(),
                     worst_run: report.clone(),
                 });
-                evaluation.add_report(report);
+                evaluation.add_runs(&report.latency_ms, report);
                 SweepControl::Continue
             },
         )?;
         let mut ranking: Vec<_> = evaluations.into_iter().flatten().collect();
-        // The sort is stable, so a mutation that changes no result does not displace its parent.
-        ranking.sort_by_key(|entry| Reverse(compute_fitness(&entry.worst_run, &entry.latency_ms)));
+        sort_by_fitness(&mut ranking);
         Ok(ranking)
+    }
+
+    /// Runs the better half of the latest `ranking` on `seed_count` more seeds, and sorts it again.
+    fn refine_ranking(
+        &mut self,
+        ranking: &mut [Evaluation],
+        seed_count: u64,
+    ) -> Result<(), ScenarioError> {
+        let count = ranking.len().div_ceil(2);
+        let better_half = &mut ranking[..count];
+        let strategies: Vec<_> = better_half
+            .iter()
+            .map(|entry| entry.strategy.clone())
+            .collect();
+        for extra in self.rank_strategies(&strategies, seed_count)? {
+            for entry in better_half
+                .iter_mut()
+                .filter(|entry| entry.strategy == extra.strategy)
+            {
+                entry.seeds.end = extra.seeds.end;
+                entry.add_runs(&extra.latency_ms, &extra.worst_run);
+            }
+        }
+        sort_by_fitness(better_half);
+        Ok(())
     }
 }

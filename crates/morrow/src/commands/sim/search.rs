@@ -42,7 +42,7 @@ pub struct Arguments {
     /// The number of strategies in a generation
     #[arg(long, value_name = "COUNT", default_value = "24")]
     population: NonZero<u16>,
-    /// The number of runs of each strategy in a generation; the confirmation has four times as many
+    /// The least number of runs of each strategy in a generation; the confirmation has eight times as many
     #[arg(long, value_name = "COUNT", default_value = "3")]
     seeds: NonZero<u16>,
     /// The number of runs at once [default: one per core]
