@@ -24,6 +24,7 @@ from .overload import OverloadOptions, run_overload
 from .probe import probe_network
 from .records import HarnessError, Report
 from .retention import run_retention
+from .rolling_wipe import ROLLING_WIPE
 from .run import RunOptions, run_network
 
 logger = logging.getLogger(__name__)
@@ -39,6 +40,7 @@ def handle_run(arguments: Namespace) -> int:
         byzantine=arguments.byzantine,
         behavior=arguments.behavior,
         transfer_lifetime_ms=arguments.transfer_lifetime_ms,
+        block_interval_ms=arguments.block_interval_ms,
         rate=arguments.rate,
         duration_seconds=arguments.duration,
         retry_fraction=arguments.retry_fraction,
@@ -162,13 +164,15 @@ def add_run_flags(parser: ArgumentParser) -> None:
     add("--validators", type=int, default=4)
     add("--behavior", default="mixed", help="the attack that the --byzantine validators run")
     add("--transfer-lifetime-ms", type=int, default=300_000)
+    add("--block-interval-ms", type=int, default=1_000)
     add("--rate", type=int, default=1_000, help="transfers per second")
     add("--duration", type=int, default=60, help="seconds of load; repeated while faults remain")
     add("--retry-fraction", type=float, default=0.05)
     add("--memo-bytes", type=int, default=13)
     add("--load-timeout", type=int, default=60, help="seconds until a result counts as unknown")
     add("--validator-cores", metavar="LIST", help="confine all validators to these CPU cores")
-    add("--faults", nargs="*", choices=FAULT_KINDS, default=DEFAULT_FAULTS, help="in order")
+    fault_names = [*FAULT_KINDS, ROLLING_WIPE]
+    add("--faults", nargs="*", choices=fault_names, default=DEFAULT_FAULTS, help="in order")
     add("--fault-duration", type=float, default=4, help="seconds until a fault is undone")
     add("--gap", type=float, default=4, help="seconds from a recovery to the next fault")
     add("--audit", action="store_true", help="verify the log again with the Python client")

@@ -2,15 +2,19 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from .check_history import check_history, check_loads
 from .check_liveness import check_liveness, check_readiness, merge_samples
+from .check_payments import check_expiry, check_payments
+from .check_signals import check_retained_blocks, check_signals
 from .check_validators import check_agreement, check_blame, check_leaders, check_output
 from .measure import check_growth, measure_rejoin
+from .network_clock import bound_network_clocks, list_block_times
 from .records import Fault, Genesis, HarnessError, Header, Report, Sample, read_json_lines
 
 GROUPS = ("history", "validators")
-STATE_LOSS_FAULTS = ("wipe", "restore", "rollback", "corrupt")
+STATE_LOSS_FAULTS = ("wipe", "restore", "rollback", "corrupt", "rolling-wipe")
 
 
 @dataclass(frozen=True)
@@ -20,6 +24,13 @@ class CheckOptions:
     stall_limit_seconds: float = 5.0
     allows_unacknowledged: bool = False
     steady_after_seconds: float | None = None
+
+
+class Observations(NamedTuple):
+    genesis: Genesis
+    samples: dict[int, list[Sample]]
+    faults: list[Fault]
+    headers: list[Header]
 
 
 def read_samples(records: Path, byzantine: frozenset[int]) -> dict[int, list[Sample]]:
@@ -34,18 +45,37 @@ def read_samples(records: Path, byzantine: frozenset[int]) -> dict[int, list[Sam
 
 def check_records(records: Path, options: CheckOptions, report: Report) -> None:
     """Adds to `report`. A missing file raises OSError, so that it cannot pass unnoticed."""
+    observations = Observations(
+        Genesis.load(records),
+        read_samples(records, options.byzantine),
+        list(read_json_lines(records / "faults.jsonl")),
+        list(read_json_lines(records / "headers.jsonl")),
+    )
     if "history" in options.groups:
-        check_history(records, bool(options.byzantine), report)
-        check_loads(records, options.allows_unacknowledged, report)
+        check_clients(records, observations, options, report)
     if "validators" in options.groups:
-        check_validators(records, options, report)
+        check_validators(records, observations, options, report)
 
 
-def check_validators(records: Path, options: CheckOptions, report: Report) -> None:
-    samples = read_samples(records, options.byzantine)
-    faults: list[Fault] = list(read_json_lines(records / "faults.jsonl"))
-    tolerated_count = Genesis.load(records).max_faulty - len(options.byzantine)
-    headers: list[Header] = list(read_json_lines(records / "headers.jsonl"))
+def check_clients(
+    records: Path, observations: Observations, options: CheckOptions, report: Report
+) -> None:
+    genesis, samples, faults, headers = observations
+    block_times = list_block_times(merge_samples(samples), len(headers))
+    clock_bounds = bound_network_clocks(block_times, faults, genesis)
+    check_history(records, clock_bounds, bool(options.byzantine), report)
+    check_loads(records, options.allows_unacknowledged, report)
+    paths = records.glob("history-probe*.jsonl")
+    probe_results = [result for path in paths for result in read_json_lines(path)]
+    check_payments(probe_results, faults, report)
+    check_expiry(probe_results, genesis, report)
+
+
+def check_validators(
+    records: Path, observations: Observations, options: CheckOptions, report: Report
+) -> None:
+    genesis, samples, faults, headers = observations
+    tolerated_count = genesis.max_faulty - len(options.byzantine)
     check_agreement(records, headers, list(samples), report)
     check_leaders(samples, report)
     # `--accept-lost-votes` may contradict a forgotten vote.
@@ -57,6 +87,8 @@ def check_validators(records: Path, options: CheckOptions, report: Report) -> No
     timeline = merge_samples(samples)
     check_liveness(timeline, headers, faults, tolerated_count, options.stall_limit_seconds, report)
     check_readiness(samples, timeline, report)
+    check_signals(samples, faults, genesis, report)
+    check_retained_blocks(samples, report)
     if options.steady_after_seconds is not None:
         check_growth(samples, options.steady_after_seconds, report)
     report.figures["rejoins"] = [

@@ -48,11 +48,14 @@ def check_order(blocks: Iterable[Block], report: Report) -> None:
     report.figures.update(block_count=last_height, transfer_count=last_sequence)
 
 
-def index_log(records: Path, suffixes: str, report: Report) -> dict[bytes, Entry]:
+def index_log(
+    records: Path, clock_bounds: dict[int, int], suffixes: str, report: Report
+) -> dict[bytes, Entry]:
     """Returns each transfer's first entry, and reports duplicates and out-of-range ids."""
     lifetime_ms = Genesis.load(records).transfer_lifetime_ms
     entries: dict[bytes, Entry] = {}
     for block in read_json_lines(records / "blocks.jsonl"):
+        lag_ms = max(0, clock_bounds.get(block["height"], 0) - block["timestamp_ms"])
         for sequence, sender, transfer_id, amount in block["transfers"]:
             if sender[-1] not in suffixes:
                 continue
@@ -61,7 +64,7 @@ def index_log(records: Path, suffixes: str, report: Report) -> dict[bytes, Entry
             if (first := entries.setdefault(key, entry)) is not entry:
                 report.add_violation("duplicate", f"{format_key(key)} at {first} and {entry}")
             age_ms = block["timestamp_ms"] - int.from_bytes(key[SENDER_BYTES : SENDER_BYTES + 6])
-            if not -MAX_ID_LEAD_MS <= age_ms <= lifetime_ms:
+            if not -MAX_ID_LEAD_MS - lag_ms <= age_ms <= lifetime_ms:
                 report.add_violation("out-of-range", f"{format_key(key)} has age {age_ms} ms")
     return entries
 
@@ -119,18 +122,23 @@ def read_results(records: Path, suffixes: str) -> Iterator[Result]:
                     yield json.loads(line)
 
 
-def check_shard(records: Path, has_byzantine: bool, suffixes: str) -> tuple[Report, Counter[str]]:
+def check_shard(
+    records: Path, clock_bounds: dict[int, int], has_byzantine: bool, suffixes: str
+) -> tuple[Report, Counter[str]]:
     """Checks the transfers whose sender ends in one of the hexadecimal digits in `suffixes`."""
     report = Report()
-    entries = index_log(records, suffixes, report)
+    entries = index_log(records, clock_bounds, suffixes, report)
     return report, check_results(read_results(records, suffixes), entries, has_byzantine, report)
 
 
-def check_history(records: Path, has_byzantine: bool, report: Report) -> None:
+def check_history(
+    records: Path, clock_bounds: dict[int, int], has_byzantine: bool, report: Report
+) -> None:
+    """`clock_bounds` has the highest network clock at each height where block time can lag."""
     shards = [HEX_DIGITS[index::WORKER_COUNT] for index in range(WORKER_COUNT)]
     statuses: Counter[str] = Counter()
     with create_worker_pool() as pool:
-        results = pool.imap(partial(check_shard, records, has_byzantine), shards)
+        results = pool.imap(partial(check_shard, records, clock_bounds, has_byzantine), shards)
         check_order(read_json_lines(records / "blocks.jsonl"), report)
         for shard_report, shard_statuses in results:
             report.merge_violations(shard_report)

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections.abc import Iterator
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, product
 
 from .records import Fault, Header, Report, Sample
 
@@ -104,13 +104,13 @@ def check_liveness(
 def check_readiness(
     samples: dict[int, list[Sample]], timeline: list[Sample], report: Report
 ) -> None:
-    """Reports each validator that says it is ready while it is far behind."""
+    """Reports each validator that says it is ready or whole while it is far behind."""
     times = [sample["time"] for sample in timeline]
     heights = list(accumulate((sample["durable_height"] for sample in timeline), max, initial=0))
-    for index, series in samples.items():
+    for (index, series), signal in product(samples.items(), ("ready", "whole")):
         for sample in series:
             expected = heights[bisect_right(times, sample["time"] - MAX_READY_LAG_SECONDS)]
-            if sample["is_ready"] and sample["durable_height"] < expected:
-                detail = f"validator {index} is ready below height {expected}: {sample}"
-                report.add_violation("false-ready", detail)
+            if sample.get(f"is_{signal}") and sample["durable_height"] < expected:
+                detail = f"validator {index} is {signal} below height {expected}: {sample}"
+                report.add_violation(f"false-{signal}", detail)
                 break

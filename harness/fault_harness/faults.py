@@ -6,16 +6,31 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from .environment_faults import (
+    blackhole_connections,
+    block_syncs,
+    forget_clients,
+    forget_peers,
+    install_proxy,
+    step_clocks,
+)
+from .probe import Probe
 from .processes import Processes
-from .records import Fault, HarnessError
+from .records import Fault, HarnessError, PaymentPromise
+from .shims import install_clock_shim, install_disk_shim
 
 BACKUP_AGE_SECONDS = 4
 FLIPPED_BITS_PER_FILE = 3
 INTERRUPTED_START_COUNT = 4
 MAX_INTERRUPTED_RUN_SECONDS = 1.0
+HOUR_SECONDS = 3600
+YEAR_SECONDS = 365 * 24 * HOUR_SECONDS
+# Within the default step budget, so block time follows it.
+SMALL_STEP_SECONDS = 100
 
 # Entering the context applies the fault to the given validators, and leaving it undoes the fault.
 Injector = Callable[[Processes, list[int], random.Random], AbstractContextManager[None]]
@@ -132,12 +147,39 @@ def add_interrupted_starts(injector: Injector) -> Injector:
     return interrupt_starts
 
 
+# "tolerated" leaves exactly a quorum, "blocking" one validator fewer, and "supermajority" is n - f.
+Scope = Literal["tolerated", "blocking", "supermajority", "all"]
+
+
 class FaultKind(NamedTuple):
     injector: Injector
-    # "tolerated" leaves exactly a quorum, and "blocking" one validator fewer.
-    scope: Literal["tolerated", "blocking", "all"]
+    scope: Scope
+    # Entered once, before the validators start.
+    setup: Callable[[Processes], AbstractContextManager[None]] | None = None
+    payments: PaymentPromise = "resume"
+    # Whether the victims keep working, so that only the other validators count as unavailable.
+    are_victims_available: bool = False
+    clock_offset_seconds: int = 0
 
 
+def create_clock_fault(scope: Scope, offset_seconds: int, has_restart: bool) -> FaultKind:
+    return FaultKind(
+        partial(step_clocks, offset_seconds, has_restart),
+        scope,
+        install_clock_shim,
+        payments="continue" if offset_seconds > 0 else "resume",
+        are_victims_available=not has_restart,
+        clock_offset_seconds=offset_seconds,
+    )
+
+
+CLOCK_STEPS: dict[str, tuple[Scope, int]] = {
+    "ahead": ("supermajority", 8 * HOUR_SECONDS),
+    "ahead-all": ("all", YEAR_SECONDS),
+    "ahead-small": ("all", SMALL_STEP_SECONDS),
+    "behind": ("supermajority", -8 * HOUR_SECONDS),
+    "behind-all": ("all", -YEAR_SECONDS),
+}
 FAULT_KINDS = {
     "kill": FaultKind(kill_processes, "tolerated"),
     "kill-quorum": FaultKind(kill_processes, "blocking"),
@@ -152,23 +194,57 @@ FAULT_KINDS = {
     "crash-loop": FaultKind(add_interrupted_starts(kill_processes), "all"),
     "interrupted-wipe": FaultKind(add_interrupted_starts(wipe_disks), "tolerated"),
     "wipe-quorum": FaultKind(wipe_too_many_disks, "blocking"),
+    "blocked-sync": FaultKind(block_syncs, "tolerated", install_disk_shim, "continue"),
+    "blocked-sync-all": FaultKind(block_syncs, "all", install_disk_shim),
+    "forget-peers": FaultKind(forget_peers, "all", install_proxy),
+    "forget-clients": FaultKind(forget_clients, "all", install_proxy, are_victims_available=True),
+    "blackhole": FaultKind(blackhole_connections, "tolerated", install_proxy, "continue"),
+    "blackhole-quorum": FaultKind(blackhole_connections, "blocking", install_proxy),
+    **{f"clock-{name}": create_clock_fault(*step, False) for name, step in CLOCK_STEPS.items()},
+    **{f"restart-{name}": create_clock_fault(*step, True) for name, step in CLOCK_STEPS.items()},
 }
-# `wipe-quorum` gives up the no-fork guarantee, so a run has to ask for it.
-DEFAULT_FAULTS = [name for name in FAULT_KINDS if name != "wipe-quorum"]
+# `wipe-quorum` gives up the no-fork guarantee, and a setup changes the whole run.
+DEFAULT_FAULTS = [
+    name for name, kind in FAULT_KINDS.items() if name != "wipe-quorum" and not kind.setup
+]
 
 
 def inject_fault(
-    name: str, processes: Processes, honest: list[int], seconds: float, rng: random.Random
+    name: str,
+    processes: Processes,
+    probe: Probe,
+    honest: list[int],
+    seconds: float,
+    rng: random.Random,
 ) -> Fault:
-    """Applies the fault `name` to random `honest` validators, and undoes it after `seconds`."""
+    """Applies the fault `name` to random `honest` validators, and undoes it after `seconds`.
+
+    A fault during which payments continue also lasts until `probe` has made one or timed out.
+    """
     kind, genesis = FAULT_KINDS[name], processes.network.genesis
     tolerated = genesis.max_faulty - (genesis.validator_count - len(honest))
-    victim_count = {"tolerated": tolerated, "blocking": tolerated + 1, "all": len(honest)}
+    victim_count = {
+        "tolerated": tolerated,
+        "blocking": tolerated + 1,
+        "supermajority": genesis.quorum,
+        "all": len(honest),
+    }
     if victim_count[kind.scope] < 1:
         raise HarnessError(f"the fault {name} needs fewer than {genesis.max_faulty} byzantine")
     victims = sorted(rng.sample(honest, victim_count[kind.scope]))
+    others = [index for index in honest if index not in victims]
+    offset_seconds = kind.clock_offset_seconds
     start = time.time()
     with kind.injector(processes, victims, rng):
-        time.sleep(seconds)
+        deadline = time.monotonic() + seconds
+        if kind.payments == "continue":
+            probe.make_payment(victims if offset_seconds else others)
+            if offset_seconds:
+                probe.make_payment(victims, offset_seconds)
+        time.sleep(max(0, deadline - time.monotonic()))
         end = time.time()
-    return Fault(name=name, validators=victims, start=start, end=end)
+    unavailable = others if kind.are_victims_available else victims
+    fault = Fault(name=name, validators=unavailable, start=start, end=end, payments=kind.payments)
+    if offset_seconds:
+        fault["clock_offset_seconds"] = offset_seconds
+    return fault

@@ -7,6 +7,7 @@ import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -15,7 +16,9 @@ from .records import Genesis, HarnessError, Sample
 HTTP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.25
 WAIT_TIMEOUT_SECONDS = 180
-SAMPLED_METRICS = re.compile(r"\n(morrow_voting|morrow_ready|process_\w+) (\S+)")
+SAMPLED_METRICS = re.compile(
+    r"\n(morrow_(?:voting|ready|healthy|whole|safe_to_stop|first_height)|process_\w+) (\S+)"
+)
 
 
 class Network:
@@ -38,6 +41,12 @@ class Network:
     def get_validator_directory(self, index: int) -> Path:
         return self.directory / f"validator-{index}"
 
+    def add_setting(self, line: str) -> None:
+        """Adds a top-level TOML `line` to every validator's configuration."""
+        for index in self.list_validators():
+            config = self.get_validator_directory(index) / "config.toml"
+            config.write_text(f"{line}\n{config.read_text()}")
+
     def get_connection_flags(self, index: int) -> list[str]:
         """Returns flags that name only validator `index`, so that a client cannot fail over."""
         node = self._nodes[index]
@@ -47,13 +56,16 @@ class Network:
             flags += [f"--tls-{name.replace('_', '-')}", argument]
         return flags
 
-    def fetch_sample(self, index: int) -> Sample | None:
-        """Returns the state of validator `index`, or None if it does not answer."""
+    def create_http_connection(self, index: int) -> http.client.HTTPConnection:
         url = urlsplit(self._nodes[index]["url"])
         if url.hostname is None or url.port is None:
             raise HarnessError(f"the URL of validator {index} lacks a host or a port")
         # The HTTP port follows the gRPC port.
-        connection = http.client.HTTPConnection(url.hostname, url.port + 1, HTTP_TIMEOUT_SECONDS)
+        return http.client.HTTPConnection(url.hostname, url.port + 1, HTTP_TIMEOUT_SECONDS)
+
+    def fetch_sample(self, index: int) -> Sample | None:
+        """Returns the state of validator `index`, or None if it does not answer."""
+        connection, request_time = self.create_http_connection(index), time.time()
         try:
             metrics = parse_metrics(fetch_text(connection, "/metrics"))
             status = json.loads(fetch_text(connection, "/status.json"))["status"]
@@ -62,6 +74,7 @@ class Network:
         finally:
             connection.close()
         return Sample(
+            request_time=round(request_time, 3),
             time=round(time.time(), 3),
             view=status["view"],
             leader=status["leader"],
@@ -71,6 +84,10 @@ class Network:
             window_key_count=status["window_key_count"],
             is_voting=metrics["morrow_voting"] == "1",
             is_ready=metrics["morrow_ready"] == "1",
+            is_healthy=metrics["morrow_healthy"] == "1",
+            is_whole=metrics["morrow_whole"] == "1",
+            is_safe_to_stop=metrics["morrow_safe_to_stop"] == "1",
+            first_height=int(metrics["morrow_first_height"]),
             offenders=status["offenders"],
             resident_bytes=int(metrics["process_resident_memory_bytes"]),
             descriptor_count=int(metrics["process_open_fds"]),
@@ -102,6 +119,19 @@ class Network:
     def wait_until_recovered(self, validators: list[int]) -> list[Sample]:
         """Waits until each of `validators` is ready, votes and holds its whole history."""
         return self.wait_until(validators, is_recovered, "recovered")
+
+    def wait_until_safe_to_stop(self, index: int) -> None:
+        """Polls `/safez` and nothing else, as the operations guide says."""
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            with (
+                closing(self.create_http_connection(index)) as connection,
+                suppress(OSError, http.client.HTTPException),
+            ):
+                fetch_text(connection, "/safez")
+                return
+            time.sleep(POLL_INTERVAL_SECONDS)
+        raise HarnessError(f"validator {index} is not safe to stop after {WAIT_TIMEOUT_SECONDS} s")
 
 
 def is_recovered(sample: Sample) -> bool:

@@ -6,13 +6,23 @@ import subprocess
 import tempfile
 import time
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from threading import Event, Lock
 from typing import TextIO
 
 from .network import Network
-from .records import MAX_ID_LEAD_MS, HarnessError, Result, write_json_line
+from .records import (
+    FRESH_AMOUNTS,
+    MAX_ID_LEAD_MS,
+    RESUMPTION_LIMIT_SECONDS,
+    STEPPED_AMOUNT,
+    HarnessError,
+    Result,
+    write_json_line,
+)
 
 SUBMIT_TIMEOUT_SECONDS = 8
 ROUND_INTERVAL_SECONDS = 0.5
@@ -43,8 +53,7 @@ class Probe:
         oldest_ms = now_ms - self._network.genesis.transfer_lifetime_ms
         contested_id = create_id(now_ms)
         submissions = [
-            (contested_id, 1),
-            (contested_id, 2),
+            *((contested_id, amount) for amount in FRESH_AMOUNTS),
             (create_id(oldest_ms - 60_000), 3),
             # These two race with the ends of the id's range.
             (create_id(oldest_ms + random.randrange(-1_000, 2_000)), 4),
@@ -54,10 +63,26 @@ class Probe:
         self._sent += submissions
         return submissions + retries
 
-    def submit_transfer(self, submission: tuple[str, int]) -> None:
-        """Trusts one honest validator, so that a single false `expired` reaches the history."""
+    def make_payment(self, validators: list[int], offset_seconds: int = 0) -> None:
+        """Submits a new id of the time `offset_seconds` ahead, until a receipt or the timeout."""
+        deadline = time.monotonic() + RESUMPTION_LIMIT_SECONDS
+        transfer_id = create_id(int((time.time() + offset_seconds) * 1000))
+        submission = (transfer_id, STEPPED_AMOUNT if offset_seconds else FRESH_AMOUNTS[0])
+        self._sent.append(submission)
+        while self.submit_transfer(submission, validators) not in ("acknowledged", "expired"):
+            if time.monotonic() > deadline:
+                return
+            time.sleep(ROUND_INTERVAL_SECONDS)
+
+    def list_stepped_submissions(self) -> list[tuple[str, int]]:
+        return [submission for submission in self._sent if submission[1] == STEPPED_AMOUNT]
+
+    def submit_transfer(
+        self, submission: tuple[str, int], validators: list[int] | None = None
+    ) -> str:
+        """Returns the status. It trusts one validator, so a single false `expired` is recorded."""
         transfer_id, amount = submission
-        validator = random.choice(self._trusted)
+        validator = random.choice(validators or self._trusted)
         command = [
             *(str(self._network.binary), "submit", "--json", "--trust-validator"),
             *("--directory", str(self._network.directory), "--validator", str(validator)),
@@ -77,16 +102,21 @@ class Probe:
             result["height"], result["sequence"] = answer["height"], answer["sequence"]
         with self._lock:
             write_json_line(self._history, {**result, "validator": validator, "time": time.time()})
+        return result["status"]
+
+
+@contextmanager
+def open_probe(network: Network, history_path: Path, trusted: list[int]) -> Iterator[Probe]:
+    with tempfile.TemporaryDirectory() as key_directory, history_path.open("a") as history:
+        yield Probe(network, trusted, Path(key_directory) / "account.key", history)
 
 
 def probe_network(network: Network, records: Path, byzantine: frozenset[int], stop: Event) -> None:
     """Appends to `history-probe.jsonl` until `stop` is set."""
+    honest = network.list_validators(byzantine)
     with (
-        tempfile.TemporaryDirectory() as key_directory,
-        (records / "history-probe.jsonl").open("a") as history,
+        open_probe(network, records / "history-probe.jsonl", honest) as probe,
         ThreadPoolExecutor(8) as pool,
     ):
-        key = Path(key_directory) / "account.key"
-        probe = Probe(network, network.list_validators(byzantine), key, history)
         while not stop.wait(ROUND_INTERVAL_SECONDS):
             list(pool.map(probe.submit_transfer, probe.plan_round()))

@@ -1,5 +1,6 @@
 """The validator processes of a network on this machine."""
 
+import os
 import random
 import signal
 import socket
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import Self
 
 from .network import Network
+from .proxy import Proxy
 from .records import HarnessError
 
 TERMINATION_TIMEOUT_SECONDS = 60
@@ -20,6 +22,9 @@ PORT_RANGE = (10_000, 32_000)
 
 
 def find_base_port(validator_count: int) -> int:
+    # Concurrent runs need disjoint ranges, because a stopped validator's ports look free.
+    if "MORROW_BASE_PORT" in os.environ:
+        return int(os.environ["MORROW_BASE_PORT"])
     port_count = validator_count * PORTS_PER_VALIDATOR
     for _ in range(100):
         base_port = random.randrange(PORT_RANGE[0], PORT_RANGE[1] - port_count)
@@ -56,6 +61,9 @@ class Processes:
     `prefix` is a command that executes the validator in its own process, such as `taskset`.
     """
 
+    # Set only in runs with a connection fault.
+    proxy: Proxy
+
     def __init__(
         self,
         network: Network,
@@ -65,6 +73,7 @@ class Processes:
         behavior: str = "",
     ) -> None:
         self.network = network
+        self.environments = {index: dict(os.environ) for index in network.list_validators()}
         self._records = records
         self._byzantine = byzantine
         self._behavior = behavior
@@ -89,7 +98,9 @@ class Processes:
                 role = ["attack", "--behavior", self._behavior, "--colluders", colluders]
             command = [*self._prefix, str(self.network.binary), *role, "--config", str(config)]
             with (self._records / f"validator-{index}.log").open("ab") as log:
-                self._running[index] = subprocess.Popen(command, stdout=log, stderr=log)
+                self._running[index] = subprocess.Popen(
+                    command, stdout=log, stderr=log, env=self.environments[index]
+                )
 
     def signal_validators(self, validators: Iterable[int], signal_number: int) -> None:
         for index in validators:

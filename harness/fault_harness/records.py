@@ -1,14 +1,23 @@
 """The files of a record directory. Each has one writer, so directories merge by copying."""
 
 import json
+import uuid
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NotRequired, TextIO, TypedDict
+from typing import Any, Literal, NotRequired, TextIO, TypedDict
 
 MAX_EXAMPLES_PER_RULE = 5
-# How far an id's creation time may be ahead of the block that orders it.
+# How far an id's creation time may be ahead of both block time and the network clock.
 MAX_ID_LEAD_MS = 30_000
+MIN_STEP_BUDGET_MS = 30_000
+RESUMPTION_LIMIT_SECONDS = 60
+# A probe uses these amounts only with ids of the true time, and this one with a stepped clock's.
+FRESH_AMOUNTS = (1, 2)
+STEPPED_AMOUNT = 6
+
+# Whether payments are also promised during a fault, or only after it.
+PaymentPromise = Literal["continue", "resume"]
 
 
 class HarnessError(Exception):
@@ -24,6 +33,8 @@ class Result(TypedDict):
     status: str
     height: NotRequired[int]
     sequence: NotRequired[int]
+    # When a probe got the answer, in Unix seconds.
+    time: NotRequired[float]
 
 
 class Header(TypedDict):
@@ -47,8 +58,12 @@ class Block(TypedDict):
 
 
 class Sample(TypedDict):
-    """One line of `samples-I.jsonl`. `time` is in Unix seconds on the monitor's clock."""
+    """One line of `samples-I.jsonl`. It was taken from `request_time` to `time`.
 
+    Both are in Unix seconds on the monitor's clock.
+    """
+
+    request_time: float
     time: float
     view: int
     leader: int | None
@@ -58,6 +73,10 @@ class Sample(TypedDict):
     window_key_count: int
     is_voting: bool
     is_ready: bool
+    is_healthy: bool
+    is_whole: bool
+    is_safe_to_stop: bool
+    first_height: int
     offenders: list[int]
     resident_bytes: int
     descriptor_count: int
@@ -73,6 +92,11 @@ class Fault(TypedDict):
     validators: list[int]
     start: float
     end: float
+    payments: NotRequired[PaymentPromise]
+    # The error of a quorum's wall clocks.
+    clock_offset_seconds: NotRequired[int]
+    # The other validators whose disks held the old blocks just after `end`.
+    log_holders: NotRequired[list[int]]
 
 
 @dataclass(frozen=True)
@@ -90,6 +114,14 @@ class Genesis:
     @property
     def max_faulty(self) -> int:
         return (self.validator_count - 1) // 3
+
+    @property
+    def quorum(self) -> int:
+        return self.validator_count - self.max_faulty
+
+    @property
+    def step_budget_ms(self) -> int:
+        return max(self.transfer_lifetime_ms // 2, MIN_STEP_BUDGET_MS)
 
 
 @dataclass
@@ -111,6 +143,10 @@ class Report:
             examples = [text for text in other.examples if text.startswith(f"{rule}: ")]
             self.examples += examples[:free_count]
             self.violations[rule] = self.violations.get(rule, 0) + count
+
+
+def get_creation_seconds(transfer_id: str) -> float:
+    return (uuid.UUID(transfer_id).int >> 80) / 1000
 
 
 def read_json_lines(path: Path) -> Iterator[Any]:

@@ -1,23 +1,27 @@
 """One complete run on this machine: start, load, inject faults, collect."""
 
 import logging
+import os
 import random
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from pathlib import Path
 from threading import Event
+from typing import Any
 
 from .collect import collect_reference, collect_validator
-from .faults import inject_fault
+from .faults import FAULT_KINDS, inject_fault
 from .monitor import monitor_network
 from .network import POLL_INTERVAL_SECONDS, Network
-from .probe import probe_network
+from .probe import open_probe, probe_network
 from .processes import Processes, create_network
 from .records import HarnessError, Report, write_json_line
+from .rolling_wipe import ROLLING_WIPE, SLOW_CATCH_UP_SETTING, wipe_in_turn
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +35,7 @@ class RunOptions:
     byzantine: frozenset[int]
     behavior: str
     transfer_lifetime_ms: int
+    block_interval_ms: int
     rate: int
     duration_seconds: int
     retry_fraction: float
@@ -47,14 +52,23 @@ class RunOptions:
 
 def run_network(records: Path, options: RunOptions) -> Report:
     """Fills `records`, and returns the report of the audit, which needs the running network."""
-    init_flags = ("--transfer-lifetime-ms", str(options.transfer_lifetime_ms))
+    init_flags = (
+        *("--transfer-lifetime-ms", str(options.transfer_lifetime_ms)),
+        *("--block-interval-ms", str(options.block_interval_ms)),
+    )
     cores = options.validator_cores
     prefix = ["taskset", "--cpu-list", cores] if cores else []
     report = Report()
     with (
         create_network(options.binary, records, options.validator_count, *init_flags) as network,
         Processes(network, records, prefix, options.byzantine, options.behavior) as processes,
+        ExitStack() as stack,
     ):
+        kinds = [kind for name, kind in FAULT_KINDS.items() if name in options.fault_names]
+        for setup in {kind.setup for kind in kinds if kind.setup}:
+            stack.enter_context(setup(processes))
+        if ROLLING_WIPE in options.fault_names:
+            network.add_setting(SLOW_CATCH_UP_SETTING)
         honest = network.list_validators(options.byzantine)
         processes.start_validators(network.list_validators())
         network.wait_until_recovered(honest)
@@ -131,12 +145,27 @@ def run_load(
 def inject_faults(processes: Processes, records: Path, options: RunOptions) -> None:
     rng = random.Random(options.seed)
     honest = processes.network.list_validators(options.byzantine)
-    with (records / "faults.jsonl").open("w") as file:
+    with (
+        (records / "faults.jsonl").open("w") as file,
+        open_probe(processes.network, records / "history-probe-faults.jsonl", honest) as probe,
+        ThreadPoolExecutor() as pool,
+    ):
+        submissions: list[Future[Any]] = []
         for name in options.fault_names:
             time.sleep(options.gap_seconds)
-            fault = inject_fault(name, processes, honest, options.fault_seconds, rng)
-            write_json_line(file, fault)
-            logger.info("ended the fault %s on validators %s", name, fault["validators"])
+            for fault in (
+                wipe_in_turn(processes, honest)
+                if name == ROLLING_WIPE
+                else [inject_fault(name, processes, probe, honest, options.fault_seconds, rng)]
+            ):
+                write_json_line(file, fault)
+                logger.info("ended %s at a load average of %.0f", fault, os.getloadavg()[0])
+                submissions.append(pool.submit(probe.make_payment, honest))
+                # An early id has to stay in the duplicate window through every later fault.
+                for submission in probe.list_stepped_submissions():
+                    submissions.append(pool.submit(probe.submit_transfer, submission))
             processes.check_running()
             # A recovering validator counts toward f, so the next fault has to wait for it.
             processes.network.wait_until_recovered(honest)
+        for future in submissions:
+            future.result()

@@ -33,6 +33,7 @@ def create_samples(heights: list[int]) -> list[Sample]:
     """Returns one sample per second."""
     return [
         Sample(
+            request_time=second,
             time=second,
             view=height,
             leader=height % VALIDATOR_COUNT,
@@ -42,6 +43,10 @@ def create_samples(heights: list[int]) -> list[Sample]:
             window_key_count=6,
             is_voting=True,
             is_ready=True,
+            is_healthy=True,
+            is_whole=True,
+            is_safe_to_stop=True,
+            first_height=1,
             offenders=[],
             resident_bytes=100 << 20,
             descriptor_count=30,
@@ -122,7 +127,10 @@ class CheckTest(unittest.TestCase):
         self.record.blocks[-1]["transfers"].append((7, sender, transfer_id, 10))
 
     def append_result(self, transfer_id: str, status: str) -> None:
-        self.record.results.append(Result(sender=SENDER, id=transfer_id, amount=10, status=status))
+        time = (START_MS + LIFETIME_MS) / 1000
+        self.record.results.append(
+            Result(sender=SENDER, id=transfer_id, amount=10, status=status, time=time)
+        )
 
 
 class HistoryTest(CheckTest):
@@ -254,13 +262,15 @@ class ValidatorsTest(CheckTest):
         self.record.faults = [Fault(name="kill", validators=[0, 1], start=2, end=2.5)]
         self.assert_violations()
 
-    def test_detects_ready_validator_that_is_behind(self) -> None:
+    def test_detects_ready_or_whole_validator_that_is_behind(self) -> None:
         sample = self.record.samples[2][20]
         sample["durable_height"] = 10
         self.assert_violations()
         sample["durable_height"] = 9
-        self.assert_violations("false-ready")
+        self.assert_violations("false-ready", "false-whole")
         sample["is_ready"] = False
+        self.assert_violations("false-whole")
+        sample["is_whole"] = False
         self.assert_violations()
 
     def test_accepts_blame_only_for_accepted_lost_votes(self) -> None:

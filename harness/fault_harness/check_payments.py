@@ -1,0 +1,60 @@
+"""Checks that payments continue or resume around each fault, and that no id expires early."""
+
+from .records import (
+    FRESH_AMOUNTS,
+    RESUMPTION_LIMIT_SECONDS,
+    STEPPED_AMOUNT,
+    Fault,
+    Genesis,
+    Report,
+    Result,
+    get_creation_seconds,
+)
+
+
+def find_first_receipt(
+    results: list[Result], amounts: tuple[int, ...], created_after: float
+) -> float:
+    """Returns the time of the first receipt for one of `amounts` with an id that recent."""
+    times = (
+        result["time"]
+        for result in results
+        if result["status"] == "acknowledged"
+        and result["amount"] in amounts
+        # An id's creation time is rounded down to a millisecond.
+        and get_creation_seconds(result["id"]) > created_after - 0.001
+    )
+    return min(times, default=float("inf"))
+
+
+def check_payments(results: list[Result], faults: list[Fault], report: Report) -> None:
+    """`results` are the probes', which have a `time`."""
+    resumptions = []
+    for fault in faults:
+        if "payments" not in fault:
+            continue
+        start, end = fault["start"], fault["end"]
+        if fault["payments"] == "continue":
+            if find_first_receipt(results, FRESH_AMOUNTS, start) > end:
+                report.add_violation("payment-stall", f"no new payment during {fault}")
+            if offset := fault.get("clock_offset_seconds"):
+                stepped = [r for r in results if get_creation_seconds(r["id"]) <= end + offset]
+                if find_first_receipt(stepped, (STEPPED_AMOUNT,), start + offset) > end:
+                    report.add_violation("payment-stall", f"no id of the stepped time in {fault}")
+        seconds = find_first_receipt(results, FRESH_AMOUNTS, end) - end
+        if seconds > RESUMPTION_LIMIT_SECONDS:
+            report.add_violation("payment-stall", f"no payment for {seconds:.1f} s after {fault}")
+        else:
+            resumptions.append({"fault": fault["name"], "seconds": round(seconds, 2)})
+    report.figures["payment_resumptions"] = resumptions
+
+
+def check_expiry(results: list[Result], genesis: Genesis, report: Report) -> None:
+    """Block time is at most one step budget ahead of the true time, whatever the clocks read."""
+    min_age_seconds = (genesis.transfer_lifetime_ms - genesis.step_budget_ms) / 1000
+    for result in results:
+        if result["status"] != "expired":
+            continue
+        age_seconds = result["time"] - get_creation_seconds(result["id"])
+        if age_seconds < min_age_seconds:
+            report.add_violation("early-expiry", f"{result} is {age_seconds:.1f} s old")
