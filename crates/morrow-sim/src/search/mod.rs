@@ -130,9 +130,12 @@ pub fn search_strategies(
     };
     let population_size = usize::from(options.population_size.get());
     let seed_count = u64::from(options.seed_count.get());
+    // A strategy with rare long stalls loses every generation whose seeds have none. So the first
+    // survivors and each later winner remain parents, and enter the final selection.
+    let mut archive = Vec::new();
     for generation in 0..=options.generation_count {
         if generation > 0 {
-            add_offspring(&mut population, population_size, &mut mutator);
+            add_offspring(&mut population, &archive, population_size, &mut mutator);
         }
         let mut ranking = evaluator.rank_strategies(&population, seed_count)?;
         evaluator.refine_ranking(&mut ranking, seed_count)?;
@@ -141,7 +144,10 @@ pub fn search_strategies(
             return Ok(ranking.remove(0));
         }
         population = select_survivors(ranking, population_size.div_ceil(SURVIVOR_RATIO));
+        let archived_count = if generation == 0 { population.len() } else { 1 };
+        extend_distinct(&mut archive, &population[..archived_count]);
     }
+    extend_distinct(&mut population, &archive);
     let seed_count = seed_count * CONFIRMATION_SEED_FACTOR;
     let best = evaluator
         .rank_strategies(&population, seed_count)?
@@ -171,16 +177,28 @@ fn select_survivors(ranking: Vec<Evaluation>, count: usize) -> Vec<Strategy> {
     strategies.filter(is_admitted).take(count).collect()
 }
 
-fn add_offspring(population: &mut Vec<Strategy>, size: usize, mutator: &mut Mutator) {
-    let parent_count = population.len();
+fn add_offspring(
+    population: &mut Vec<Strategy>,
+    archive: &[Strategy],
+    size: usize,
+    mutator: &mut Mutator,
+) {
+    let mut parents = population.clone();
+    extend_distinct(&mut parents, archive);
     for _ in 0..size * MAX_ATTEMPT_COUNT {
         if population.len() == size {
             return;
         }
-        let child = mutator.create_offspring(&population[..parent_count]);
+        let child = mutator.create_offspring(&parents);
         if child.validate().is_ok() {
             insert_distinct(population, child);
         }
+    }
+}
+
+fn extend_distinct(population: &mut Vec<Strategy>, strategies: &[Strategy]) {
+    for strategy in strategies {
+        insert_distinct(population, strategy.clone());
     }
 }
 
