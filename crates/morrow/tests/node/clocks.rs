@@ -163,7 +163,10 @@ async fn payments_continue_after_clocks_were_ahead_at_the_first_block() {
     clocks.wait_for_metric(0, LAG, -9 * HOUR_SECONDS..-7 * HOUR_SECONDS);
     clocks.network.submit_with_generated_id().await;
 
-    clocks
-        .network
-        .read_output("bench load --directory . --rate 50 --duration 1");
+    let network = &clocks.network;
+    network.read_output("bench load --directory . --rate 50 --duration 1");
+    network.read_output("keygen --output account.key");
+    let receiver = SigningKey::from_seed([8; 32]).public_key();
+    let flags = format!("--reference a --receiver {receiver} --amount 5 --currency EUR");
+    network.read_output(&format!("submit --directory . --key account.key {flags}"));
 }
