@@ -120,11 +120,12 @@ impl<'a> Dialer<'a> {
 
     fn select_address(&mut self, attempts: &[Attempt<'_>]) -> Option<SocketAddr> {
         let addresses = self.resolver.get_addresses();
+        let interval = scale_timeout(HANDSHAKE_ATTEMPT_INTERVAL, self.delay_bound);
         let is_in_handshake = |address: &SocketAddr| {
             attempts.iter().any(|attempt| {
                 attempt.address == *address
                     && attempt.is_accepted.load(Ordering::Relaxed)
-                    && attempt.started_at.elapsed() < HANDSHAKE_ATTEMPT_INTERVAL
+                    && attempt.started_at.elapsed() < interval
             })
         };
         let preferred = (self.preferred_address.take()).filter(|it| addresses.contains(it));
