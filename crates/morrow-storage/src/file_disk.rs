@@ -1,13 +1,16 @@
 //! A directory of the operating system's file system.
 
-use std::fs::{DirBuilder, File, Metadata, Permissions, TryLockError};
+mod permissions;
+
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
+use self::permissions::restrict_directory;
 use crate::error::Result;
 use crate::{Disk, DiskFile, DiskSpace, StorageError};
 
@@ -55,35 +58,6 @@ impl FileDisk {
             return Ok(&self.directory);
         }
         Err(ErrorKind::ReadOnlyFilesystem.into())
-    }
-}
-
-/// Removes the access of the group and other users from the directory and the files in it. The
-/// files' own modes matter once they are copied.
-fn restrict_directory(path: &Path) -> io::Result<()> {
-    let is_private = restrict_to_owner(path, &path.metadata()?)?;
-    for entry in path.read_dir()? {
-        let entry = entry?;
-        let metadata = entry.metadata()?;
-        if metadata.is_file() && !restrict_to_owner(&entry.path(), &metadata)? && !is_private {
-            let name = entry.file_name();
-            let message = format!("every user can access {name:?}, and this user does not own it");
-            return Err(io::Error::new(ErrorKind::PermissionDenied, message));
-        }
-    }
-    Ok(())
-}
-
-/// Returns whether users outside the group are excluded. Only the owner can change a mode, and the
-/// root directory of a mounted volume often belongs to root.
-fn restrict_to_owner(path: &Path, metadata: &Metadata) -> io::Result<bool> {
-    let mode = metadata.mode();
-    if mode & 0o077 == 0 {
-        return Ok(true);
-    }
-    match std::fs::set_permissions(path, Permissions::from_mode(mode & !0o077)) {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(mode & 0o007 == 0),
-        result => result.map(|()| true),
     }
 }
 

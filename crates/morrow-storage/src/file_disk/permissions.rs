@@ -1,0 +1,83 @@
+//! Keeps an existing data directory private to its owner.
+
+use std::fs::{Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+/// The names of the files that storage writes, without their numbers.
+const STORAGE_NAMES: [&str; 5] = [
+    "data-.log",
+    "evidence.log",
+    "index-.bin",
+    "manifest",
+    "votes.log",
+];
+/// Marks a directory that users share, such as `/tmp`.
+const STICKY_BIT: u32 = 0o1000;
+
+/// Removes the access of the group and other users from the storage files in `path`, and from the
+/// directory itself unless it also serves another purpose.
+pub fn restrict_directory(path: &Path) -> io::Result<()> {
+    let directory_metadata = path.metadata()?;
+    let (mut is_shared, mut exposed_name) = (directory_metadata.mode() & STICKY_BIT != 0, None);
+    for entry in path.read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if !is_storage_name(&name) || !entry.file_type()?.is_file() {
+            is_shared = true;
+        } else if !restrict_to_owner(&entry.path(), &entry.metadata()?)? {
+            exposed_name = Some(name);
+        }
+    }
+    let is_private = match is_shared {
+        true => directory_metadata.mode() & 0o007 == 0,
+        false => restrict_to_owner(path, &directory_metadata)?,
+    };
+    match exposed_name {
+        Some(name) if !is_private => {
+            let message = format!("every user can access {name}, and this user does not own it");
+            Err(io::Error::new(ErrorKind::PermissionDenied, message))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn is_storage_name(name: &str) -> bool {
+    let name = name.replace(|character: char| character.is_ascii_digit(), "");
+    STORAGE_NAMES.contains(&name.trim_end_matches(".tmp"))
+}
+
+/// Returns whether users outside the group are excluded. Only the owner can change a mode, and the
+/// root directory of a mounted volume often belongs to root.
+fn restrict_to_owner(path: &Path, metadata: &Metadata) -> io::Result<bool> {
+    let mode = metadata.mode();
+    if mode & 0o077 == 0 {
+        return Ok(true);
+    }
+    match std::fs::set_permissions(path, Permissions::from_mode(mode & !0o077)) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(mode & 0o007 == 0),
+        result => result.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn foreign_file_and_its_directory_keep_their_modes() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths =
+            ["data-0000000001.log", "notes.txt", ""].map(|name| directory.path().join(name));
+        for path in &paths {
+            if !path.exists() {
+                std::fs::write(path, "").unwrap();
+            }
+            std::fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+        }
+        restrict_directory(directory.path()).unwrap();
+        let modes = paths.map(|path| path.metadata().unwrap().mode() & 0o777);
+        assert_eq!(modes, [0o700, 0o755, 0o755]);
+    }
+}
