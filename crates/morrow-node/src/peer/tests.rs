@@ -97,6 +97,7 @@ impl TestNetwork {
                 digest: Digest::ZERO,
             };
             Message::Batch(Arc::new(Batch {
+                parent_index: 0,
                 id,
                 parent: Digest::ZERO,
                 transfers,
