@@ -1,30 +1,19 @@
-//! A blocking queue that serves its producers in round-robin order.
+//! The core's fair queue, bounded and shared between threads. Every item has the same cost.
 
-use std::collections::VecDeque;
 use std::sync::Condvar;
 
 use crate::lock::{Mutex, POISONED};
 
 pub struct FairQueue<T> {
-    state: Mutex<State<T>>,
+    items: Mutex<morrow_core::FairQueue<T>>,
     has_item: Condvar,
     producer_capacity: usize,
 }
 
-struct State<T> {
-    queues: Vec<VecDeque<T>>,
-    /// The producers with a non-empty queue, each once.
-    order: VecDeque<usize>,
-}
-
 impl<T> FairQueue<T> {
     pub fn new(producer_count: usize, producer_capacity: usize) -> Self {
-        let queues = (0..producer_count).map(|_| VecDeque::new()).collect();
         Self {
-            state: Mutex::new(State {
-                queues,
-                order: VecDeque::new(),
-            }),
+            items: Mutex::new(morrow_core::FairQueue::new(producer_count)),
             has_item: Condvar::new(),
             producer_capacity,
         }
@@ -32,31 +21,24 @@ impl<T> FairQueue<T> {
 
     /// Returns false, and drops `item`, if the queue of `producer` is full.
     pub fn try_push(&self, producer: usize, item: T) -> bool {
-        let mut state = self.state.lock();
-        match state.queues[producer].len() {
-            length if length >= self.producer_capacity => return false,
-            0 => state.order.push_back(producer),
-            _ => {}
+        let mut items = self.items.lock();
+        if items.count_items(producer) >= self.producer_capacity {
+            return false;
         }
-        state.queues[producer].push_back(item);
-        drop(state);
+        items.push(producer, 1, item);
+        drop(items);
         self.has_item.notify_one();
         true
     }
 
     /// Blocks until there is an item, and returns it with its producer.
     pub fn pop(&self) -> (usize, T) {
-        let mut state = self.state.lock();
+        let mut items = self.items.lock();
         loop {
-            if let Some(producer) = state.order.pop_front()
-                && let Some(item) = state.queues[producer].pop_front()
-            {
-                if !state.queues[producer].is_empty() {
-                    state.order.push_back(producer);
-                }
-                return (producer, item);
+            if let Some(entry) = items.pop() {
+                return entry;
             }
-            state = self.has_item.wait(state).expect(POISONED);
+            items = self.has_item.wait(items).expect(POISONED);
         }
     }
 }

@@ -1,14 +1,16 @@
-//! A token bucket.
+//! The core's token bucket, at a fixed rate and on the process's clock.
 
 use std::time::{Duration, Instant};
 
-/// Limits a cost per second, with a burst of one second. Costs are charged after the work, so
-/// the balance can be negative.
+use morrow_core::TokenBucket;
+
+/// Limits a cost per second, with a burst of one second.
 #[derive(Clone, Debug)]
 pub struct RateLimiter {
-    rate: f64,
-    /// The time at which the bucket is full again.
-    full_at: Instant,
+    bucket: TokenBucket,
+    cost_per_second: usize,
+    /// The bucket's time zero.
+    created_at: Instant,
 }
 
 const BURST: Duration = Duration::from_secs(1);
@@ -16,18 +18,22 @@ const BURST: Duration = Duration::from_secs(1);
 impl RateLimiter {
     pub fn new(cost_per_second: usize) -> Self {
         Self {
-            rate: cost_per_second as f64,
-            full_at: Instant::now(),
+            bucket: TokenBucket::default(),
+            cost_per_second,
+            created_at: Instant::now(),
         }
     }
 
     pub fn charge(&mut self, now: Instant, cost: usize) {
-        self.full_at = self.full_at.max(now) + Duration::from_secs_f64(cost as f64 / self.rate);
+        self.bucket
+            .charge(now - self.created_at, cost, self.cost_per_second);
     }
 
     /// Returns the time until more work is allowed, which is zero within the limit.
     pub fn get_delay(&self, now: Instant) -> Duration {
-        self.full_at.saturating_duration_since(now + BURST)
+        self.bucket
+            .get_ready_time(BURST)
+            .saturating_sub(now - self.created_at)
     }
 
     /// Charges `cost` only if more work is allowed.
