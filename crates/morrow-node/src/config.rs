@@ -28,6 +28,11 @@ pub struct Config {
     /// The threads that verify transfers. The default is one per core, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
+    /// Where to record the stage times of views and own batches. Without it, none are recorded,
+    /// because only `bench explain` reads them. Set it to find the cause of slow receipts; see
+    /// journal/timeline.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline_file: Option<PathBuf>,
     /// The gRPC API for clients.
     pub api: ApiConfig,
     /// Health checks, metrics and the status page.
@@ -219,6 +224,7 @@ impl Config {
             &mut self.key_file,
             &mut self.data_directory,
         ];
+        paths.extend(&mut self.timeline_file);
         if let Some(tls) = &mut self.api.tls {
             paths.extend([&mut tls.certificate, &mut tls.private_key]);
             paths.extend(&mut tls.clients);

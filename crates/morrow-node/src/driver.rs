@@ -105,7 +105,7 @@ impl Driver {
             // A client that holds a receipt must see its height in the status.
             if now.monotonic >= next_snapshot_time || replies.iter().any(Reply::is_block) {
                 let status = self.machine.get_status(now);
-                self.observer.observe_status(&status);
+                self.observer.observe_status(now, &status);
                 let activity = self.activity.get_activity().clone();
                 self.snapshot.publish(status, activity, started_at);
                 next_snapshot_time = now.monotonic + MIN_SNAPSHOT_INTERVAL;

@@ -9,6 +9,7 @@
 //! | `api` | gRPC, receipts and block streams. |
 //! | `lookup`, `block-server`, `scrub` | Rate-limited reads of stored blocks. |
 //! | `disk-check` | Free space, and a test read. |
+//! | `timeline` | Writes the optional timeline file. |
 //! | `resolver` | One lookup of a peer's name. |
 //! | main | Peer handshakes, HTTP and signals. It never waits for the data directory. |
 
@@ -37,6 +38,7 @@ mod signals;
 mod snapshot;
 mod storage;
 mod threads;
+pub mod timeline;
 mod workers;
 
 pub use check::check_setup;

@@ -2,8 +2,8 @@
 
 use morrow_types::{Channel, Message};
 use prometheus::{
-    Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,
-    Registry,
+    CounterVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge,
+    IntGaugeVec, Opts, Registry,
 };
 
 /// For latencies near the block interval.
@@ -47,6 +47,9 @@ define_metrics! {
     transfers: IntCounter = create_counter("morrow_transfers_total", "Transfers in durable blocks.");
     certificates: IntCounterVec = create_counters("morrow_certificates_total", "Certificates formed or verified.", &["kind"]);
     guarded_views: IntCounter = create_counter("morrow_guarded_views_total", "Guarded views entered.");
+    mode: IntGaugeVec = create_gauges("morrow_mode", "1 for the current mode, which decides how often a block is expected.", &["mode"]);
+    mode_seconds: CounterVec = create_float_counters("morrow_mode_seconds_total", "Time spent in each mode.", &["mode"]);
+    dropped_timeline_records: IntCounter = create_counter("morrow_dropped_timeline_records_total", "Records that the timeline file did not accept in time.");
     offenses: IntCounterVec = create_counters("morrow_offenses_total", "Offenses, once per validator and kind.", &["offense"]);
     pauses: IntCounter = create_counter("morrow_pauses_total", "Times that the consensus thread did not run for 2 s or more.");
     dropped_log_lines: IntCounter = create_counter("morrow_dropped_log_lines_total", "Log lines that standard error did not accept in time.");
@@ -156,6 +159,22 @@ impl Drop for GaugeGuard {
     fn drop(&mut self) {
         self.0.dec();
     }
+}
+
+/// Returns the serialized name of an enum variant without fields.
+pub fn get_variant_name(variant: impl serde::Serialize) -> String {
+    serde_json::json!(variant)
+        .as_str()
+        .unwrap_or_default()
+        .to_owned()
+}
+
+fn create_float_counters(
+    name: &str,
+    help: &str,
+    labels: &[&str],
+) -> prometheus::Result<CounterVec> {
+    CounterVec::new(Opts::new(name, help), labels)
 }
 
 fn create_counter(name: &str, help: &str) -> prometheus::Result<IntCounter> {

@@ -32,6 +32,7 @@ use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
 use crate::storage::{self, BlockServer, Reader, spawn_data_log, spawn_vote_log};
 use crate::threads::{Supervisor, ThreadClass};
+use crate::timeline::Recorder;
 use crate::workers::Workers;
 use crate::{Config, Setup};
 
@@ -202,6 +203,8 @@ impl Starter<'_> {
             wakeup: wakeup.clone(),
         };
         let (submissions, replies) = spawn_api(supervisor, api_runtime, setup, api_parts)?;
+        let recorder =
+            Recorder::spawn(supervisor, setup, metrics.dropped_timeline_records.clone())?;
         let driver = Driver {
             machine,
             clock,
@@ -217,7 +220,7 @@ impl Starter<'_> {
             data_log,
             block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
             activity: ActivityMonitor::new(setup.network.validator_count),
-            observer: Observer::new(metrics.clone(), setup.network),
+            observer: Observer::new(metrics.clone(), setup.network, recorder),
             snapshot,
             turn_seconds: metrics.turn_seconds.clone(),
         };

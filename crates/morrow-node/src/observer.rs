@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use morrow_core::{Event, Now, Status};
+use morrow_core::{Event, Mode, Now, Status};
 use morrow_types::{DurableBlock, Network, Subject, View};
 
 use crate::clock_monitor::ClockMonitor;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, get_variant_name};
 use crate::signals::MIN_PAUSE;
+use crate::timeline::Recorder;
 
 /// Views that never reach a durable block are dropped once this many are newer.
 const MAX_TRACKED_VIEWS: usize = 64;
@@ -36,16 +37,21 @@ pub struct Observer {
     clock_monitor: ClockMonitor,
     /// The latest stage of each view, and when it ended.
     stages: BTreeMap<View, (Stage, Duration)>,
+    recorder: Option<Recorder>,
+    /// The monotonic time of the latest status.
+    status_time: Duration,
     is_caught_up: bool,
     is_pruning_logged: bool,
 }
 
 impl Observer {
-    pub fn new(metrics: Arc<Metrics>, network: Network) -> Self {
+    pub fn new(metrics: Arc<Metrics>, network: Network, recorder: Option<Recorder>) -> Self {
         Self {
             metrics,
             clock_monitor: ClockMonitor::new(network),
             stages: BTreeMap::new(),
+            recorder,
+            status_time: Duration::ZERO,
             is_caught_up: false,
             is_pruning_logged: false,
         }
@@ -53,6 +59,9 @@ impl Observer {
 
     /// Fails if the event requires the process to stop.
     pub fn observe_event(&mut self, now: Now, event: Event) -> Result<()> {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.record_event(now, &event);
+        }
         match event {
             Event::EnteredView {
                 view,
@@ -110,6 +119,9 @@ impl Observer {
     }
 
     pub fn observe_block(&mut self, now: Now, block: &DurableBlock) {
+        if let Some(recorder) = &self.recorder {
+            recorder.record_block(now, block);
+        }
         if self.is_caught_up {
             (self.clock_monitor).observe_block(&self.metrics, now.unix_ms, block);
         }
@@ -133,7 +145,8 @@ impl Observer {
         }
     }
 
-    pub fn observe_status(&mut self, status: &Status) {
+    pub fn observe_status(&mut self, now: Now, status: &Status) {
+        self.record_mode(now, status.mode);
         let height = status.durable_height.0;
         let network_height = (status.is_network_height_known).then_some(status.network_height.0);
         match (self.is_caught_up, status.is_caught_up) {
@@ -148,6 +161,26 @@ impl Observer {
                 block_count,
                 "every peer has pruned older blocks that this validator lacks; only archives hold them"
             );
+        }
+    }
+
+    fn record_mode(&mut self, now: Now, current_mode: Mode) {
+        let elapsed = now.monotonic - std::mem::replace(&mut self.status_time, now.monotonic);
+        for mode in [Mode::Normal, Mode::ShortInterval, Mode::Overloaded] {
+            let (labels, is_current) = ([get_variant_name(mode)], mode == current_mode);
+            self.metrics
+                .mode
+                .with_label_values(&labels)
+                .set(is_current.into());
+            let seconds = if is_current {
+                elapsed.as_secs_f64()
+            } else {
+                0.0
+            };
+            self.metrics
+                .mode_seconds
+                .with_label_values(&labels)
+                .inc_by(seconds);
         }
     }
 

@@ -105,6 +105,13 @@ impl Validator for Service {
             is_whole: snapshot.get_incomplete_reason().is_none(),
             is_safe_to_stop: snapshot.get_unsafe_reason().is_none(),
             first_height: self.0.metrics.first_height.get() as u64,
+            mode: crate::metrics::get_variant_name(status.mode),
+            backoff_ms: status.backoff_ms,
+            upload_bytes_per_second: status.upload_bytes_per_second as u64,
+            skipped_proposers: (0..)
+                .zip(&status.peers)
+                .filter_map(|(index, peer)| peer.is_skipped.then_some(index))
+                .collect(),
         }))
     }
 }

@@ -75,6 +75,10 @@ function getFigures(report) {
     ["Latest block age", formatDuration(report.block_age_ms)],
     [status.is_guarded ? "View (guarded)" : "View", formatNumber(status.view)],
     ["Leader", status.leader],
+    ["Mode", status.mode],
+    ["Timeout backoff", formatDuration(status.backoff_ms)],
+    ["Upload limit", `${formatBytes(status.upload_bytes_per_second)}/s`],
+    ["Skipped proposers", status.peers.filter((peer) => peer.is_skipped).length],
     ["Connected peers", `${connectedCount} of ${report.members.length - 1}`],
     ["Transfers per second", rate],
     ["Receipt latency p50", formatLatency(first.report, report, 0.5)],
@@ -92,7 +96,7 @@ function createValidatorRow({ status, members, unready_reason }, index) {
   const formatVote = (hasVote) => (hasVote ? ["yes", "good"] : unready_reason ? ["missing", "bad"] : ["–", "muted"]);
   const cells = [
     [index],
-    [member.name + (index === status.leader ? " (leader)" : "")],
+    [member.name + (index === status.leader ? " (leader)" : "") + (peer.is_skipped ? " (skipped as proposer)" : "")],
     isSelf ? ["this validator", "muted"] : !member.is_connected ? ["disconnected", "bad"]
       : member.is_in_service ? ["in service", "good"] : ["connected, out of service", "warning"],
     isSelf ? ["–", "muted"] : [formatDuration(peer.silent_ms)],

@@ -107,6 +107,7 @@ impl NetworkLayout {
             data_directory: "data".into(),
             retention_hours: None,
             worker_threads: None,
+            timeline_file: None,
             api: ApiConfig {
                 listen: get_address(listen_ip, Listener::Api),
                 allowed_user_ids: None,

@@ -33,6 +33,10 @@ struct StatusReport {
     pending_transfer_count: u64,
     missing_block_count: u64,
     offenders: Vec<u32>,
+    mode: String,
+    backoff_ms: u64,
+    upload_bytes_per_second: u64,
+    skipped_proposers: Vec<u32>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -52,6 +56,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         pending_transfer_count: status.pending_transfer_count,
         missing_block_count: status.missing_block_count,
         offenders: status.offenders,
+        mode: status.mode,
+        backoff_ms: status.backoff_ms,
+        upload_bytes_per_second: status.upload_bytes_per_second,
+        skipped_proposers: status.skipped_proposers,
     };
     if arguments.json {
         return print_json(&report);
@@ -71,6 +79,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
          durable height     {}\n\
          pending transfers  {}\n\
          missing blocks     {}\n\
+         mode               {}\n\
+         timeout backoff    {} ms\n\
+         upload limit       {} bytes/s\n\
+         skipped proposers  {:?}\n\
          offenders          {:?}",
         report.validator,
         report.network_id,
@@ -81,6 +93,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         report.durable_height,
         report.pending_transfer_count,
         report.missing_block_count,
+        report.mode.escape_debug(),
+        report.backoff_ms,
+        report.upload_bytes_per_second,
+        report.skipped_proposers,
         report.offenders,
     ))
 }

@@ -317,7 +317,7 @@ class CertifiedHeader(_message.Message):
     transfers_root: _builtins.bytes
     """The RFC 6962 Merkle root over the transfers."""
     lanes_digest: _builtins.bytes
-    """The digest of every lane's ordered index after this block."""
+    """The digest of every lane's ordered index after this block, and then the state of block time, if any."""
     certificate: _builtins.bytes
     """The threshold BLS signature of a quorum over the fields above."""
     def __init__(
@@ -658,6 +658,10 @@ class GetStatusResponse(_message.Message):
     IS_WHOLE_FIELD_NUMBER: _builtins.int
     IS_SAFE_TO_STOP_FIELD_NUMBER: _builtins.int
     FIRST_HEIGHT_FIELD_NUMBER: _builtins.int
+    MODE_FIELD_NUMBER: _builtins.int
+    BACKOFF_MS_FIELD_NUMBER: _builtins.int
+    UPLOAD_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
+    SKIPPED_PROPOSERS_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -686,9 +690,19 @@ class GetStatusResponse(_message.Message):
     """
     first_height: _builtins.int
     """The lowest stored block. Older ones are pruned or not yet fetched."""
+    mode: _builtins.str
+    """How often the validator expects a block: "normal", "short-interval" or "overloaded"."""
+    backoff_ms: _builtins.int
+    """What its timeouts add because the machine is short of CPU time."""
+    upload_bytes_per_second: _builtins.int
+    """The congestion controller's limit on the upload of batches."""
     @_builtins.property
     def offenders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The indexes of validators with at least one offense, ascending."""
+
+    @_builtins.property
+    def skipped_proposers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The indexes of validators whose turns as a proposer this one skips, ascending."""
 
     def __init__(
         self,
@@ -707,10 +721,14 @@ class GetStatusResponse(_message.Message):
         is_whole: _builtins.bool = ...,
         is_safe_to_stop: _builtins.bool = ...,
         first_height: _builtins.int = ...,
+        mode: _builtins.str = ...,
+        backoff_ms: _builtins.int = ...,
+        upload_bytes_per_second: _builtins.int = ...,
+        skipped_proposers: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["durable_height", b"durable_height", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_voting", b"is_voting", "is_whole", b"is_whole", "leader", b"leader", "missing_block_count", b"missing_block_count", "network_id", b"network_id", "offenders", b"offenders", "pending_transfer_count", b"pending_transfer_count", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["backoff_ms", b"backoff_ms", "durable_height", b"durable_height", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_voting", b"is_voting", "is_whole", b"is_whole", "leader", b"leader", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "pending_transfer_count", b"pending_transfer_count", "skipped_proposers", b"skipped_proposers", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

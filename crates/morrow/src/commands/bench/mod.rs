@@ -1,5 +1,7 @@
 //! `morrow bench`.
 
+mod check;
+mod explain;
 mod flood;
 pub mod load;
 mod merge;
@@ -20,6 +22,8 @@ enum Benchmark {
     Load(load::Arguments),
     Flood(flood::Arguments),
     Merge(merge::Arguments),
+    Check(check::Arguments),
+    Explain(explain::Arguments),
     #[cfg(feature = "simulation")]
     Shares(shares::Arguments),
 }
@@ -29,6 +33,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Benchmark::Load(arguments) => load::run(arguments),
         Benchmark::Flood(arguments) => flood::run(arguments),
         Benchmark::Merge(arguments) => merge::run(arguments),
+        Benchmark::Check(arguments) => check::run(arguments),
+        Benchmark::Explain(arguments) => explain::run(arguments),
         #[cfg(feature = "simulation")]
         Benchmark::Shares(arguments) => shares::run(arguments),
     }

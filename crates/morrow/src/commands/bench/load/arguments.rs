@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Give up on a transfer after this long, as unknown [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub timeout: Option<u32>,
+    /// Stop this long after the end of --duration. Transfers without a result count as unfinished
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["trace", "retry_fraction"])]
+    pub drain_timeout: Option<u32>,
     /// Fail if a quorum of validators is not ready after this long
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     pub ready_timeout: u32,
@@ -91,7 +94,7 @@ pub struct Arguments {
     /// The seed of the traffic and the ids [default: fresh]
     #[arg(long, help_heading = "Several machines")]
     pub seed: Option<u64>,
-    /// The start of the schedule in Unix seconds [default: once the network is ready]
+    /// The start of the schedule in Unix seconds, even if the network is not ready [default: once the network is ready]
     #[arg(long, value_name = "UNIX_SECONDS", help_heading = "Several machines")]
     pub start_at: Option<u32>,
     /// How far ahead of the schedule to sign. Memory grows with it

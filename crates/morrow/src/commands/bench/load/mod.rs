@@ -11,7 +11,7 @@ mod recorder;
 pub mod report;
 mod schedule;
 mod signer;
-mod slowest;
+pub mod slowest;
 mod trace;
 
 use std::collections::BTreeSet;
@@ -49,6 +49,7 @@ const STREAM_THREAD_COUNT: usize = 2;
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
 /// It divides no usual block interval, so the samples cover every phase of a block.
 const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(23);
+const MIN_SIGNING_LEAD: Duration = Duration::from_millis(800);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -115,10 +116,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         clients = clients.iter().map(Client::without_failover).collect();
     }
     let measurement = run_async(clients.len() + STREAM_THREAD_COUNT, async {
-        let ready_timeout = Duration::from_secs(arguments.ready_timeout.into());
-        for client in &clients {
-            wait_until_ready(client, validators.len(), ready_timeout).await?;
-        }
+        wait_for_network(arguments, &clients, validators.len()).await?;
         run_schedule(arguments, &clients, schedule, &banks, seed, shard, history).await
     })?;
     if let Some(mut file) = histogram_file {
@@ -127,6 +125,34 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
         file.flush().context("cannot write the histogram file")?;
     }
     Ok(measurement.into())
+}
+
+/// Returns the time until `lead` before `--start-at`. Without that flag there is no limit.
+fn get_preparation_timeout(arguments: &Arguments, lead: Duration) -> Result<Duration> {
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed()?;
+    Ok(arguments.start_at.map_or(Duration::MAX, |seconds| {
+        Duration::from_secs(seconds.into()).saturating_sub(since_epoch + lead)
+    }))
+}
+
+/// With `--start-at`, it waits only until signing must begin, because other shards start then.
+async fn wait_for_network(
+    arguments: &Arguments,
+    clients: &[Client],
+    node_count: usize,
+) -> Result<()> {
+    let max_wait =
+        get_preparation_timeout(arguments, Duration::from_secs(arguments.presign.into()))?;
+    let ready_timeout = Duration::from_secs(arguments.ready_timeout.into());
+    let wait_for_all = async {
+        for client in clients {
+            wait_until_ready(client, node_count, ready_timeout).await?;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(max_wait, wait_for_all)
+        .await
+        .unwrap_or(Ok(()))
 }
 
 pub(super) const HISTORY_FORMAT: OutputFormat = OutputFormat {
@@ -207,7 +233,10 @@ async fn run_schedule(
     shard: Shard,
     history: Option<BufWriter<File>>,
 ) -> Result<Measurement> {
-    let block_time_ms = clients[0].get_block_time_ms().await;
+    let timeout = get_preparation_timeout(arguments, MIN_SIGNING_LEAD)?;
+    let block_time_ms = tokio::time::timeout(timeout, clients[0].get_block_time_ms())
+        .await
+        .unwrap_or(0);
     let (began_at, since_epoch) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
     let (now_unix_ms, cpu_began_at) = (since_epoch.as_millis() as u64, ProcessTime::try_now()?);
     let thread_count = choose_thread_count(schedule.peak_rate);
@@ -246,6 +275,10 @@ async fn run_schedule(
         warmup_us: u64::from(arguments.warmup) * 1_000_000,
         history,
         start: Some(start),
+        deadline: arguments
+            .duration
+            .zip(arguments.drain_timeout)
+            .map(|(duration, timeout)| start + Duration::from_secs(duration + u64::from(timeout))),
         ..Recorder::default()
     };
     let (record_sender, records) = mpsc::channel();
@@ -257,6 +290,13 @@ async fn run_schedule(
     };
     let mut measurement = recorded?.context("cannot write the history file")?;
 
+    let outcome_count = measurement.status_counts.values().sum::<u64>() + measurement.retry_count;
+    if send_lag.get_count() > outcome_count {
+        measurement.status_counts.insert(
+            "unfinished".to_owned(),
+            send_lag.get_count() - outcome_count,
+        );
+    }
     (measurement.send_lag, measurement.client_lag) = (send_lag, client_lag);
     for client in clients {
         measurement.client += client.get_snapshot().await.statistics;
@@ -301,7 +341,7 @@ async fn send_on_schedule(
                     start.elapsed().as_micros() as u64,
                 );
                 record.attempts = attempts;
-                // The recorder stops early only on a write error, which it returns.
+                // The recorder stops early at its deadline, or on a write error, which it returns.
                 let _ = records.send(record);
             };
             selector

@@ -90,16 +90,20 @@ pub struct Recorder {
     pub history: Option<BufWriter<File>>,
     /// The start of the run, which the report of the slowest transfers needs.
     pub start: Option<Instant>,
+    /// When to stop waiting for outcomes.
+    pub deadline: Option<Instant>,
     /// Enough transfers are known to be at least this slow.
     pub slowest_threshold_us: u64,
 }
 
 impl Recorder {
-    /// Runs until every sender of `records` is dropped.
+    /// Runs until every sender of `records` is dropped, or until the deadline.
     pub fn run(mut self, records: mpsc::Receiver<Record>) -> io::Result<Measurement> {
         let mut repeated = BTreeMap::<u64, Record>::new();
+        let deadline = self.deadline;
         let receive = || loop {
             match records.try_recv() {
+                Err(_) if deadline.is_some_and(|time| time <= Instant::now()) => return None,
                 Err(TryRecvError::Empty) => std::thread::sleep(POLL_INTERVAL),
                 result => return result.ok(),
             }
