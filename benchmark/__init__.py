@@ -1,0 +1,1 @@
+"""Runs a matrix of benchmarks on many machines. See docs/benchmarking.md."""

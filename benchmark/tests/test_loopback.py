@@ -1,0 +1,105 @@
+"""A plan with real validators, each "host" being one runner process on loopback."""
+
+import copy
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness.fault_harness.processes import find_base_port
+
+from benchmark.checks import find_problems
+from benchmark.commands import run_command
+from benchmark.markdown import format_details, format_tables
+from benchmark.metrics import CPU, TRAFFIC
+from benchmark.results import Result, read_results
+from benchmark.summary import summarize_run
+
+BINARY = Path(os.environ.get("MORROW_BINARY", "target/debug/morrow"))
+HOSTS = [
+    f"127.0.0.1 {site} {role}"
+    for role in ("validator", "validator", "generator")
+    for site in ("east", "west")
+]
+PLAN = """
+[defaults]
+rate = 200
+warmup_seconds = 1
+drain_seconds = 6
+
+[[runs]]
+name = "Damaged archive"
+duration_seconds = 1
+startup_seconds = 2
+drain_seconds = 0
+
+[[runs]]
+name = "Restart"
+duration_seconds = 4
+restart_count = 1
+stop_at_seconds = 1
+restart_at_seconds = 3
+"""
+
+
+@pytest.fixture(scope="module")
+def runs(tmp_path_factory: pytest.TempPathFactory) -> list[list[Result]]:
+    directory = tmp_path_factory.mktemp("benchmark")
+    (directory / "hosts").write_text("\n".join(HOSTS))
+    (directory / "plan").write_text(PLAN)
+    runner = [sys.executable, "-m", "benchmark"]
+    flags = [f"--{name}={directory / name}" for name in ("hosts", "plan", "bundle")]
+    run_command(
+        [*runner, "prepare", *flags, f"--binary=current={BINARY}", "--base-port", find_base_port(4)]
+    )
+    next(directory.glob("bundle/plan-1-*")).write_text("damaged")
+    flags += [f"--{name}-directory={directory / name}" for name in ("data", "output")]
+    flags.append(f"--start-at={int(time.time()) + 3}")
+    processes = [
+        subprocess.Popen([*runner, "run", *flags, f"--host-index={index}"])
+        for index in range(len(HOSTS))
+    ]
+    assert [process.wait() for process in processes] == [1] * len(HOSTS)
+    assert not list((directory / "data").iterdir())
+    return read_results([directory / "output"])
+
+
+def test_failed_run_does_not_affect_the_next(runs: list[list[Result]]) -> None:
+    failed, passed = (summarize_run(results, BINARY) for results in runs)
+    assert "ReadError" in failed.problems[0]
+    assert passed.problems == []
+    assert passed.status_counts == {"acknowledged": 1000}
+    assert list(passed.catch_up_seconds) == passed.roles.restarted
+    assert all(passed.p99_ms_by_second)
+    assert all(passed.figures[name].median > 0 for name in (CPU, TRAFFIC["sent"]))
+    assert "    queue " in format_details(passed)
+    assert "| **failed** |" in format_tables([failed])
+    assert "| Restart | 200 | 4 |" in format_tables([passed])
+
+
+# The two generators come first in a run's results.
+@pytest.mark.parametrize(
+    ("alter", "expected"),
+    [
+        (lambda results: results.pop(), "no result from validators [3]"),
+        (lambda results: results[0].pop("check"), "not every history was checked"),
+        (lambda results: results[0]["check"]["log"].update(sum=1), "fingerprint"),
+        (lambda results: results[0]["check"].update(last_receipt_height=9999), "height 9999"),
+        (lambda results: results[0]["load"]["status_counts"].update(expired=1), "'expired': 1"),
+        (lambda results: results[2].pop("digests"), "from validators [0]"),
+        (
+            lambda results: results[2].update(digests=dict.fromkeys(results[3]["digests"], "0")),
+            "different digests",
+        ),
+        (lambda results: results[2]["run"].update(rate=1), "another plan"),
+    ],
+)
+def test_altered_result_fails_the_run(
+    runs: list[list[Result]], alter: Callable[[list[Result]], object], expected: str
+) -> None:
+    results = copy.deepcopy(runs[1])
+    alter(results)
+    assert expected in "\n".join(find_problems(results))
