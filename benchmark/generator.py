@@ -1,6 +1,7 @@
 """A generator host's part of one run: it sends its site's traffic and checks the history."""
 
 import json
+import time
 from pathlib import Path
 from typing import Any
 
@@ -48,6 +49,7 @@ def execute_run(
         *("--ignore-currency", ATTACK_CURRENCY),
     ]
     result["check"] = json.loads(run_command(check_command, scheduled.check_end_time).stdout)
+    print(f"The check ended {scheduled.check_end_time - time.time():.1f} s before its deadline.")
 
 
 def get_load_flags(hosts: HostList, host: Host, scheduled: ScheduledRun) -> list[object]:

@@ -100,6 +100,7 @@ impl TestNetwork {
                 parent_index: 0,
                 id,
                 parent: Digest::ZERO,
+                parent_index: 0,
                 transfers,
             }))
         };

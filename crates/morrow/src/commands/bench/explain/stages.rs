@@ -243,7 +243,10 @@ impl StageList<'_> {
             format!("fetched batches: {}", view.fetched_count),
         );
         self.add_stage("stored-votes", view.durable_at, "");
-        self.add_stage("delivery", Some(u64::MAX), "");
+        let mut attempts = self.transfer.attempts.iter();
+        let answered = attempts.find(|attempt| attempt.answer.as_deref() == Some("receipt"));
+        let detail = answered.map(|attempt| format!("from validator {}", attempt.validator));
+        self.add_stage("delivery", Some(u64::MAX), detail.unwrap_or_default());
     }
 }
 
@@ -277,7 +280,7 @@ mod tests {
             "scheduled_unix_us": 0, "finished_unix_us": 1_700_000,
             "attempts": [
                 {"validator": 0, "sent_ms": 1, "sent_unix_us": 1000, "answer": "busy_behind", "answered_unix_us": 5000},
-                {"validator": 1, "sent_ms": 100, "sent_unix_us": 100_000},
+                {"validator": 1, "sent_ms": 100, "sent_unix_us": 100_000, "answer": "receipt"},
             ],
         });
         let mut timeline = TimelineIndex::default();
@@ -312,7 +315,7 @@ mod tests {
             "180 finalize-votes view 4",
             "70 sequencing fetched batches: 2",
             "25 stored-votes",
-            "5 delivery",
+            "5 delivery from validator 1",
         ];
         assert_eq!(explain_position(14), expected);
     }
