@@ -100,7 +100,6 @@ impl TestNetwork {
                 parent_index: 0,
                 id,
                 parent: Digest::ZERO,
-                parent_index: 0,
                 transfers,
             }))
         };
