@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use morrow_types::Channel;
 
 /// The time between evaluations of every link.
-pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The time from reading data to a heartbeat, unless a message is sent first.
 const REPLY_DELAY: Duration = Duration::from_secs(1);
 /// TCP has retransmitted three times by then. Its later attempts are so far apart that a new
@@ -18,7 +18,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the usual block interval, so that votes make heartbeats unnecessary.
 const CONTROL_IDLE_INTERVAL: Duration = Duration::from_millis(1_500);
 /// Below the idle timeouts of firewalls and proxies.
-const BULK_IDLE_INTERVAL: Duration = Duration::from_secs(10);
+const BULK_IDLE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Returns `timeout`, or a few message delays if that is longer.
 pub fn scale_timeout(timeout: Duration, delay_bound: Duration) -> Duration {
@@ -111,7 +111,7 @@ mod tests {
         let limits = LivenessLimits::new(Channel::Bulk, Duration::from_millis(100));
         let start = Instant::now();
         let (mut ends, mut heartbeat_count) = ([(); 2].map(|()| Liveness::new(start)), 0);
-        for now in (0..=240).map(|step| start + CHECK_INTERVAL * step) {
+        for now in (0..=120).map(|step| start + CHECK_INTERVAL * step) {
             for index in 0..2 {
                 let is_data = has_data && index == 0;
                 match ends[index].get_state(now, limits) {
@@ -131,8 +131,8 @@ mod tests {
 
     #[test]
     fn live_link_stays_open_with_few_heartbeats() {
-        assert_eq!(simulate_link(false, None), (12, None));
-        assert_eq!(simulate_link(true, None), (48, None));
+        assert_eq!(simulate_link(false, None), (6, None));
+        assert_eq!(simulate_link(true, None), (40, None));
     }
 
     #[test]
