@@ -17,6 +17,7 @@ mod keys;
 mod random;
 mod replay;
 mod report;
+mod resources;
 mod runtime;
 mod scenario;
 mod search;
@@ -32,6 +33,7 @@ pub use html::render_html;
 pub use morrow_core::Timing;
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
 pub use report::{BankLatency, Counters, Distribution, Percentiles, Promise, Report, Violation};
+pub use resources::Resources;
 pub use runtime::{RunOptions, run, run_with_options};
 pub use scenario::{
     BuiltinScenario, ChannelKind, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault,

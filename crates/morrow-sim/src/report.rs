@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use crate::time::Micros;
-use crate::{Crypto, Weakening};
+use crate::{Crypto, Resources, Weakening};
 
 /// The result of a run. It is the JSON output of `sim run`.
 #[derive(Clone, Debug, Serialize)]
@@ -51,6 +51,10 @@ pub struct Report {
     pub max_views_to_finalize: u64,
     /// After stabilization, how many finalizations took each number of views.
     pub views_to_finalize: BTreeMap<u64, u64>,
+    /// The share of the durable blocks that no honest validator proposed.
+    pub hostile_block_percent: f64,
+    /// What the run cost the honest validators.
+    pub resources: Resources,
     /// What happened, and how often.
     pub counters: Counters,
     /// The broken promises, at most a few per check.

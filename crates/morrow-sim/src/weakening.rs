@@ -1,5 +1,7 @@
 //! Naive designs that replace one defence each, to show that its attack is real.
 
+use morrow_core::LaneLimits;
+use morrow_types::{Network, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 /// A naive design.
@@ -38,9 +40,38 @@ pub enum Weakening {
     VoteBeforeSync,
     /// The data log is reported as synced, and written back a second later
     AckBeforeDurable,
+    /// f + 1 reports make a batch available
+    WeakAvailability,
+    /// A lane may have any number of unordered batches, and each is reported at once
+    UnboundedLanes,
+    /// All lanes draw on one pool of 1 MiB, first come first served
+    SharedLanePool,
+    /// One validator allows a smaller window than owners use
+    SmallReceiverWindow,
+    /// The seed of a block's parent shuffles its lanes
+    ParentLaneSeed,
 }
 
 impl Weakening {
+    /// Returns the lane limits of `validator`, which differ from Morrow's if they are this weakening's seam.
+    pub(crate) fn to_lane_limits(self, network: &Network, validator: ValidatorIndex) -> LaneLimits {
+        let mut limits = LaneLimits::new(network);
+        match self {
+            Self::WeakAvailability => {
+                limits.availability_threshold = network.get_honest_threshold()
+            }
+            Self::UnboundedLanes => {
+                (limits.unordered_count, limits.statement_count) = (1 << 20, 1 << 21);
+                (limits.base_window_bytes, limits.report_bytes_per_second) = (1 << 30, 1 << 30);
+            }
+            Self::SharedLanePool => limits.max_total_bytes = Some(1 << 20),
+            Self::SmallReceiverWindow if validator.0 == 0 => limits.base_window_bytes = 24 << 10,
+            Self::ParentLaneSeed => limits.uses_own_seed = false,
+            _ => {}
+        }
+        limits
+    }
+
     /// Returns the replacement for a part of the key set, if that is this weakening's seam.
     pub(crate) fn to_crypto_weakening(self) -> Option<morrow_crypto::Weakening> {
         match self {

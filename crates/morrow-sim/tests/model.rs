@@ -121,3 +121,21 @@ fn packet_loss_delays_messages_and_loses_none() {
     assert!((4_000..10_000).contains(&ppm), "{ppm}");
     assert_eq!(counters.lost_messages, 0);
 }
+
+#[test]
+fn report_accounts_for_upload_modes_and_hostile_blocks() {
+    let mut scenario = generate("honest", 1, 4, 100);
+    (scenario.load.rate, scenario.load.busiest_bank_percent) = (1_000, 100);
+    let report = run_without_violation(&scenario);
+    // The busiest validator sends each transfer of 170 bytes to three peers.
+    let upload = report.resources.bulk_bytes_per_second;
+    assert!((480_000..560_000).contains(&upload), "{upload}");
+    assert_eq!(
+        report.resources.mode_ms.values().sum::<f64>(),
+        report.duration_ms
+    );
+    assert_eq!(report.hostile_block_percent, 0.0);
+    let percent =
+        run_without_violation(&generate("replay-transfers", 1, 4, 400)).hostile_block_percent;
+    assert!((17.0..33.0).contains(&percent), "{percent}");
+}

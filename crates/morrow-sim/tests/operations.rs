@@ -29,7 +29,7 @@ fn clock_steps_keep_every_promise_while_retention_prunes() {
 #[test]
 fn checkers_report_a_log_whose_first_block_is_hours_ahead() {
     let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
-    let report = run(&parse_scenario(80, fault)).unwrap();
+    let report = run(&parse_scenario(400, fault)).unwrap();
     assert!(has_failed_check(&report, "early-expiry"));
     assert!(has_failed_check(&report, "payments-not-resumed"));
 }

@@ -109,3 +109,50 @@ fn ack_before_durable_acknowledges_unsynced_blocks() {
         "not-durable",
     );
 }
+
+#[test]
+fn weak_availability_earns_votes_for_a_batch_with_one_honest_holder() {
+    let scenario = Scenario::from_toml(include_str!("../scenarios/one-honest-holder.toml"));
+    assert_caught(
+        &scenario.unwrap(),
+        Weakening::WeakAvailability,
+        "too-few-holders",
+    );
+}
+
+#[test]
+fn unbounded_lanes_store_every_fork_and_delay_votes() {
+    let scenario = Scenario::from_toml(include_str!("../scenarios/forks-on-slow-links.toml"));
+    let (weakened, _) = compare_designs(&scenario.unwrap(), Weakening::UnboundedLanes);
+    assert!(has_failed_check(&weakened, "lane-over-budget"));
+    assert!(has_failed_check(&weakened, "vote-queued"));
+}
+
+#[test]
+fn shared_lane_pool_lets_hostile_lanes_starve_an_honest_one() {
+    let intact = assert_caught(
+        &generate("echo-amplification", 1, 7, 30),
+        Weakening::SharedLanePool,
+        "lane-starved",
+    );
+    assert!(intact.resources.peak_held_bytes > 1 << 20);
+}
+
+#[test]
+fn small_receiver_window_refuses_honest_batches() {
+    let scenario = Scenario::from_toml(include_str!("../scenarios/large-batches.toml"));
+    assert_caught(
+        &scenario.unwrap(),
+        Weakening::SmallReceiverWindow,
+        "honest-batch-refused",
+    );
+}
+
+#[test]
+fn parent_lane_seed_makes_the_lane_order_predictable() {
+    assert_caught(
+        &generate("honest", 1, 7, 30),
+        Weakening::ParentLaneSeed,
+        "predictable-lane-order",
+    );
+}

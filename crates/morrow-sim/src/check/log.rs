@@ -1,10 +1,11 @@
 //! Checks of the log: one chain of headers (P1), with valid transfers that appear once (P7).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use morrow_crypto::Digest;
 use morrow_types::{
     BlockBody, ClockState, DurableBlock, Height, IdAge, LogHeader, PathHasher, TransferKey,
-    TransferRef, ValidatorIndex,
+    TransferRef, ValidatorIndex, View,
 };
 
 use super::Violations;
@@ -39,6 +40,9 @@ pub(crate) struct LogChecker<'a> {
     pub last_block_time: Micros,
     pub max_block_gap: Micros,
     pub has_fork: bool,
+    /// Those that a later durable block can have.
+    pub(super) honest_proposals: BTreeSet<(View, Digest)>,
+    pub hostile_block_count: u64,
 }
 
 impl<'a> LogChecker<'a> {
@@ -55,6 +59,8 @@ impl<'a> LogChecker<'a> {
             last_block_time: stabilization,
             max_block_gap: 0,
             has_fork: false,
+            honest_proposals: BTreeSet::new(),
+            hostile_block_count: 0,
         }
     }
 
@@ -119,6 +125,9 @@ impl<'a> LogChecker<'a> {
             self.max_block_gap = self.max_block_gap.max(now - self.last_block_time);
             self.last_block_time = now;
         }
+        let proposal = (header.view, header.proposal);
+        self.honest_proposals = self.honest_proposals.split_off(&proposal);
+        self.hostile_block_count += u64::from(!self.honest_proposals.contains(&proposal));
         self.durable_height = self.durable_height.max(header.height);
         if let Err(error) = block
             .certified

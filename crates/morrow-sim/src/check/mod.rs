@@ -2,6 +2,7 @@
 
 mod answers;
 mod durability;
+mod lanes;
 mod listings;
 mod log;
 mod payments;
@@ -10,10 +11,13 @@ mod signals;
 mod transfer_index;
 mod views;
 
-use morrow_core::Event;
-use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet};
+use std::collections::BTreeSet;
+
+use morrow_core::{BatchStage, Event};
+use morrow_types::{BatchId, Message, Subject, ValidatorIndex, ValidatorSet};
 
 pub(crate) use durability::{SyncedRecords, find_missing_part};
+pub(crate) use lanes::{BudgetChecker, HolderChecker, check_lane_order};
 pub(crate) use log::LogChecker;
 pub(crate) use payments::PaymentChecker;
 pub(crate) use shares::ShareChecker;
@@ -61,6 +65,11 @@ pub(crate) struct Checkers<'a> {
     pub shares: ShareChecker<'a>,
     pub signals: SignalChecker<'a>,
     pub payments: PaymentChecker,
+    pub holders: HolderChecker,
+    /// By validator index.
+    pub budgets: Vec<BudgetChecker<'a>>,
+    /// The unordered batches that honest owners created in a stable view and have sent only once.
+    pub stable_batches: BTreeSet<BatchId>,
     /// The validators that an honest validator blamed.
     pub attributed: ValidatorSet,
     /// By validator index.
@@ -81,6 +90,9 @@ impl<'a> Checkers<'a> {
             shares: ShareChecker::new(keys),
             signals: SignalChecker::new(scenario),
             payments: PaymentChecker::new(scenario, &keys.network),
+            holders: HolderChecker::new(&keys.network),
+            budgets: vec![BudgetChecker::new(&keys.network); scenario.validators],
+            stable_batches: BTreeSet::new(),
             attributed: ValidatorSet::default(),
             roles: (0..scenario.validators as u16)
                 .map(|index| scenario.get_role(index))
@@ -106,6 +118,11 @@ impl<'a> Checkers<'a> {
         match message {
             Message::Propose { proposal, .. } => {
                 let is_honest = self.roles[sender.as_usize()] == Role::Honest;
+                if is_honest {
+                    self.log
+                        .honest_proposals
+                        .insert((proposal.view, proposal.compute_digest()));
+                }
                 self.views
                     .observe_proposal(now, sender, is_honest, proposal.view);
             }
@@ -187,6 +204,18 @@ impl<'a> Checkers<'a> {
                     self.undetected_rollbacks.insert(observer);
                 }
                 self.views.set_vote_floor(observer, Some(floor));
+            }
+            Event::Batch {
+                id,
+                stage: BatchStage::Created { .. },
+            } if self.views.first_stable_view.is_some() => {
+                self.stable_batches.insert(id);
+            }
+            Event::Batch {
+                id,
+                stage: BatchStage::Retransmitted,
+            } => {
+                self.stable_batches.remove(&id);
             }
             Event::View { .. }
             | Event::Batch { .. }

@@ -112,6 +112,19 @@ impl<'a> Clients<'a> {
         })
     }
 
+    /// Returns the oldest request that `process` holds, and the bytes of all, which have one size.
+    pub fn measure_backlog(&self, process: usize) -> (Option<Ticket>, usize) {
+        let requests = &self.requests[process];
+        requests
+            .first_key_value()
+            .map_or((None, 0), |(ticket, request)| {
+                (
+                    Some(*ticket),
+                    requests.len() * request.transfer.to_ref().as_bytes().len(),
+                )
+            })
+    }
+
     /// Returns the latency over all banks, and the bank with the highest p99.
     pub fn summarize_latency(&self) -> (Distribution, Option<BankLatency>) {
         let banks = (0..)

@@ -4,10 +4,11 @@ use morrow_core::{Event, Input, Output};
 use morrow_storage::StorageError;
 use morrow_types::{DurableBlock, Height, Message, Subject, ValidatorIndex};
 
+use super::process::Process;
 use super::queue::TICK;
 use super::storage::{self, Record};
 use super::{Action, Packet, World};
-use crate::check::find_missing_part;
+use crate::check::{check_lane_order, find_missing_part};
 use crate::report::Promise;
 use crate::scenario::Role;
 use crate::time::{Micros, to_micros};
@@ -110,6 +111,9 @@ impl World<'_, '_> {
             });
         if byte_count > message.get_channel().get_max_message_bytes() {
             return self.reject_oversized(process, to, &message, byte_count);
+        }
+        if self.get_process(process).role == Role::Honest {
+            self.observe_honest_send(process, &message);
         }
         let transmission = self
             .links
@@ -251,31 +255,41 @@ impl World<'_, '_> {
             },
         );
         let (state, checkers) = (&self.processes[usize::from(process)], &mut self.checkers);
-        if state.role == Role::Honest
-            && checkers.log.observe_durable(
-                self.now,
-                state.validator,
-                block,
-                &mut checkers.violations,
-            )
+        if state.role != Role::Honest {
+            return;
+        }
+        checkers.budgets[usize::from(process)].durable_view = header.view;
+        if checkers
+            .log
+            .observe_durable(self.now, state.validator, block, &mut checkers.violations)
         {
+            check_lane_order(self.now, self.keys, block, &mut checkers.violations);
+            checkers
+                .stable_batches
+                .retain(|id| id.index > block.lane_indexes[id.lane.as_usize()]);
             self.check_durability(state.validator, block);
         }
+    }
+
+    /// Returns the processes whose attestations are true, and how many of them any quorum includes.
+    pub(super) fn list_trusted_disks(&self) -> (Vec<usize>, usize) {
+        let is_trusted = |state: &Process| state.role == Role::Honest && !state.has_lost_state;
+        let (trusted, faulty): (Vec<_>, Vec<_>) = (0..self.scenario.validators)
+            .filter(|index| self.processes[*index].role != Role::Crashed)
+            .partition(|index| is_trusted(&self.processes[*index]));
+        (
+            trusted,
+            self.keys.network.quorum.saturating_sub(faulty.len()),
+        )
     }
 
     /// Checks P2 at the first moment at which an honest validator can issue a receipt for `block`.
     fn check_durability(&mut self, observer: ValidatorIndex, block: &DurableBlock) {
         let height = block.certified.header.height;
         let reopens_disks = height.0 >= 4 && height.0.is_power_of_two();
-        let validators = &self.processes[..self.scenario.validators];
-        // A faulty validator's attestation may be a lie, so it counts without a copy.
-        let (trusted, faulty): (Vec<_>, Vec<_>) = validators
-            .iter()
-            .filter(|state| state.role != Role::Crashed)
-            .partition(|state| state.role == Role::Honest && state.state_loss_count == 0);
-        let required_count = self.keys.network.quorum.saturating_sub(faulty.len());
+        let (trusted, required_count) = self.list_trusted_disks();
         let (mut copy_count, mut example) = (0, None);
-        for state in trusted {
+        for state in trusted.into_iter().map(|index| &self.processes[index]) {
             let missing_part = find_missing_part(&state.synced.restored, block).or_else(|| {
                 let is_reopened = reopens_disks && state.shared_blocks.is_none();
                 let disk = is_reopened.then(|| state.disk.take_durable_snapshot())?;

@@ -131,7 +131,11 @@ impl<'a> World<'a, '_> {
             self.stop_process(process, kind.get_name());
         }
         let (state, random) = (&mut self.processes[usize::from(process)], &mut self.random);
-        state.state_loss_count += u32::from(kind.loses_state());
+        state.has_lost_state |= kind.loses_state();
+        state.has_undeclared_loss |= matches!(
+            kind,
+            FaultKind::Corruption { .. } | FaultKind::Rollback { recover: false, .. }
+        );
         match *kind {
             FaultKind::Partition { .. }
             | FaultKind::Link(_)

@@ -8,7 +8,7 @@ use super::World;
 use super::block_store::{BlockStore, SharedView};
 use super::process::Instance;
 use super::storage::{self, Storage};
-use crate::check::SyncedRecords;
+use crate::check::{BudgetChecker, SyncedRecords};
 use crate::random::derive_seed;
 use crate::scenario::Role;
 use crate::time::Micros;
@@ -48,6 +48,7 @@ impl World<'_, '_> {
             (state.recover, state.is_on_backup) = (false, false);
         }
         if state.role == Role::Honest {
+            self.checkers.budgets[usize::from(process)] = BudgetChecker::new(&self.keys.network);
             self.checkers.views.set_vote_floor(state.validator, None);
         }
         self.trace
@@ -124,7 +125,11 @@ impl World<'_, '_> {
         let signer = self.keys.signers[state.validator.as_usize()].clone();
         let (timing, limits) = (
             self.scenario.timing.unwrap_or_default(),
-            LaneLimits::new(&config.network),
+            self.scenario
+                .weaken
+                .map_or(LaneLimits::new(&config.network), |weakening| {
+                    weakening.to_lane_limits(&config.network, config.index)
+                }),
         );
         let validator = Validator::with_rules(config, signer, restored, now, timing, limits);
         match state.role {

@@ -7,6 +7,7 @@ mod driver;
 mod faults;
 mod hardware;
 mod job_cache;
+mod lanes;
 mod lifecycle;
 mod network;
 mod packet_loss;
@@ -14,7 +15,7 @@ mod process;
 mod progress;
 mod queue;
 mod rolling_wipe;
-mod signals;
+mod sampling;
 mod storage;
 mod temporary_disk;
 mod work;
@@ -40,6 +41,7 @@ use crate::check::{Checkers, ViewRecord};
 use crate::keys::Keys;
 use crate::random::create_stream;
 use crate::report::{Counters, Report};
+use crate::resources::Resources;
 use crate::scenario::{LogKind, Scenario, ScenarioError, Sharing};
 use crate::time::Micros;
 use crate::trace::{Entry, Trace, TraceSink, describe_message};
@@ -156,6 +158,7 @@ struct World<'a, 'sink> {
     checkers: Checkers<'a>,
     traced_violation_count: usize,
     counters: Counters,
+    resources: Resources,
     trace: Trace<'sink>,
     /// Disk damage.
     random: Rng,
@@ -198,6 +201,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             checkers: Checkers::new(scenario, keys, keeps_timeline),
             traced_violation_count: 0,
             counters: Counters::default(),
+            resources: Resources::default(),
             trace: Trace::new(options.sink),
             random: create_stream(scenario.seed, "disks"),
         })
@@ -273,7 +277,10 @@ impl<'a, 'sink> World<'a, 'sink> {
         let describe = || format!("from {from}: {}", describe_message(&message));
         self.trace
             .record(self.now, Some(process), Entry::Receive, hash, describe);
-        self.handle_input(process, Input::Message { from, message });
+        match message {
+            Message::Batch(batch) => self.deliver_batch(process, from, batch),
+            _ => self.handle_input(process, Input::Message { from, message }),
+        }
     }
 
     #[inline]

@@ -56,6 +56,8 @@ pub(crate) struct Links {
     bandwidth_mbit_s: u64,
     /// When each sender's interface is free, per channel. Control never waits for bulk data.
     egress_free_ns: Vec<[u64; 2]>,
+    /// By sender and channel.
+    pub sent_bytes: Vec<[u64; 2]>,
     /// The latest arrival per sender, channel and receiver, which keeps a connection in order.
     last_arrivals: Vec<Micros>,
     /// Until when each connection loses everything, indexed like `last_arrivals`. Empty until one does.
@@ -107,6 +109,7 @@ impl Links {
             packet_loss: PacketLoss::new(scenario),
             bandwidth_mbit_s: network.bandwidth_mbit_s,
             egress_free_ns: vec![[0; 2]; process_count],
+            sent_bytes: vec![[0; 2]; process_count],
             last_arrivals: vec![0; 2 * process_count * process_count],
             silent_until: Vec::new(),
             rules: Vec::new(),
@@ -118,6 +121,11 @@ impl Links {
     /// Returns the propagation delay between the sites of two processes.
     pub fn get_delay(&self, from: usize, to: usize) -> Micros {
         self.delays[usize::from(self.endpoints[from].site)][usize::from(self.endpoints[to].site)]
+    }
+
+    /// Returns how long a control message of `from` would wait for the interface.
+    pub fn get_control_backlog(&self, now: Micros, from: usize) -> Micros {
+        (self.egress_free_ns[from][ChannelKind::Control as usize] / 1_000).saturating_sub(now)
     }
 
     /// Activates a fault of the network, and ignores any other.
@@ -235,6 +243,7 @@ impl Links {
         }
         let free_ns = &mut self.egress_free_ns[from][transmission.channel];
         *free_ns += transmission.transmit_ns;
+        self.sent_bytes[from][transmission.channel] += transmission.byte_count;
         let departure = *free_ns / 1_000;
         let delay = self.get_delay(from, to);
         let mut arrival = departure + delay + self.draw_jitter();

@@ -57,8 +57,12 @@ pub(super) struct Process {
     pub shared_blocks: Option<Rc<SharedBlocks>>,
     pub hardware: Hardware,
     pub synced: SyncedRecords,
-    /// How often the disk lost synced data, after which its attestations prove nothing.
-    pub state_loss_count: u32,
+    /// Whether the disk lost synced data, after which its attestations prove nothing.
+    pub has_lost_state: bool,
+    /// Whether the validator may not know of a loss. Otherwise the loss ends once it is whole.
+    pub has_undeclared_loss: bool,
+    /// The virtual time of all its jobs.
+    pub job_time: Micros,
     /// Whether the next start has `--recover`.
     pub recover: bool,
     /// Whether the disk is a backup that nobody declared, and does not record that.
@@ -92,7 +96,9 @@ impl Process {
             shared_blocks: shared_blocks.filter(|_| !scenario.may_restart(process)),
             hardware: Hardware::new(scenario, process),
             synced: SyncedRecords::default(),
-            state_loss_count: 0,
+            has_lost_state: false,
+            has_undeclared_loss: false,
+            job_time: 0,
             recover: false,
             is_on_backup: false,
             view: View(0),

@@ -38,7 +38,7 @@ impl World<'_, '_> {
     pub(super) fn check_progress(&mut self) {
         self.queue
             .push(self.now + CHECK_INTERVAL, Action::CheckProgress);
-        self.check_signals();
+        self.sample_validators(CHECK_INTERVAL.min(self.now));
         if let Some(cache) = &mut self.job_cache {
             cache.evict_entries(self.now);
         }
@@ -177,6 +177,13 @@ impl World<'_, '_> {
         }
         let (latency_ms, worst_bank) = self.clients.summarize_latency();
         let [startup_latency_ms, steady_latency_ms] = self.clients.phase_latencies;
+        for index in scenario.list_honest().into_iter().map(usize::from) {
+            self.resources.record_totals(
+                self.now,
+                self.links.sent_bytes[index],
+                self.processes[index].job_time,
+            );
+        }
         Report {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
@@ -202,6 +209,9 @@ impl World<'_, '_> {
             max_views_to_finalize: checkers.views.get_max_views_to_finalize(),
             view_ms: checkers.views.view_durations,
             views_to_finalize: checkers.views.views_to_finalize,
+            hostile_block_percent: 100.0 * checkers.log.hostile_block_count as f64
+                / checkers.log.durable_height.0.max(1) as f64,
+            resources: self.resources,
             counters: self.counters,
             violations: checkers.violations.list,
         }

@@ -41,10 +41,6 @@ impl World<'_, '_> {
                     },
                 );
             }
-            // Its stored votes must be true again, or the durability check would exempt everyone.
-            if let Some(&previous) = earlier.last() {
-                self.get_process(previous).state_loss_count -= 1;
-            }
         }
         *self
             .counters

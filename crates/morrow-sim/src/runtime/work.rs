@@ -69,6 +69,7 @@ impl World<'_, '_> {
             .record(self.now, Some(process), Entry::Job, cost, || {
                 format!("priority={priority:?} cost_us={cost}").to_lowercase()
             });
+        state.job_time += cost;
         let job = self.job_outputs.insert((state.epoch, output)) as u32;
         self.queue
             .push(self.now + cost, Action::FinishJob { process, job });
@@ -97,6 +98,14 @@ impl World<'_, '_> {
             .record(self.now, Some(process), Entry::Write, hash, || {
                 describe_record(&record)
             });
+        match &record {
+            _ if self.get_process(process).role != Role::Honest => {}
+            Record::Vote(LogRecord::Proposal(proposal)) => self.check_logged_proposal(proposal),
+            Record::Data(DataRecord::Batch(batch)) => self.checkers.budgets[usize::from(process)]
+                .charged_ids
+                .push(batch.id),
+            _ => {}
+        }
         if let Some(instance) = &mut self.get_process(process).instance {
             instance.storage.push_record(record);
             instance.has_new_records = true;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use morrow_sim::{Counters, Report};
+use morrow_sim::{Counters, Report, Resources};
 
 use crate::output::{print_json, print_line};
 
@@ -56,12 +56,41 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
     print_row("view ms", &report.view_ms)?;
     print_row("max block gap ms", report.max_block_gap_ms)?;
     print_row("max views to finalize", report.max_views_to_finalize)?;
+    print_row(
+        "hostile blocks",
+        format!("{:.1}%", report.hostile_block_percent),
+    )?;
+    print_resources(&report.resources)?;
     print_counters(&report.counters)?;
     print_row("violations", report.violations.len())?;
     report
         .violations
         .iter()
         .try_for_each(|violation| print_line(format_args!("  {violation}")))
+}
+
+fn print_resources(resources: &Resources) -> anyhow::Result<()> {
+    let [held, total] = [resources.peak_held_bytes, resources.peak_memory_bytes]
+        .map(|bytes| bytes as f64 / f64::from(1 << 20));
+    print_row(
+        "peak memory MiB",
+        format!("{held:.1} of batches, about {total:.0} in all"),
+    )?;
+    let [control, bulk] = [
+        resources.control_bytes_per_second,
+        resources.bulk_bytes_per_second,
+    ]
+    .map(|rate| rate as f64 / 1e6);
+    print_row(
+        "max upload MB/s",
+        format!("control {control:.2}, bulk {bulk:.2}"),
+    )?;
+    print_row("max job CPU ms", format!("{:.0}", resources.job_cpu_ms))?;
+    let modes = resources
+        .mode_ms
+        .iter()
+        .map(|(mode, ms)| format!("{mode}: {ms:.0}"));
+    print_row("mode ms", join_items(modes))
 }
 
 pub fn print_counters(counters: &Counters) -> anyhow::Result<()> {

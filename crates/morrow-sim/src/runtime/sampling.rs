@@ -1,19 +1,36 @@
-//! Samples the validators' disks and statuses for the signal checker.
+//! Samples the validators' disks and statuses for the checkers and the report.
 
 use super::World;
 use crate::check::Observation;
+use crate::time::{Micros, to_milliseconds};
 
 impl World<'_, '_> {
-    /// A sample is quadratic in n, and finds nothing in a run that neither has faults nor prunes.
-    pub(super) fn check_signals(&mut self) {
-        if self.scenario.faults.is_empty() && self.scenario.protocol.retention_ms.is_none() {
-            return;
-        }
+    /// Takes the sample that stands for `interval`.
+    pub(super) fn sample_validators(&mut self, interval: Micros) {
+        let honest_count = self.scenario.list_honest().len();
         let (observations, checkers) = (self.observe_validators(), &mut self.checkers);
         checkers
             .signals
             .check_sample(self.now, &observations, &mut checkers.violations);
-        if observations.len() == self.scenario.list_honest().len() {
+        for Observation { status, .. } in &observations {
+            let index = status.index.as_usize();
+            let (state, budget) = (&mut self.processes[index], &mut checkers.budgets[index]);
+            state.has_lost_state &= state.has_undeclared_loss || !status.is_whole;
+            budget.check_costs(self.now, status, &mut checkers.violations);
+            if checkers.views.first_stable_view.is_some() {
+                let (oldest_ticket, pending_bytes) = self.clients.measure_backlog(index);
+                budget.check_share(
+                    self.now,
+                    status,
+                    oldest_ticket,
+                    pending_bytes,
+                    &mut checkers.violations,
+                );
+            }
+            self.resources
+                .record_status(status, to_milliseconds(interval) / honest_count as f64);
+        }
+        if observations.len() == honest_count {
             checkers
                 .signals
                 .check_no_block_lost(self.now, &observations, &mut checkers.violations);

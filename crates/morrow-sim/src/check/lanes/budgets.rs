@@ -1,0 +1,151 @@
+//! Invariants 2 to 4, at one honest validator: each lane's cost is bounded and ends, and neither
+//! another lane nor a limit takes an honest lane's share.
+
+use morrow_core::{LaneLimits, Status, Ticket};
+use morrow_types::{Batch, BatchId, Height, Network, View};
+
+use crate::check::Violations;
+use crate::report::Promise;
+use crate::time::{MILLISECOND, Micros, to_milliseconds};
+
+/// The batch bytes that still leave a validator within 512 MiB, beside a full duplicate window.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// A transfer is starved once it has missed this many blocks and waited this many Δ.
+const STARVATION_BLOCK_COUNT: u64 = 10;
+const STARVATION_DELAY_BOUNDS: u64 = 100;
+
+/// The oldest unanswered submission, and the time and the durable height since which it has been so.
+#[derive(Clone, Copy)]
+struct Wait {
+    ticket: Ticket,
+    since: Micros,
+    height: Height,
+}
+
+#[derive(Clone)]
+pub(crate) struct BudgetChecker<'a> {
+    network: &'a Network,
+    /// The unordered batches that the validator has written or sent a shard of, with repetitions.
+    pub charged_ids: Vec<BatchId>,
+    /// The view of its latest durable block.
+    pub durable_view: View,
+    wait: Option<Wait>,
+}
+
+impl<'a> BudgetChecker<'a> {
+    pub fn new(network: &'a Network) -> Self {
+        Self {
+            network,
+            charged_ids: Vec::new(),
+            durable_view: View(0),
+            wait: None,
+        }
+    }
+
+    /// Checks invariant 2.
+    pub fn check_costs(&mut self, now: Micros, status: &Status, violations: &mut Violations) {
+        let mut report_cause = |cause: String| {
+            violations.add(
+                now,
+                Promise::P4,
+                "lane-over-budget",
+                format!("validator {} {cause}", status.index),
+            );
+        };
+        let held_bytes: usize = status
+            .peers
+            .iter()
+            .map(|peer| peer.lane_pending_bytes)
+            .sum();
+        if held_bytes > MAX_HELD_BYTES {
+            report_cause(format!(
+                "holds {held_bytes} bytes of batches, expected at most {MAX_HELD_BYTES}"
+            ));
+        }
+        let expired_index = self.network.get_expired_index(self.durable_view);
+        if let Some(lane) = status
+            .peers
+            .iter()
+            .position(|peer| peer.lane_ordered_index < expired_index)
+        {
+            report_cause(format!(
+                "has not expired lane {lane} up to index {expired_index}"
+            ));
+        }
+        self.charged_ids
+            .retain(|id| id.index > status.peers[id.lane.as_usize()].lane_ordered_index);
+        self.charged_ids.sort_unstable();
+        self.charged_ids.dedup();
+        // A receiver admits twice an owner's count, and as many other batches can be available.
+        let max_count = 4 * LaneLimits::new(self.network).unordered_count;
+        let mut lanes = self
+            .charged_ids
+            .chunk_by(|left, right| left.lane == right.lane);
+        if let Some(ids) = lanes.find(|ids| ids.len() > max_count) {
+            report_cause(format!(
+                "has stored or forwarded {} unordered batches of lane {}, expected at most {max_count}",
+                ids.len(),
+                ids[0].lane
+            ));
+        }
+    }
+
+    /// Checks invariant 3 on a stable network. `oldest_ticket` is the validator's oldest unanswered
+    /// submission, and `pending_bytes` is the size of them all.
+    pub fn check_share(
+        &mut self,
+        now: Micros,
+        status: &Status,
+        oldest_ticket: Option<Ticket>,
+        pending_bytes: usize,
+        violations: &mut Violations,
+    ) {
+        let is_within_share = pending_bytes <= LaneLimits::new(self.network).base_window_bytes;
+        let ticket = oldest_ticket.filter(|_| is_within_share && status.missing_block_count == 0);
+        self.wait.take_if(|wait| Some(wait.ticket) != ticket);
+        let Some(ticket) = ticket else {
+            return;
+        };
+        let wait = self.wait.get_or_insert(Wait {
+            ticket,
+            since: now,
+            height: status.durable_height,
+        });
+        let timeout =
+            STARVATION_DELAY_BOUNDS * self.network.parameters.delay_bound_ms * MILLISECOND;
+        if now > wait.since + timeout
+            && status.durable_height > wait.height.plus(STARVATION_BLOCK_COUNT)
+        {
+            let message = format!(
+                "lane {} is within its share, and a transfer has waited there since {} ms, from height {} to {}",
+                status.index,
+                to_milliseconds(wait.since),
+                wait.height,
+                status.durable_height
+            );
+            violations.add(now, Promise::P4, "lane-starved", message);
+        }
+    }
+
+    /// Checks invariant 4 on a stable network, with the status before and after the first delivery
+    /// of an honest owner's `batch`.
+    pub fn check_admission(
+        &self,
+        now: Micros,
+        batch: &Batch,
+        [before, after]: [&Status; 2],
+        violations: &mut Violations,
+    ) {
+        let [old, new] = [before, after].map(|status| &status.peers[batch.id.lane.as_usize()]);
+        let is_needed = before.is_caught_up
+            && batch.id.index > new.lane_ordered_index
+            && !self.charged_ids.contains(&batch.id);
+        if is_needed && new.lane_pending_bytes < old.lane_pending_bytes + batch.get_byte_count() {
+            let message = format!(
+                "validator {} refused batch {}:{} of an honest owner",
+                after.index, batch.id.lane, batch.id.index
+            );
+            violations.add(now, Promise::P4, "honest-batch-refused", message);
+        }
+    }
+}

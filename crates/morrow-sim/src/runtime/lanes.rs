@@ -1,0 +1,79 @@
+//! Gathers what the checkers of the lane invariants need from processes and links.
+
+use std::sync::Arc;
+
+use morrow_core::Input;
+use morrow_types::{Batch, Message, Proposal, ValidatorIndex};
+
+use super::World;
+use crate::report::Promise;
+use crate::scenario::Role;
+use crate::time::{MILLISECOND, to_milliseconds};
+
+impl World<'_, '_> {
+    /// A validator logs a proposal before its vote leaves.
+    pub(super) fn check_logged_proposal(&mut self, proposal: &Arc<Proposal>) {
+        if !self.checkers.holders.register_proposal(proposal) {
+            return;
+        }
+        let (trusted, required_count) = self.list_trusted_disks();
+        let disks: Vec<_> = trusted
+            .iter()
+            .map(|index| &self.processes[*index].synced.restored)
+            .collect();
+        let checkers = &mut self.checkers;
+        checkers.holders.check_holders(
+            self.now,
+            proposal,
+            &disks,
+            required_count,
+            &mut checkers.violations,
+        );
+    }
+
+    /// Observes a message of an honest validator before it enters the link. Checks invariant 5.
+    pub(super) fn observe_honest_send(&mut self, process: u16, message: &Message) {
+        let index = usize::from(process);
+        match message {
+            Message::Fragment(fragment) => self.checkers.budgets[index]
+                .charged_ids
+                .push(fragment.batch),
+            Message::Vote(_) => {
+                let delay = self.links.get_control_backlog(self.now, index);
+                if delay > self.scenario.protocol.delay_bound_ms * MILLISECOND {
+                    let message = format!(
+                        "a vote of validator {process} waits {} ms behind other control messages, expected at most Δ",
+                        to_milliseconds(delay)
+                    );
+                    self.checkers
+                        .violations
+                        .add(self.now, Promise::P4, "vote-queued", message);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Delivers `batch`. A status is linear in n, so each batch is checked at about four receivers.
+    pub(super) fn deliver_batch(&mut self, process: u16, from: ValidatorIndex, batch: Arc<Batch>) {
+        let is_honest = |process: u16| self.processes[usize::from(process)].role == Role::Honest;
+        let draw = usize::from(process) + usize::from(batch.id.digest.0[0]);
+        let is_checked = draw.is_multiple_of(self.scenario.validators / 4)
+            && is_honest(process)
+            && self.checkers.stable_batches.contains(&batch.id);
+        let before = is_checked.then(|| self.get_status(process)).flatten();
+        let message = Message::Batch(batch.clone());
+        self.handle_input(process, Input::Message { from, message });
+        if let Some(before) = before
+            && let Some(after) = self.get_status(process)
+        {
+            let checkers = &mut self.checkers;
+            checkers.budgets[usize::from(process)].check_admission(
+                self.now,
+                &batch,
+                [&before, &after],
+                &mut checkers.violations,
+            );
+        }
+    }
+}
