@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use morrow_client::{Client, FollowConfig, Lookup};
 use morrow_types::{Height, LogHeader, MAX_ID_LEAD_MS};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::headers::{fetch_latest_block, find_boundary};
@@ -20,8 +20,12 @@ use crate::{LogImport, Record};
 const MAX_LOOKUP_TAG_COUNT: usize = 2048;
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
 /// How far before a key's creation time the log is searched if block time contradicts that time.
-const CLOCK_ERROR_MARGIN_MS: u64 = 25 * 3_600_000;
+const CLOCK_ERROR_MARGIN_MS: u64 = 25 * HOUR_MS;
+/// A cursor that is further behind is logged.
+const MAX_QUIET_LAG_MS: u64 = 72 * HOUR_MS;
+const HOUR_MS: u64 = 3_600_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CURRENT_DURATION: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const PRUNED_ADVICE: &str = "Another copy of the state file may have paid in the unread blocks. If they are pruned, run `morrow reconcile` with --archive, or with --skip-pruned if no other copy was used then";
 
@@ -33,6 +37,8 @@ pub struct LogReader {
     latest: Mutex<Option<(LogHeader, Instant)>>,
     /// A lower bound of the stored cursor's `read_ms`, or 0 before it is loaded.
     read_ms: AtomicU64,
+    /// When the cursor was last seen to be in the latest slot.
+    current_at: watch::Sender<Option<Instant>>,
     /// Held by the task that reads blocks.
     scan_lock: Mutex<()>,
     lookup_permits: Semaphore,
@@ -46,6 +52,7 @@ impl LogReader {
             timeout,
             latest: Mutex::default(),
             read_ms: AtomicU64::new(0),
+            current_at: watch::Sender::new(None),
             scan_lock: Mutex::default(),
             lookup_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
         }
@@ -71,6 +78,11 @@ impl LogReader {
         };
         let header = timeout(self.timeout, poll).await.ok();
         header.with_context(|| format!("{failure}. Run the same command again"))
+    }
+
+    /// Returns whether, a moment ago, the record had read every slot before the current one.
+    pub fn is_current(&self) -> bool {
+        (self.current_at.borrow()).is_some_and(|current_at| current_at.elapsed() < CURRENT_DURATION)
     }
 
     async fn get_latest_header(&self) -> Result<LogHeader> {
@@ -135,20 +147,34 @@ impl LogReader {
     }
 
     /// Records every id with one of `tags` that was ordered in a slot before that of `latest`.
+    /// `None` stands for all tags.
     ///
     /// Reading blocks costs in proportion to the network's traffic, and lookups in proportion to
     /// the tags. The two work toward each other, so the faster does most of the work.
-    pub async fn find_earlier_payments(&self, tags: &[Tag], latest: LogHeader) -> Result<()> {
+    pub async fn find_earlier_payments(
+        &self,
+        tags: Option<&[Tag]>,
+        latest: LogHeader,
+    ) -> Result<()> {
         let schedule = self.record.account.schedule;
         let slot = schedule.get_slot(latest.timestamp_ms);
         let until_ms = schedule.get_start_ms(slot);
-        if self.get_read_ms(latest).await? >= until_ms {
+        let read_ms = self.get_read_ms(latest).await?;
+        if read_ms >= until_ms {
+            self.current_at.send_replace(Some(Instant::now()));
             return Ok(());
         }
-        let mut scan = std::pin::pin!(self.read_blocks(until_ms, latest));
-        if tags.len() > MAX_LOOKUP_TAG_COUNT {
-            return scan.await;
+        // A cursor of 1 is at the start of the log, whose time is not known yet.
+        if read_ms > 1 && until_ms - read_ms > MAX_QUIET_LAG_MS {
+            tracing::warn!(
+                "the state file has not read the last {} hours of the log; run `morrow reconcile` before validators prune them",
+                (until_ms - read_ms) / HOUR_MS
+            );
         }
+        let mut scan = std::pin::pin!(self.read_blocks(until_ms, latest));
+        let Some(tags) = tags.filter(|tags| tags.len() <= MAX_LOOKUP_TAG_COUNT) else {
+            return scan.await;
+        };
         let mut lookups = self.look_up_tags(tags, slot);
         tokio::select! {
             result = &mut scan => match result {

@@ -104,14 +104,21 @@ impl Payer {
     /// is one of the record's file. The call can be cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
         let mut run = Run::new(orders);
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let tags = self.decide_orders(&mut run, None).await?;
-            if tags.is_empty() {
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            // A current record needs no lookups, so one pass over the orders is enough.
+            let tags = match attempt_index == 0 && self.log.is_current() {
+                true => None,
+                false => Some(self.decide_orders(&mut run, None).await?),
+            };
+            if tags.as_ref().is_some_and(Vec::is_empty) {
                 break;
             }
-            let latest = match self.prepare_slot(&tags, run.min_block_ms).await {
+            let latest = match self.prepare_slot(tags.as_deref(), run.min_block_ms).await {
                 Ok(latest) => latest,
-                Err(error) => return Ok(run.finish(&format!("{error:#}"))),
+                Err(error) => {
+                    self.decide_orders(&mut run, None).await?;
+                    return Ok(run.finish(&format!("{error:#}")));
+                }
             };
             self.decide_orders(&mut run, Some(latest)).await?;
             self.send_attempts(&mut run, latest).await?;
@@ -174,7 +181,7 @@ impl Payer {
     }
 
     /// Returns a header in whose slot the ids of `tags` may be signed.
-    async fn prepare_slot(&self, tags: &[Tag], min_block_ms: u64) -> Result<LogHeader> {
+    async fn prepare_slot(&self, tags: Option<&[Tag]>, min_block_ms: u64) -> Result<LogHeader> {
         let account = &self.log.record.account;
         let get_slot = |timestamp_ms| account.schedule.get_slot(timestamp_ms);
         // A transfer that is sent later than this before its slot ends would probably expire.

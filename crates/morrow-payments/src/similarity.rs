@@ -3,6 +3,8 @@
 //! Equal contents cannot decide that, because a recurring payment has them too, and because the
 //! spreadsheet rewrites the memo as well.
 
+use std::time::{Duration, SystemTime};
+
 use encoding_rs::WINDOWS_1252;
 
 use crate::reference::normalize_text;
@@ -10,20 +12,21 @@ use crate::{Reference, get_regex};
 
 /// The precision of a spreadsheet's numbers.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
+const UNIX_EPOCH_SERIAL_NUMBER: u64 = 25_569;
 /// The prefixes of each month's name in English, German, French, Spanish, Italian and Dutch.
-const MONTH_PREFIXES: [&str; 12] = [
-    "jan ene gen",
-    "feb fév",
-    "mar mär mrz mrt",
-    "apr avr abr",
-    "may mai mag mei",
-    "jun juin giu",
-    "jul juil lug",
-    "aug aoû ago",
-    "sep set",
-    "oct okt ott",
-    "nov",
-    "dec dez déc dic",
+const MONTH_PREFIXES: [&[&str]; 12] = [
+    &["jan", "ene", "gen"],
+    &["feb", "fév"],
+    &["mar", "mär", "mrz", "mrt"],
+    &["apr", "avr", "abr"],
+    &["may", "mai", "mag", "mei"],
+    &["jun", "juin", "giu"],
+    &["jul", "juil", "lug"],
+    &["aug", "aoû", "ago"],
+    &["sep", "set"],
+    &["oct", "okt", "ott"],
+    &["nov"],
+    &["dec", "dez", "déc", "dic"],
 ];
 
 /// How to find the references that resemble one reference, and how they find it.
@@ -120,7 +123,7 @@ fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
 struct Date {
     /// In the order of the text, without centuries.
     written_fields: Vec<u32>,
-    /// The same without zeros, and with the hour on a 12-hour clock.
+    /// The same without zeros and seconds, and with the hour on a 12-hour clock.
     fields: Vec<u32>,
     /// The text with each field replaced by a letter for its kind.
     format: String,
@@ -128,6 +131,29 @@ struct Date {
 
 impl Date {
     fn parse(text: &str) -> Option<Self> {
+        Self::from_fields(text).or_else(|| Self::from_serial_number(text))
+    }
+
+    /// Reads the number that a spreadsheet shows for a date from 2009 to 2064 in a plain cell.
+    fn from_serial_number(text: &str) -> Option<Self> {
+        let serial_number = text
+            .parse()
+            .ok()
+            .filter(|number: &u64| (40_000..60_000).contains(number))?;
+        let time = SystemTime::UNIX_EPOCH
+            + Duration::from_hours(24 * (serial_number - UNIX_EPOCH_SERIAL_NUMBER));
+        Self::from_fields(
+            &humantime::format_rfc3339_seconds(time)
+                .to_string()
+                .to_lowercase(),
+        )
+    }
+
+    fn from_fields(text: &str) -> Option<Self> {
+        // Most references are words, and this spares them the tokenizer.
+        if text.starts_with(char::is_alphabetic) {
+            find_month(text)?;
+        }
         let (mut fields, mut format) = (Vec::new(), String::new());
         for token in get_regex!(r"[0-9]+|\p{L}+|.").find_iter(text) {
             let token = token.as_str();
@@ -151,6 +177,8 @@ impl Date {
         if let Some((prefix, _)) = format.split_once(':') {
             fields[prefix.matches(char::is_uppercase).count().checked_sub(1)?] %= 12;
         }
+        // Spreadsheets hide the seconds.
+        fields.truncate(5);
         fields.retain(|field| *field != 0);
         Some(Self {
             written_fields,
@@ -161,7 +189,7 @@ impl Date {
 }
 
 fn find_month(word: &str) -> Option<u32> {
-    let is_month = |prefixes: &str| prefixes.split(' ').any(|prefix| word.starts_with(prefix));
+    let is_month = |prefixes: &[&str]| prefixes.iter().any(|prefix| word.starts_with(prefix));
     let mut months = (1..).zip(MONTH_PREFIXES);
     months.find_map(|(month, prefixes)| is_month(prefixes).then_some(month))
 }
@@ -194,7 +222,8 @@ mod tests {
             ("2027-01-05", "1/5/2027"),
             ("2027-01-05", "05-01-2027"),
             ("01/05/2027", "1/5/2027"),
-            ("2027-01-05 14:30:00", "1/5/27 2:30 PM"),
+            ("2027-01-05", "46392"),
+            ("2027-01-05 14:30:15", "1/5/27 2:30 PM"),
             ("2027-01", "Jan-27"),
             ("1-2", "2-Jan"),
             ("MAR1", "1-Mar"),
@@ -219,6 +248,7 @@ mod tests {
         for (earlier, next) in [
             ("RENT-2027-01", "RENT-2027-02"),
             ("1001", "1002"),
+            ("46389", "46419"),
             ("2027-01", "2027-02"),
             ("2027-01-02", "2027-02-01"),
             ("2027-01-05 02:00", "2027-01-05 14:00"),

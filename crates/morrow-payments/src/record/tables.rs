@@ -1,4 +1,7 @@
 //! Typed access to the tables of `schema.sql`, inside one transaction.
+//!
+//! The statements that run for each payment use `OR FAIL` or `OR IGNORE`. The default makes SQLite
+//! copy each page that a statement changes, although any error rolls back the whole transaction.
 
 use anyhow::Result;
 use morrow_crypto::Digest;
@@ -230,21 +233,23 @@ impl<'a> Tables<'a> {
         entry: &Entry,
         similarity_key: Option<String>,
     ) -> Result<()> {
-        self.execute(
-            "INSERT OR REPLACE INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            (
-                tag,
-                entry.reference.as_ref().map(Reference::as_str),
-                similarity_key,
-                entry.network_number,
-                entry.id.as_bytes(),
-                entry.digest,
-                entry.fingerprint,
-                entry.needs_proof,
-                entry.settlement.map(|settlement| settlement.height.0),
-                entry.settlement.map(|settlement| settlement.sequence),
-            ),
-        )?;
+        let values = (
+            tag,
+            entry.reference.as_ref().map(Reference::as_str),
+            similarity_key.as_deref(),
+            entry.network_number,
+            entry.id.as_bytes(),
+            entry.digest,
+            entry.fingerprint,
+            entry.needs_proof,
+            entry.settlement.map(|settlement| settlement.height.0),
+            entry.settlement.map(|settlement| settlement.sequence),
+        );
+        let insert = "INSERT OR IGNORE INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+        let replace = "REPLACE INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+        if self.execute(insert, values)? == 0 {
+            self.execute(replace, values)?;
+        }
         Ok(())
     }
 
@@ -299,21 +304,26 @@ impl<'a> Tables<'a> {
             height.0,
             sequence,
         );
-        let unproven_count = self.execute(
-            "UPDATE payments SET (digest, fingerprint, needs_proof, height, sequence) = (?4, ?5, 0, ?6, ?7)
-             WHERE needs_proof AND id = ?3 AND network = ?2",
-            values,
-        )?;
-        if unproven_count > 0 || !self.account.schedule.is_derived(&id) {
-            return Ok(unproven_count);
+        let is_derived = self.account.schedule.is_derived(&id);
+        let settle_attempt = "UPDATE OR FAIL payments
+            SET (network, id, digest, fingerprint, needs_proof, height, sequence)
+                = (?2, ?3, ?4, ?5, 0, ?6, ?7)
+            WHERE tag = ?1 AND height IS NULL";
+        let settle_migrated_attempt = "UPDATE OR FAIL payments
+            SET (digest, fingerprint, needs_proof, height, sequence) = (?4, ?5, 0, ?6, ?7)
+            WHERE needs_proof AND id = ?3 AND network = ?2";
+        let add_unnamed_payment =
+            "INSERT OR IGNORE INTO payments VALUES (?1, NULL, NULL, ?2, ?3, ?4, ?5, 0, ?6, ?7)";
+        for (applies, statement) in [
+            (is_derived, settle_attempt),
+            (true, settle_migrated_attempt),
+            (is_derived, add_unnamed_payment),
+        ] {
+            if applies && self.execute(statement, values)? > 0 {
+                return Ok(1);
+            }
         }
-        self.execute(
-            "INSERT INTO payments VALUES (?1, NULL, NULL, ?2, ?3, ?4, ?5, 0, ?6, ?7)
-             ON CONFLICT (tag) DO UPDATE
-             SET (network, id, digest, fingerprint, needs_proof, height, sequence) = (?2, ?3, ?4, ?5, 0, ?6, ?7)
-             WHERE height IS NULL",
-            values,
-        )
+        Ok(0)
     }
 
     pub fn put_receipt(&self, receipt: &Receipt) -> Result<()> {

@@ -2,6 +2,10 @@
 
 use std::process::Stdio;
 
+use futures::FutureExt;
+use morrow_crypto::SigningKey;
+use morrow_payments::{Order, Payer, PayerConfig, Payment, PaymentStatus, Record, Refusal};
+
 use super::Account;
 use crate::support::{TestNetwork, assert_failure};
 
@@ -44,4 +48,54 @@ fn concurrent_equal_payments_with_closed_output_are_each_paid_once() {
     let later = network.run_json(&account.format_single("next-month", 500));
     assert_eq!(later[0]["is_recorded"], false);
     account.assert_paid(&network, [500; 9]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tasks_that_share_a_payer_agree_on_each_reference() {
+    let network = TestNetwork::start(&[]);
+    let (key, path) = (
+        SigningKey::from_seed([9; 32]),
+        network.directory.path().join("state"),
+    );
+    let receiver = key.public_key();
+    Record::create(&path, &receiver).unwrap();
+    let record = Record::open(&path, &key, &network.get_network(), false).unwrap();
+    let payer = Payer::new(network.create_client(), key, record, PayerConfig::default());
+    let pay = async |index: u64, amount| {
+        let order = Order {
+            reference: format!("r{index}").parse().unwrap(),
+            payment: Payment {
+                receiver,
+                amount,
+                currency: "EUR".parse().unwrap(),
+                memo: Vec::new(),
+            },
+            is_repeat_allowed: false,
+        };
+        payer.pay_orders([order].into()).await.unwrap().remove(0)
+    };
+    let check_reference = async |index| {
+        let (first, repeat, edit) = tokio::join!(pay(index, 1), pay(index, 1), pay(index, 2));
+        let receipt = payer
+            .get_receipt(format!("r{index}").parse().unwrap())
+            .await
+            .unwrap()
+            .unwrap();
+        for (status, amount) in [(first, 1), (repeat, 1), (edit, 2)] {
+            let is_ordered = receipt.transfer.to_ref().get_amount() == amount;
+            match status {
+                PaymentStatus::Paid { settlement, .. } if is_ordered => {
+                    assert_eq!(settlement.sequence, receipt.get_sequence())
+                }
+                PaymentStatus::Refused(Refusal::OtherContents) if !is_ordered => {}
+                other => panic!("r{index} with amount {amount} has status {other:?}"),
+            }
+        }
+    };
+    futures::future::join_all((0..200).map(|index| check_reference(index).boxed_local())).await;
+    assert_eq!(network.submit_transfers(1, 0).await[0].get_sequence(), 201);
+    assert_eq!(
+        payer.get_receipt("other".parse().unwrap()).await.unwrap(),
+        None
+    );
 }
