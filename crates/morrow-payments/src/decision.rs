@@ -120,7 +120,8 @@ impl<'a> Decider<'a> {
             decision => return Ok(decision),
         };
         let id = schedule.derive_id(slot, &tag);
-        let entry = Entry {
+        let mut entry = Entry {
+            row_id: None,
             reference: Some(order.reference.clone()),
             network_number: self.tables.network_number,
             id,
@@ -129,7 +130,7 @@ impl<'a> Decider<'a> {
             needs_proof: false,
             settlement: None,
         };
-        self.tables.put_entry(&tag, &entry, similarity_key)?;
+        entry.row_id = Some(self.tables.put_entry(&tag, &entry, similarity_key)?);
         if order.is_repeat_allowed {
             self.tables.remove_interrupted_payment(&order.payment)?;
         }

@@ -63,8 +63,8 @@ struct Run {
     orders: Arc<[Order]>,
     /// By the index of the order. An order without a status is still open.
     statuses: Vec<Option<PaymentStatus>>,
-    /// The latest id of each order that has one, by index.
-    ids: HashMap<usize, TransferId>,
+    /// By the index of the order: the id and the row id of its latest attempt.
+    attempts: HashMap<usize, (TransferId, Option<i64>)>,
     /// Block time is known to be at least this, because an id has expired.
     min_block_ms: u64,
 }
@@ -246,7 +246,7 @@ impl Payer {
                 Decision::New { tag, .. } => tags.push(tag),
                 Decision::Attempted { tag, entry } => {
                     tags.push(tag);
-                    run.ids.insert(index, entry.id);
+                    run.attempts.insert(index, (entry.id, entry.row_id));
                 }
             }
         }
@@ -260,7 +260,14 @@ impl Payer {
         let (sender, mut outcomes) = mpsc::unbounded_channel();
         for (index, transfer) in self.sign_attempts(run).await? {
             let sender = sender.clone();
-            let send_outcome = move |outcome| drop(sender.send((index, outcome)));
+            let stores_receipts = self.stores_receipts;
+            let send_outcome = move |mut outcome| {
+                // A block's receipts arrive together, and their verified paths are most of their size.
+                if let (Outcome::Acknowledged(receipt), false) = (&mut outcome, stores_receipts) {
+                    receipt.path = Vec::new();
+                }
+                drop(sender.send((index, outcome)));
+            };
             self.log
                 .client
                 .start_submission(transfer, None, send_outcome)
@@ -269,10 +276,14 @@ impl Payer {
         drop(sender);
         let (mut transfers, mut receipts, mut expired_ids) = (Vec::new(), Vec::new(), Vec::new());
         while let Some((index, outcome)) = outcomes.recv().await {
-            let (id, is_paid) = (run.ids[&index], matches!(outcome, Outcome::Acknowledged(_)));
+            let ((id, row_id), is_paid) = (
+                run.attempts[&index],
+                matches!(outcome, Outcome::Acknowledged(_)),
+            );
             match outcome {
                 Outcome::Acknowledged(receipt) | Outcome::Conflict(receipt) => {
-                    let transfer = OrderedTransfer::from(&receipt);
+                    let mut transfer = OrderedTransfer::from(&receipt);
+                    transfer.row_id = row_id;
                     let settlement = transfer.settlement;
                     run.statuses[index] = is_paid.then_some(PaymentStatus::Paid {
                         settlement,
@@ -313,7 +324,7 @@ impl Payer {
     /// Signing is deterministic, so an attempt that is sent again has the same bytes.
     async fn sign_attempts(&self, run: &Run) -> Result<Vec<(usize, Transfer)>> {
         let attempts: Vec<_> = (run.list_open_indexes().into_iter())
-            .map(|index| (index, run.ids[&index]))
+            .map(|index| (index, run.attempts[&index].0))
             .collect();
         let (orders, key, account) = (
             run.orders.clone(),
@@ -333,7 +344,7 @@ impl Run {
         Self {
             statuses: vec![None; orders.len()],
             orders,
-            ids: HashMap::new(),
+            attempts: HashMap::new(),
             min_block_ms: 0,
         }
     }
@@ -348,7 +359,7 @@ impl Run {
     fn finish(self, advice: &str) -> Vec<PaymentStatus> {
         let advice: Arc<str> = advice.into();
         let to_unknown = |index| PaymentStatus::Unknown {
-            id: self.ids.get(&index).copied(),
+            id: self.attempts.get(&index).map(|(id, _)| *id),
             advice: advice.clone(),
         };
         let statuses = self.statuses.into_iter().enumerate();

@@ -23,7 +23,7 @@ const APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
 const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 /// How long another process's transaction can delay this one.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
-const CACHE_KIB: i64 = 64 * 1024;
+const CACHE_KIB: i64 = 32 * 1024;
 const STATEMENT_CACHE_CAPACITY: usize = 64;
 
 pub struct RecordFile {

@@ -147,6 +147,7 @@ fn copy_entry(tables: &Tables, reference: Reference, binding: Binding) -> Result
     } = binding;
     let (tag, similarity) = (choose_tag(tables, &reference)?, Similarity::new(&reference));
     let entry = Entry {
+        row_id: None,
         reference: Some(reference),
         network_number: tables.network_number,
         id,
@@ -159,7 +160,9 @@ fn copy_entry(tables: &Tables, reference: Reference, binding: Binding) -> Result
             sequence,
         }),
     };
-    tables.put_entry(&tag, &entry, similarity.stored_key)
+    tables
+        .put_entry(&tag, &entry, similarity.stored_key)
+        .map(drop)
 }
 
 /// The old formats hold one entry for each spelling and network, and each is kept.

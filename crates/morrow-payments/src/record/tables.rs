@@ -3,6 +3,8 @@
 //! The statements that run for each payment use `OR FAIL` or `OR IGNORE`. The default makes SQLite
 //! copy each page that a statement changes, although any error rolls back the whole transaction.
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use morrow_crypto::Digest;
 use morrow_types::{Height, Receipt, TransferId, TransferRef, encode};
@@ -17,8 +19,8 @@ use crate::{Payment, Reference};
 macro_rules! select_entries {
     ($condition:literal) => {
         concat!(
-            "SELECT tag, reference, network, id, digest, fingerprint, needs_proof, height, sequence
-             FROM payments WHERE ",
+            "SELECT tag, reference, network, id, digest, fingerprint, needs_proof, height, sequence,
+             rowid FROM payments WHERE ",
             $condition
         )
     };
@@ -37,6 +39,8 @@ pub struct Settlement {
 
 /// A row of `payments`.
 pub struct Entry {
+    /// Set in an entry that was read from the table.
+    pub row_id: Option<i64>,
     pub reference: Option<Reference>,
     pub network_number: i64,
     pub id: TransferId,
@@ -48,6 +52,8 @@ pub struct Entry {
 
 /// A verified transfer of the account.
 pub struct OrderedTransfer {
+    /// The row that held its attempt. It may be stale, and only spares a search of the index.
+    pub row_id: Option<i64>,
     pub settlement: Settlement,
     digest: [u8; 16],
     fingerprint: i64,
@@ -67,6 +73,9 @@ pub struct Tables<'a> {
     pub account: &'a Account,
     /// The row of `networks` for the account's network.
     pub network_number: i64,
+    /// The row after the latest one that was found. A rerun of a file asks for its rows in the
+    /// order of their insertion, and a search of the index misses the processor's cache.
+    next_row_id: Cell<Option<i64>>,
 }
 
 impl OrderedTransfer {
@@ -78,6 +87,7 @@ impl OrderedTransfer {
                 height,
                 sequence,
             },
+            row_id: None,
             digest: payment.compute_digest(&id),
             fingerprint: payment.compute_fingerprint(),
         }
@@ -97,6 +107,7 @@ impl<'a> Tables<'a> {
             connection,
             account,
             network_number: 0,
+            next_row_id: Cell::default(),
         };
         tables.network_number = tables.add_network(&account.network.id)?;
         Ok(tables)
@@ -176,8 +187,21 @@ impl<'a> Tables<'a> {
     }
 
     pub fn get_entry(&self, tag: &Tag) -> Result<Option<Entry>> {
-        let mut entries = self.query(select_entries!("tag = ?"), [tag], read_entry)?;
-        Ok(entries.pop().map(|(_, entry)| entry))
+        let mut entries = Vec::new();
+        if let Some(row_id) = self.next_row_id.get() {
+            entries = self.query(
+                select_entries!("rowid = ? AND tag = ?"),
+                (row_id, tag),
+                read_entry,
+            )?;
+        }
+        if entries.is_empty() {
+            entries = self.query(select_entries!("tag = ?"), [tag], read_entry)?;
+        }
+        let entry = entries.pop().map(|(_, entry)| entry);
+        self.next_row_id
+            .set(entry.as_ref().and_then(|entry| Some(entry.row_id? + 1)));
+        Ok(entry)
     }
 
     /// Returns the tag of `reference` and its entry, which may have another spelling or network.
@@ -226,13 +250,13 @@ impl<'a> Tables<'a> {
         self.query(query, [self.network_number], read_entry)
     }
 
-    /// Adds or replaces an entry. It does not count a settlement in `paid_count`.
+    /// Adds or replaces an entry, and returns its row id. It does not change `paid_count`.
     pub fn put_entry(
         &self,
         tag: &Tag,
         entry: &Entry,
         similarity_key: Option<String>,
-    ) -> Result<()> {
+    ) -> Result<i64> {
         let values = (
             tag,
             entry.reference.as_ref().map(Reference::as_str),
@@ -250,7 +274,7 @@ impl<'a> Tables<'a> {
         if self.execute(insert, values)? == 0 {
             self.execute(replace, values)?;
         }
-        Ok(())
+        Ok(self.connection.last_insert_rowid())
     }
 
     /// Returns whether `tag` had an unpaid entry.
@@ -304,6 +328,20 @@ impl<'a> Tables<'a> {
             height.0,
             sequence,
         );
+        if let Some(row_id) = transfer.row_id {
+            let settle_row = "UPDATE OR FAIL payments SET height = ?, sequence = ?
+                WHERE rowid = ? AND digest = ? AND network = ? AND height IS NULL AND NOT needs_proof";
+            let values = (
+                height.0,
+                sequence,
+                row_id,
+                transfer.digest,
+                self.network_number,
+            );
+            if self.execute(settle_row, values)? > 0 {
+                return Ok(1);
+            }
+        }
         let is_derived = self.account.schedule.is_derived(&id);
         let settle_attempt = "UPDATE OR FAIL payments
             SET (network, id, digest, fingerprint, needs_proof, height, sequence)
@@ -395,6 +433,7 @@ fn read_entry(row: &Row) -> Result<(Tag, Entry)> {
     let id = TransferId::from_bytes(row.get(3)?)?;
     let position = Option::zip(row.get(7)?, row.get(8)?);
     let entry = Entry {
+        row_id: row.get(9)?,
         reference: row.get::<_, Option<_>>(1)?.map(Reference),
         network_number: row.get(2)?,
         id,

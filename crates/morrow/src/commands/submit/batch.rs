@@ -39,16 +39,17 @@ struct Report {
     progress_at: Instant,
 }
 
+/// Sends nothing before it has read and checked all `chunks`.
 pub async fn pay_chunks(
     payer: &Payer,
     sender: PublicKey,
-    chunks: Vec<Arc<[Order]>>,
+    chunks: impl Iterator<Item = Result<Arc<[Order]>>>,
     is_json: bool,
 ) -> Result<()> {
     let mut report = Report {
         sender,
         is_json,
-        row_count: chunks.iter().map(|orders| orders.len()).sum(),
+        row_count: 0,
         acknowledged_count: 0,
         recorded_count: 0,
         first_failure: None,
@@ -56,6 +57,8 @@ pub async fn pay_chunks(
     };
     let (mut paid_chunks, mut open_chunks) = (Vec::new(), Vec::new());
     for orders in chunks {
+        let orders = orders?;
+        report.row_count += orders.len();
         match check_chunk(payer, &orders).await? {
             Some(statuses) => paid_chunks.push((orders, statuses)),
             None => open_chunks.push(orders),

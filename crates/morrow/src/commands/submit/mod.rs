@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::SigningKey;
 use morrow_payments::{Order, Payer, PayerConfig, PaymentStatus, Reference};
+use payment_file::OrderFile;
 use single::TransferArguments;
 
 use crate::client::account::AccountArguments;
@@ -68,7 +69,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     async fn submit_file(&self, path: &Path, key: SigningKey) -> Result<()> {
-        let chunks = payment_file::read_orders(path, &self.allow_repeat)?;
+        let file = OrderFile::open(path.into(), self.allow_repeat.iter().cloned().collect());
+        // Most errors of a file are in its first chunk, and are reported without a network.
+        let first_chunk = file.read_chunk()?.map(Ok).into_iter();
+        let chunks = first_chunk.chain(std::iter::from_fn(|| file.read_chunk().transpose()));
         // State files of format version 1 are beside their CSV file.
         let sibling_path = path.with_added_extension("state");
         ensure!(

@@ -1,9 +1,9 @@
 //! Reads a CSV file of payments, and refuses a row that has more than one plausible reading.
 
 use std::collections::HashSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Result, ensure};
 use morrow_payments::{Order, Payment, Reference};
@@ -36,10 +36,35 @@ impl FromStr for Amount {
     }
 }
 
-/// Returns the rows in chunks. `allowed_repeats` are the values of `--allow-repeat`.
-pub fn read_orders(path: &Path, allowed_repeats: &[Reference]) -> Result<Vec<Arc<[Order]>>> {
-    let allowed_repeats: HashSet<_> = allowed_repeats.iter().collect();
-    let (mut chunks, mut orders, mut references) = (Vec::new(), Vec::new(), HashSet::new());
+/// The rows of a file, which another thread reads while the record checks the earlier ones.
+pub struct OrderFile(mpsc::Receiver<Result<Option<Arc<[Order]>>>>);
+
+impl OrderFile {
+    /// `allowed_repeats` are the values of `--allow-repeat`.
+    pub fn open(path: PathBuf, allowed_repeats: HashSet<Reference>) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        // The receiver is gone only if the command has failed.
+        std::thread::spawn(move || {
+            let result = read_orders(&path, &allowed_repeats, |orders| {
+                drop(sender.send(Ok(Some(orders))))
+            });
+            drop(sender.send(result.map(|()| None)));
+        });
+        Self(receiver)
+    }
+
+    /// Blocks until it has the next rows. Returns `None` once the whole file is known to be valid.
+    pub fn read_chunk(&self) -> Result<Option<Arc<[Order]>>> {
+        self.0.recv()?
+    }
+}
+
+fn read_orders(
+    path: &Path,
+    allowed_repeats: &HashSet<Reference>,
+    send_chunk: impl Fn(Arc<[Order]>),
+) -> Result<()> {
+    let (mut orders, mut references) = (Vec::new(), HashSet::<Box<str>>::new());
     let required = ["reference", "receiver", "amount", "currency"];
     read_table(path, &required, &["memo"], |row| {
         ensure!(
@@ -49,7 +74,7 @@ pub fn read_orders(path: &Path, allowed_repeats: &[Reference]) -> Result<Vec<Arc
         let reference: Reference = row.parse("reference")?;
         check_comment_marker(&row)?;
         ensure!(
-            references.insert(reference.normalize()),
+            references.insert(reference.normalize().into()),
             "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"
         );
         orders.push(Order {
@@ -58,13 +83,15 @@ pub fn read_orders(path: &Path, allowed_repeats: &[Reference]) -> Result<Vec<Arc
             payment: parse_payment(&row)?,
         });
         if orders.len() == ROWS_PER_CHUNK {
-            chunks.push(orders.drain(..).collect());
+            send_chunk(orders.drain(..).collect());
         }
         Ok(())
     })?;
-    chunks.extend((!orders.is_empty()).then(|| orders.into()));
-    ensure!(!chunks.is_empty(), "{} has no rows", path.display());
-    Ok(chunks)
+    ensure!(!references.is_empty(), "{} has no rows", path.display());
+    if !orders.is_empty() {
+        send_chunk(orders.into());
+    }
+    Ok(())
 }
 
 fn parse_payment(row: &Row) -> Result<Payment> {
