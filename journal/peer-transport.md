@@ -130,6 +130,8 @@ Checked against the sources of rustls 0.23.49, tokio-rustls 0.26.6 and mio 1.2.6
 
 ## Reconnects
 
+Heartbeats and overlapping dials have since replaced the kernel's timeout: see `peer-liveness.md`.
+
 TCP doubles its retransmission timeout, so after a 14 s partition a surviving connection can stay silent for
 another 11 s. `TCP_USER_TIMEOUT` closes it after 3 s, and a dial is abandoned after 1.5 s for the same reason.
 Four validators in two network namespaces, packets dropped silently, time from healing to the next durable block:
