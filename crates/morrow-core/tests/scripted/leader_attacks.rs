@@ -1,0 +1,93 @@
+//! Hostile leaders that try to waste their turn and stay off the skip list.
+
+use morrow_core::GUARD_AGE;
+use morrow_types::*;
+
+use crate::cluster::Cluster;
+use crate::messages::create_batch;
+
+#[test]
+fn early_cut_whose_tip_becomes_available_late_does_not_evade_the_inclusion_rule() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(3200);
+    let status = cluster.get_status(0);
+    let (leader, view) = (status.leader.as_usize(), status.view);
+    let other = (leader + 1) % 7;
+    cluster.set_filter(move |from, _, message| {
+        from != leader || !matches!(message, Message::Propose { .. } | Message::Vote(_))
+    });
+    let find_parent = |subject: &Subject| match *subject {
+        Subject::Finalize { proposal, .. } => Some((proposal, cluster.certify(*subject))),
+        _ => None,
+    };
+    let subjects = cluster.list_certified(0);
+    let (parent, finalization) = subjects.iter().rev().find_map(find_parent).unwrap();
+    let withheld = create_batch(leader, get_first_index(view), &[]);
+    let proposal = Proposal {
+        version: ProposalVersion::V2,
+        view,
+        parent_view: status.finalized_view,
+        parent,
+        timestamp_ms: cluster.get_now().unix_ms,
+        seed: finalization.signature.seed.unwrap(),
+        cut: vec![withheld.id],
+    };
+    // Nobody can vote yet, so the early proposal starts no timeout.
+    assert_eq!(cluster.count_votes_for(leader, proposal.clone()), 0);
+    let omitted = create_batch(other, get_first_index(view), &[cluster.create_transfer()]);
+    cluster.inject_to_all(other, Message::Batch(omitted));
+    cluster.run_for(710);
+    cluster.inject_to_all(leader, Message::Batch(withheld));
+    cluster.run_for(300);
+    assert_eq!(cluster.get_status(other).view, view);
+    assert_eq!(cluster.count_votes_for(leader, proposal), 0);
+}
+
+#[test]
+fn leader_that_has_its_view_nullified_2_delays_after_the_tick_is_listed() {
+    const LEADER: usize = 6;
+    let mut cluster = Cluster::start_all(7);
+    // Validator 1 finds the leader inactive, and votes nullify on entering each of its views.
+    cluster.set_filter(|from, to, _| from != LEADER || to != 1);
+    cluster.run_for(4000);
+    cluster.run_until(|cluster| {
+        cluster.get_now().unix_ms % 1000 == 500 && cluster.get_status(0).leader.as_usize() == LEADER
+    });
+    cluster.set_filter(|from, to, message| {
+        from != LEADER
+            || (to != 1 && !matches!(message, Message::Propose { .. } | Message::Vote(_)))
+    });
+    let view = cluster.get_status(0).view;
+    cluster.run_to_phase(200);
+    assert_eq!(cluster.get_status(0).view, view);
+    for from in [5, LEADER] {
+        let vote = cluster.sign_vote(from, Subject::Nullify { view });
+        cluster.inject_to_all(from, Message::Vote(vote));
+    }
+    cluster.heal();
+    cluster.run_for(700);
+    assert!(
+        cluster
+            .list_certified(0)
+            .contains(&Subject::Nullify { view })
+    );
+    assert!(cluster.get_status(0).peers[LEADER].is_skipped);
+}
+
+#[test]
+fn silent_committee_member_is_listed_although_the_next_rank_finalizes_promptly() {
+    let mut cluster = Cluster::start_all(31);
+    cluster.run_for(1500);
+    let guarded_view = cluster.get_status(0).finalized_view.plus(GUARD_AGE);
+    cluster.set_filter(move |_, _, message| {
+        !matches!(message, Message::Propose { rank: 0, proposal } if proposal.view <= guarded_view)
+    });
+    cluster.run_until(|cluster| cluster.get_status(0).view == guarded_view);
+    let member = cluster.get_status(0).leader.as_usize();
+    let is_listed =
+        |cluster: &Cluster| cluster.get_status((member + 1) % 31).peers[member].is_skipped;
+    assert!(!is_listed(&cluster));
+    cluster.run_until(|cluster| cluster.get_status(0).finalized_view == guarded_view);
+    cluster.run_for(500);
+    assert!(is_listed(&cluster));
+}
