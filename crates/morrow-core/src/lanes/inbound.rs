@@ -36,7 +36,6 @@ impl Lanes {
         };
         let is_admitted = self.table.get_lane(id.lane).store.get_slot_bytes(&id)
             >= Some(byte_count)
-            || (self.table.is_available(&id) && !self.is_behind)
             || self.table.get_room(id.lane, role, Usage::default()) >= Some(byte_count);
         if is_admitted {
             self.table.admit(io.now, id, byte_count);
