@@ -26,7 +26,7 @@ pub(super) struct HeldBatch {
 struct Slot {
     byte_count: usize,
     admitted_at: Duration,
-    /// The lane's window at that time, while the slot counts toward it.
+    /// The window that the lane had earned at that time, while the slot counts toward it.
     window_bytes: Option<usize>,
     /// How often this validator has forwarded its shard, and from when it may do so again.
     forward_count: u32,
@@ -87,11 +87,14 @@ impl BatchStore {
     /// base. It does not shrink under a charged slot: an owner that restarts after filling its
     /// window still has the other half of what its receivers allow.
     pub fn get_window_bytes(&self, limits: &LaneLimits) -> usize {
-        let earned_bytes = (self.recent_bytes / 2).min(MAX_WINDOW_BYTES);
         let windows = self
             .iter_unordered()
             .filter_map(|(_, slot)| slot.window_bytes);
-        windows.fold(limits.base_window_bytes + earned_bytes, usize::max)
+        windows.fold(self.get_earned_window_bytes(limits), usize::max)
+    }
+
+    fn get_earned_window_bytes(&self, limits: &LaneLimits) -> usize {
+        limits.base_window_bytes + (self.recent_bytes / 2).min(MAX_WINDOW_BYTES)
     }
 
     pub fn get_window_usage(&self) -> Usage {
@@ -128,7 +131,7 @@ impl BatchStore {
 
     /// Creates or enlarges the slot of `id`. The caller has checked the limits.
     pub fn admit(&mut self, now: Duration, limits: &LaneLimits, id: BatchId, byte_count: usize) {
-        let window_bytes = Some(self.get_window_bytes(limits));
+        let window_bytes = Some(self.get_earned_window_bytes(limits));
         let slot = self.slots.entry(id).or_insert(Slot {
             byte_count: 0,
             admitted_at: now,
