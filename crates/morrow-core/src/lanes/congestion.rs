@@ -10,7 +10,8 @@ use std::time::Duration;
 use morrow_types::{BatchId, Message, ValidatorIndex};
 
 use super::rate::ByteRate;
-use crate::io::{FairQueue, Io, Timer, TokenBucket};
+use super::upload_queue::UploadQueue;
+use crate::io::{Io, Timer, TokenBucket};
 use crate::policy::delays::{MAX_QUEUE_DELAY, OUTAGE_ROUND_TRIP, PROBE_PERIOD, TRANSMISSION_BURST};
 
 /// The rates of upload, in bytes per second. The default is 80% of 1 Gbit/s.
@@ -61,7 +62,7 @@ struct Probe {
 }
 
 pub(super) struct CongestionController {
-    queue: FairQueue<Transmission>,
+    queue: UploadQueue<Transmission>,
     /// In bytes per second.
     rate_limit: usize,
     budget: TokenBucket,
@@ -79,7 +80,7 @@ pub(super) struct CongestionController {
 impl CongestionController {
     pub fn new(io: &Io) -> Self {
         Self {
-            queue: FairQueue::new(2 * io.network.validator_count),
+            queue: UploadQueue::new(io.network.validator_count),
             rate_limit: DEFAULT_RATE,
             budget: TokenBucket::default(),
             sent: ByteRate::default(),
@@ -101,23 +102,28 @@ impl CongestionController {
     }
 
     pub fn has_queued_batches(&self, lane: ValidatorIndex) -> bool {
-        self.queue.count_items(lane.as_usize()) > 0
+        self.queue.lanes.count_items(lane.as_usize()) > 0
     }
 
     pub fn enqueue(&mut self, flow: Flow, transmission: Transmission) {
         let byte_count = transmission.byte_count as u64;
-        let (flow, cost) = match flow {
+        match flow {
             Flow::Lane { lane, window_bytes } => {
-                (lane.as_usize(), (byte_count << 20) / window_bytes as u64)
+                let cost = (byte_count << 20) / window_bytes as u64;
+                self.queue.lanes.push(lane.as_usize(), cost, transmission);
             }
-            Flow::Requester(peer) => (self.links.len() + peer.as_usize(), byte_count),
-        };
-        self.queue.push(flow, cost, transmission);
+            Flow::Requester(peer) => {
+                self.queue
+                    .answers
+                    .push(peer.as_usize(), byte_count, transmission)
+            }
+        }
     }
 
     /// Drops the queued transmissions of the batches that `is_needed` rejects.
     pub fn retain_batches(&mut self, is_needed: impl Fn(&BatchId) -> bool) {
-        (self.queue).retain(|transmission| transmission.batch.as_ref().is_none_or(&is_needed));
+        (self.queue.lanes)
+            .retain(|transmission| transmission.batch.as_ref().is_none_or(&is_needed));
     }
 
     /// Sends what the rate allows, and the next probe when it is due.
@@ -126,7 +132,7 @@ impl CongestionController {
         while !self.queue.is_empty()
             && !self.is_probe_overdue(io)
             && io.poll_timer(Timer::Transmission, self.budget.get_ready_time(burst))
-            && let Some((flow, transmission)) = self.queue.pop()
+            && let Some((requester, transmission)) = self.queue.pop(|item| item.byte_count)
         {
             self.budget
                 .charge(io.now, transmission.byte_count, self.rate_limit);
@@ -138,7 +144,7 @@ impl CongestionController {
                     None => io.broadcast(message),
                 }
             }
-            if let Some(requester) = flow.checked_sub(self.links.len()) {
+            if let Some(requester) = requester {
                 self.probe_after_answer(io, ValidatorIndex(requester as u16));
             }
         }
@@ -229,7 +235,7 @@ impl CongestionController {
             io.send(peer, Message::Probe(io.now.as_nanos() as u64));
             return false;
         }
-        self.queue.count_items(self.links.len() + peer.as_usize()) < MAX_QUEUED_ANSWERS
+        self.queue.answers.count_items(peer.as_usize()) < MAX_QUEUED_ANSWERS
     }
 
     pub fn probe_after_answer(&mut self, io: &mut Io, peer: ValidatorIndex) {

@@ -28,6 +28,7 @@ mod state;
 mod statements;
 mod store;
 mod table;
+mod upload_queue;
 mod verifier;
 
 pub use self::dispersal::{encode_fragments, get_shard_threshold};
