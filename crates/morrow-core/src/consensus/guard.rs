@@ -84,7 +84,7 @@ impl Consensus {
         }
         let close = Subject::Close { view, rank };
         let skip_cause = self.get_skip_cause(io, member);
-        if let Some(&(proposal, arrived_at)) = self.current.offers.get(&rank)
+        if let Some(&proposal) = self.current.offers.get(&rank)
             && skip_cause.is_none()
             && self.voter.can_cast(&close)
             && self.voter.can_cast(&Subject::Endorse {
@@ -92,14 +92,7 @@ impl Consensus {
                 rank,
                 proposal,
             })
-            && self.is_justified(
-                io,
-                policy,
-                lanes,
-                rank,
-                &proposal,
-                arrived_at.max(guard.entered_at),
-            )
+            && self.is_justified(io, policy, lanes, rank, &proposal)
         {
             self.voter.cast(
                 io,
@@ -175,7 +168,6 @@ impl Consensus {
         lanes: &LaneTable,
         rank: u8,
         digest: &Digest,
-        arrived_at: Duration,
     ) -> bool {
         let view = self.current.view;
         for earlier in (0..rank).rev() {
@@ -190,6 +182,6 @@ impl Consensus {
                 return false;
             }
         }
-        self.check_proposal(io, policy, lanes, digest, arrived_at)
+        self.check_proposal(io, policy, lanes, digest)
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! *It may hold* only available tips, and tips that order nothing new.
 //!
-//! *It must hold* every batch that the voter confirmed 3.2Δ before the proposal arrived, unless an
+//! *It must hold* every batch that the voter confirmed 3.2Δ before it could vote, unless an
 //! ancestor of the proposal orders it. An honest cut always does. The voter's quorum of echoes
 //! includes f + 1 honest ones, so within Δ the batch is available at every honest validator, within
-//! 1.2Δ each has echoed it, and within 2.2Δ the leader has confirmed it. A proposal that arrives
-//! more than Δ after that was built after that.
+//! 1.2Δ each has echoed it, and within 2.2Δ the leader has confirmed it. A voter can vote within
+//! Δ of an honest proposal, so a cut that is older than that confirmation has had its vote by 3.2Δ.
 
 use std::time::Duration;
 
@@ -69,7 +69,6 @@ impl Consensus {
         policy: &Policy,
         lanes: &LaneTable,
         proposal: &Proposal,
-        arrived_at: Duration,
     ) -> bool {
         let mut coverage =
             self.compute_coverage(io, lanes, (proposal.parent_view, proposal.parent));
@@ -85,7 +84,7 @@ impl Consensus {
         let oldest_omitted = lanes.find_oldest_confirmed(io, |id| !coverage.contains(id));
         !coverage.is_complete
             || !self.restricts_proposers()
-            || oldest_omitted.is_none_or(|oldest| arrived_at < oldest.confirmed_at + min_age)
+            || oldest_omitted.is_none_or(|oldest| io.now < oldest.confirmed_at + min_age)
     }
 
     /// Returns the earliest time from which a batch was expected that the notarized chain lacks.

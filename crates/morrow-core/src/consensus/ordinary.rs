@@ -21,10 +21,10 @@ impl Consensus {
             self.propose(io, lanes, 0);
             self.current.opened_at.get_or_insert(io.now);
         }
-        if let Some(&(proposal, arrived_at)) = self.current.offers.get(&0)
+        if let Some(&proposal) = self.current.offers.get(&0)
             && self.voter.can_cast(&Subject::Notarize { view, proposal })
             && self.voter.can_cast(&Subject::Nullify { view })
-            && self.check_proposal(io, policy, lanes, &proposal, arrived_at)
+            && self.check_proposal(io, policy, lanes, &proposal)
         {
             self.notarize(io, proposal);
         }

@@ -1,7 +1,6 @@
 //! Making, receiving and checking proposals.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{Message, Offense, Proposal, ProposalVersion, Subject, ValidatorIndex, View};
@@ -48,7 +47,7 @@ impl Consensus {
                 digest
             }
         };
-        self.current.offers.insert(rank, (digest, io.now));
+        self.current.offers.insert(rank, digest);
         self.emit_stage(
             io,
             ViewStage::Proposed {
@@ -120,7 +119,6 @@ impl Consensus {
         policy: &Policy,
         lanes: &LaneTable,
         digest: &Digest,
-        arrived_at: Duration,
     ) -> bool {
         let view = self.current.view;
         let Some(proposal) = self.store.get_proposal(view, digest).cloned() else {
@@ -130,7 +128,7 @@ impl Consensus {
             && io.network.accepts_timestamp(&proposal, io.unix_ms)
             && self.check_ancestry(io, &proposal)
             && self.store.get_seed(proposal.parent_view) == Some(proposal.seed)
-            && self.check_cut(io, policy, lanes, &proposal, arrived_at);
+            && self.check_cut(io, policy, lanes, &proposal);
         if is_valid {
             self.store.log_proposal(io, view, digest);
         }

@@ -57,8 +57,8 @@ pub(super) struct CurrentView {
     pub entered_at: Duration,
     /// The validator at each rank. Rank 0 is the leader.
     pub committee: Vec<ValidatorIndex>,
-    /// The first proposal of each rank, and when it arrived.
-    pub offers: BTreeMap<u8, (Digest, Duration)>,
+    /// The first proposal of each rank.
+    pub offers: BTreeMap<u8, Digest>,
     /// When this validator was first ready for a proposal, or had one.
     pub opened_at: Option<Duration>,
     /// When a quorum was ready. The view timeout runs from here.
