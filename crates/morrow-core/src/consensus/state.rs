@@ -189,8 +189,7 @@ impl Consensus {
             }
         } else if !self.is_guarded()
             && self
-                .current
-                .started_at
+                .get_stall_start()
                 .is_none_or(|time| io.now < time + round_trip / 2)
         {
             // Other validators skip this leader. Copying their entries would keep them alive for ever.
@@ -199,6 +198,12 @@ impl Consensus {
             // On a fast network the next view is finalized before the turn's deadline.
             self.watch_turn(io, policy, leader, io.now);
         }
+    }
+
+    /// Returns since when this validator has waited for the current view's block.
+    fn get_stall_start(&self) -> Option<Duration> {
+        let due_at = (self.schedule.get_due_tick()).map(|tick| tick.max(self.current.entered_at));
+        due_at.into_iter().chain(self.current.started_at).min()
     }
 
     fn announce_view(&mut self, io: &mut Io, policy: &Policy) {
