@@ -67,7 +67,17 @@ impl Consensus {
     fn finish_rank(&mut self, io: &mut Io, policy: &Policy, guard: Guard) -> bool {
         let (view, rank) = (self.current.view, guard.rank);
         let Some(proposal) = self.store.get_candidate(view, rank) else {
-            return self.store.is_certified(Subject::Close { view, rank });
+            let is_closed = self.store.is_certified(Subject::Close { view, rank });
+            if is_closed && io.now >= guard.entered_at + io.get_delay(ROUND_TRIP) {
+                // On a fast network the next rank is finalized before the turn's deadline.
+                self.watch_turn(
+                    io,
+                    policy,
+                    self.current.committee[usize::from(rank)],
+                    io.now,
+                );
+            }
+            return is_closed;
         };
         let vote_window = self.scale_delay(io, policy.timing.guard_vote_window, rank);
         if io.now <= guard.entered_at + vote_window {
