@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use morrow_core::{LaneLimits, Mode, VotingState};
+use morrow_core::{LaneLimits, Mode, Ticket, VotingState};
 use morrow_crypto::hash_parts;
 use morrow_types::*;
 
-use crate::cluster::{Cluster, to_index};
+use crate::cluster::{Answer, Cluster, to_index};
 use crate::messages::{create_batch, create_child, create_report};
 
 /// Starts only a quorum, so that every honest validator is needed. Returns the hostile indexes too.
@@ -237,32 +237,69 @@ fn forwarded_shards_of_batches_that_do_not_exist_stay_within_the_windows() {
     );
 }
 
-#[test]
-fn rotating_lanes_and_delayed_batches_do_not_change_the_mode() {
-    let mut cluster = Cluster::start_all(13);
+/// Submits a transfer every 50 ms for 21 s, while hostile lanes take turns to delay a batch if
+/// `is_attacked`. Returns each transfer's milliseconds until its receipt, ascending.
+fn measure_rotation(cluster: &mut Cluster, is_attacked: bool) -> Vec<u64> {
     cluster.run_for(3300);
-    let (height, transfers) = (
-        cluster.get_status(0).durable_height,
-        vec![cluster.create_large_transfer(); 240],
-    );
-    let mut tip = None;
-    // Each batch reaches f validators first. The period moves its delivery through every phase.
-    for lane in (9..13).cycle().take(10) {
-        let batch = create_fork(&cluster, lane, 0, &transfers);
-        (0..4).for_each(|to| cluster.inject(lane, to, Message::Batch(Arc::clone(&batch))));
-        cluster.run_for(2100);
-        tip = Some(batch.id);
-        cluster.inject_to_all(lane, Message::Batch(batch));
-        assert!((0..9).all(|index| cluster.get_status(index).mode == Mode::Normal));
+    let transfers = vec![cluster.create_large_transfer(); 240];
+    let (mut pending, mut latencies_ms) = (Vec::new(), Vec::new());
+    let mut delayed: Option<Arc<Batch>> = None;
+    for time_ms in 0..23_000 {
+        // Each batch reaches f validators first. The period moves its delivery through every phase.
+        if is_attacked && time_ms % 2100 == 0 {
+            if let Some(batch) = &delayed {
+                cluster.inject_to_all(batch.id.lane.as_usize(), Message::Batch(Arc::clone(batch)));
+            }
+            if time_ms < 21_000 {
+                let lane = 9 + time_ms as usize / 2100 % 4;
+                let batch = delayed.insert(create_fork(cluster, lane, 0, &transfers));
+                (0..4).for_each(|to| cluster.inject(lane, to, Message::Batch(Arc::clone(batch))));
+            }
+        }
+        if time_ms < 21_000 && time_ms % 50 == 0 {
+            let transfer = cluster.create_transfer();
+            pending.push((
+                cluster.submit(time_ms as usize / 50 % 9, &transfer),
+                time_ms,
+            ));
+        }
+        cluster.run_for(1);
+        let is_answered = |(ticket, _): &mut (Ticket, u64)| {
+            matches!(cluster.answers.get(ticket), Some(Answer::Receipt(_)))
+        };
+        let answered = pending.extract_if(.., is_answered);
+        latencies_ms.extend(answered.map(|(_, submitted_ms)| time_ms - submitted_ms));
     }
-    cluster.run_for(2000);
-    let (status, tip) = (cluster.get_status(0), tip.unwrap());
-    assert_eq!(
-        status.peers[tip.lane.as_usize()].lane_ordered_index,
-        tip.index
+    assert_eq!(pending, []);
+    if let Some(batch) = delayed {
+        let peer = &cluster.get_status(0).peers[batch.id.lane.as_usize()];
+        assert_eq!(peer.lane_ordered_index, batch.id.index);
+    }
+    latencies_ms.sort_unstable();
+    latencies_ms
+}
+
+#[test]
+fn short_interval_that_rotating_lanes_force_raises_no_latency_and_ends() {
+    let (mut baseline, mut cluster) = (Cluster::start_all(13), Cluster::start_all(13));
+    let baseline_ms = measure_rotation(&mut baseline, false);
+    let attacked_ms = measure_rotation(&mut cluster, true);
+    let extra_block_count =
+        cluster.get_status(0).durable_height.0 - baseline.get_status(0).durable_height.0;
+    for (baseline_ms, attacked_ms) in baseline_ms.into_iter().zip(attacked_ms) {
+        assert!(
+            attacked_ms <= baseline_ms,
+            "attacked_ms={attacked_ms} baseline_ms={baseline_ms}"
+        );
+    }
+    assert!(
+        extra_block_count <= 3 * 23,
+        "extra_block_count={extra_block_count}"
     );
-    assert_eq!(
-        (status.mode, status.durable_height),
-        (Mode::Normal, height.plus(23))
-    );
+    // No block was a whole interval late.
+    cluster.run_for(256_000);
+    assert!((0..9).all(|index| cluster.get_status(index).mode == Mode::Normal));
+    let height = cluster.get_status(0).durable_height;
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_status(0).durable_height, height.plus(5));
 }
