@@ -66,6 +66,27 @@ fn wiped_or_restored_validator_misses_blocks_until_all_are_synced() {
     }
 }
 
+/// For one lease after a wipe, the missing count is at least 1 whatever the disk holds.
+#[test]
+fn unsynced_history_counts_as_missing_after_the_lost_reports_have_expired() {
+    let mut cluster = start_with_long_history(4);
+    cluster.set_filter(|_, _, message| {
+        !matches!(message, Message::BlockChunk(chunk) if chunk.certified.header.height == Height(1))
+    });
+    wipe_and_start(&mut cluster, 0);
+    cluster.run_for(45_500);
+    assert_eq!(cluster.get_status(0).missing_block_count, 1);
+    let storage = &cluster.nodes[1].process.as_ref().unwrap().storage;
+    let chunk = Arc::new(storage.reader.read_chunk(Height(1), 0).unwrap().unwrap());
+    cluster.nodes[0].is_data_held = true;
+    (1..4).for_each(|from| cluster.inject(from, 0, Message::BlockChunk(chunk.clone())));
+    cluster.run_for(100);
+    assert_eq!(cluster.get_status(0).missing_block_count, 1);
+    cluster.nodes[0].is_data_held = false;
+    cluster.run_for(1);
+    assert_eq!(cluster.get_status(0).missing_block_count, 0);
+}
+
 /// Returns the messages for validator 0, with their senders.
 fn list_received(cluster: &Cluster) -> Vec<(usize, Message)> {
     let sent = cluster.sent.iter();
@@ -198,6 +219,8 @@ fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
     let mut cluster = start_with_long_history(7);
     (0..2).for_each(|index| wipe_and_start(&mut cluster, index));
     run_with_pruned_history(&mut cluster, 7);
+    // The missing count stays at 1 until the lost reports have expired.
+    assert!((0..2).all(|index| get_block_counts(&cluster, index) == [1, 0, 40]));
     for index in 0..2 {
         cluster.run_until(|cluster| cluster.get_status(index).is_whole);
         assert_eq!(get_block_counts(&cluster, index), [0, 0, 40]);
