@@ -183,7 +183,12 @@ impl Consensus {
             let deadline = io.now + round_trip;
             self.schedule
                 .serve_ticks(io, ended_view, opened_at, deadline + policy.get_backoff(io));
-            if is_current && !self.is_guarded() {
+            // A finalization can end the guard after a later rank has supplied the block.
+            let is_closed = self.store.is_certified(Subject::Close {
+                view: ended_view,
+                rank: 0,
+            });
+            if is_current && !self.is_guarded() && !is_closed {
                 self.skip_list.end_listing(leader, ended_view);
                 self.watch_turn(io, policy, leader, deadline);
             }
