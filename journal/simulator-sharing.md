@@ -31,11 +31,13 @@ shared store were measured only together.
 | Cache and shared store, 20 views | 9,600 | 1.9 s | 345 MiB |
 | Also the true rate and the polling interval, 12 views | 20,000 | 1.9 s | 403 MiB |
 | The same with 400 s of retention, read at view 788 of 1,000 | 20,000 | 1.7 s | 1,083 MiB resident |
-| Lanes with availability echoes, 12 views | 20,000 | 3.0 s | 422 MiB |
+| Lanes with availability echoes, 12 views | 20,000 | 2.0 to 3.0 s in five runs | 425 MiB |
 
 What remains is each validator's own thread, which cannot be shared: counting n² statements per batch, with a cache miss for
 most. The node's 3 ms polling interval, added for realism, groups one validator's deliveries, and counting fell from 39% of the
 time to 21%. It gained nothing at light load. The echoes then raised the messages by 63% at full load and 39% at light load.
+Light load now runs 6.0 to 6.9 views a second, against 9.5 to 11.5 for the first release in alternating runs. I expected a stable sort
+of each tick's deliveries by process to save more cache misses. It was slower: 26.5 s against 23.4 at full load, and 11.5 against 6.5.
 
 With delay spikes, slow machines and disk stalls, 1,000 views gave p50 780 ms and p99 1,281 ms. The same lanes on 150 machines
 gave 800 to 815 and 1,293 to 1,312. No distribution of those delays was recorded there, so their rates are assumptions.
