@@ -1,5 +1,7 @@
 # Rerunning a file of transfers
 
+The ids, the state file and the guard of this entry were later replaced: see [Paying a reference once](payment-references.md).
+
 ## The problem
 
 `submit --file` can be killed at any point, and an operator will run it again, perhaps a day later and after

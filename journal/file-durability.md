@@ -27,7 +27,7 @@ because they can be made again. The example ledger uses SQLite with `synchronous
 
 One function, `create_file_atomically`, replaces three variants, and one `create_directory` syncs parents. The
 state file writes its bytes again before its first sync, as the data log does with its tail. That costs one
-write of the file per run.
+write of the file per run. It has since become [an SQLite file](payment-references.md), which rolls a failed commit back.
 
 The tests preload a library that logs the inode of each sync, and then require every file and directory that
 a command created to be in that log. This found the unsynced channel directory, which I had read and judged

@@ -14,7 +14,7 @@ use super::{describe_failure, get_status_name};
 use crate::output::print_line;
 
 /// With the 4,096 rows of a chunk, this bounds the transfers that are signed and without a result.
-const MAX_PENDING_CHUNKS: usize = 24;
+const MAX_PENDING_CHUNKS: usize = 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
