@@ -46,7 +46,10 @@ A million rows, four local validators, on a shared 32-core machine with a load a
 | Two passes, and no statement journals | 25.9 | 7.9 | 334 |
 | Rows found by position, file checked while it is read, 131,072 pending | 27.3 to 40.1 | 2.5 to 3.0 | 427 to 487 |
 | The same with 98,304 pending, and Merkle paths dropped on arrival | 21.5, 21.9, 38.1 | 2.6 to 3.2 | 374 to 398 |
-| **The same with 81,920 pending** | FINAL |
+| **The same with 81,920 pending** | 23.1 to 23.5 | 2.9 | 357 to 405 |
+
+Alternating with the last row, JSON lines took 23.1 to 23.3 s and 385 to 393 MB. The file shrank from 378 to 108 MB, but a first
+run takes 15% more CPU time and writes 1.4 GB instead of 0.4 GB.
 
 I expected the random writes to the index to be the cost. In the rerun, a profile put half of the database thread's time in
 searches of that index instead. More pending rows did not help. The load hides small differences, and I did not separate
