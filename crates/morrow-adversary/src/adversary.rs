@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{
-    Config, Event, Input, LaneLimits, Machine, Now, Output, Status, Timing, Validator,
+    Config, Event, Input, LaneLimits, Machine, Mode, Now, Output, Status, Timing, Validator,
 };
 use morrow_crypto::{Forger, Verifier};
 use morrow_types::{Message, Restored, ValidatorSet};
 
 use crate::behaviors::Attack;
-use crate::deadlines::derive_wrapped_timing;
 use crate::member::Member;
 use crate::reports::relay_report;
 use crate::scheduler::Scheduler;
@@ -34,13 +33,12 @@ pub struct MemberSetup {
 
 /// Returns a hostile validator that resumes from `restored`.
 pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
-    let timing = derive_wrapped_timing(setup.timing);
     let validator = Validator::with_rules(
         setup.config,
         setup.forger.clone(),
         restored,
         now,
-        timing,
+        setup.timing,
         LaneLimits::new(&setup.config.network),
     );
     let mut member = Member::new(setup, now);
@@ -99,6 +97,8 @@ impl Adversary {
                 } = event
                 {
                     (member.view, member.leader, member.is_guarded) = (view, leader, is_guarded);
+                    member.has_short_interval =
+                        self.validator.get_status(member.now).mode == Mode::ShortInterval;
                     member.hostile_leader_count = match member.is_colluder(leader) {
                         true => member.hostile_leader_count + 1,
                         false => 0,

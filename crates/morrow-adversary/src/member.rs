@@ -32,6 +32,8 @@ pub(crate) struct Member {
     pub view: View,
     pub leader: ValidatorIndex,
     pub is_guarded: bool,
+    /// Whether the wrapped validator entered its view with the short block interval.
+    pub has_short_interval: bool,
     /// The number of consecutive hostile leaders, up to the current view.
     pub hostile_leader_count: u32,
     pub tips: TipObserver,
@@ -62,6 +64,7 @@ impl Member {
             view: View(0),
             leader: ValidatorIndex(0),
             is_guarded: false,
+            has_short_interval: false,
             hostile_leader_count: 0,
             tips: TipObserver::default(),
             excluded_recipients: ValidatorSet::default(),
@@ -126,10 +129,10 @@ impl Member {
         honest.into_iter().take(count).collect()
     }
 
-    /// Like [`Self::draw_honest`], for `percent` of the honest validators and at least one.
+    /// Like [`Self::draw_honest`], for `percent` of the honest validators, rounded up.
     pub fn draw_honest_share(&self, number: u64, percent: Parameter) -> ValidatorSet {
-        let count = self.coalition.honest.len() * self.get_count(percent) / 100;
-        self.draw_honest(number, count.max(1))
+        let count = (self.coalition.honest.len() * self.get_count(percent)).div_ceil(100);
+        self.draw_honest(number, count)
     }
 
     /// Returns the honest validators that must take every member to be inactive.
@@ -165,12 +168,15 @@ impl Member {
         Digest(std::array::from_fn(|_| self.random.u8(..)))
     }
 
-    /// Returns the next multiple of the block interval, as a Unix time and as a monotonic time.
-    pub fn get_next_pace_time(&self) -> (u64, Duration) {
-        let interval_ms = self.network.parameters.block_interval_ms;
-        let unix_ms = (self.now.unix_ms + 1).next_multiple_of(interval_ms);
-        let wait = Duration::from_millis(unix_ms - self.now.unix_ms);
-        (unix_ms, self.now.monotonic + wait)
+    /// Returns the monotonic time that is `lead` before the next tick.
+    pub fn get_time_before_tick(&self, lead: Parameter) -> Duration {
+        let mut period_ms = self.network.parameters.block_interval_ms;
+        if self.has_short_interval {
+            let short_ms = self.get_delay(self.deadlines.short_interval).as_millis() as u64;
+            period_ms /= (period_ms / short_ms.max(1)).max(1);
+        }
+        let wait = Duration::from_millis(period_ms - self.now.unix_ms % period_ms);
+        (self.now.monotonic + wait).saturating_sub(self.get_duration(lead))
     }
 
     /// Makes the wrapped validator propose now, if it leads the current view.

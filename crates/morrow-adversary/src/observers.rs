@@ -7,11 +7,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use morrow_types::{BatchId, DurableBlock, Message, Network, ValidatorIndex, ValidatorSet, View};
+use morrow_types::{
+    BatchId, DurableBlock, Message, Network, Subject, ValidatorIndex, ValidatorSet, View, Vote,
+};
 
 use crate::Parameter;
 use crate::member::Member;
-use crate::reports::read_report;
+use crate::reports::read_echoes;
 
 /// How many of the latest round trips give the delay.
 const ROUND_TRIP_COUNT: usize = 12;
@@ -26,10 +28,15 @@ pub(crate) struct TimeoutObserver {
 
 impl TimeoutObserver {
     pub fn observe_message(&mut self, member: &Member, from: ValidatorIndex, message: &Message) {
-        if let Message::Ready(view) = message
+        if let Message::Ready(view)
+        | Message::Vote(Vote {
+            subject: Subject::Notarize { view, .. },
+            ..
+        }) = message
             && !member.is_colluder(from)
         {
-            self.announced.insert(from, *view);
+            let announced = self.announced.entry(from).or_default();
+            *announced = (*view).max(*announced);
             self.update_start(member);
         }
     }
@@ -53,19 +60,16 @@ impl TimeoutObserver {
     }
 }
 
-/// Finds when honest validators see each unordered batch as available.
+/// Finds when honest validators see each unordered batch as confirmed.
 #[derive(Default)]
 pub(crate) struct TipObserver {
-    tips: BTreeMap<BatchId, Reports>,
+    tips: BTreeMap<BatchId, Echoes>,
 }
 
 #[derive(Default)]
-struct Reports {
-    reporters: ValidatorSet,
-    /// When the latest reporter was added.
-    added_at: Duration,
-    /// A leader gets a report ahead of the broadcast, so the second copy is the one that counts.
-    broadcast_at: Duration,
+struct Echoes {
+    senders: ValidatorSet,
+    confirmed_at: Option<Duration>,
 }
 
 impl TipObserver {
@@ -77,13 +81,10 @@ impl TipObserver {
         from: ValidatorIndex,
         message: &Message,
     ) {
-        for id in read_report(message).unwrap_or_default() {
-            let reports = self.tips.entry(*id).or_default();
-            if reports.reporters.len() < network.quorum && reports.reporters.insert(from) {
-                reports.added_at = now;
-            }
-            if now <= reports.added_at + network.get_delay(300) {
-                reports.broadcast_at = now;
+        for id in read_echoes(message) {
+            let echoes = self.tips.entry(*id).or_default();
+            if echoes.senders.insert(from) && echoes.senders.len() == network.quorum {
+                echoes.confirmed_at = Some(now);
             }
         }
     }
@@ -94,15 +95,21 @@ impl TipObserver {
             .retain(|id, _| get_ordered(id).is_some_and(|index| id.index > index));
     }
 
-    /// Returns the smallest cut that restarts the pace.
+    /// Returns the smallest cut that the inclusion rule allows.
     pub fn build_overdue_cut(&self, member: &Member) -> Vec<BatchId> {
         let overdue_age = member.get_delay(member.deadlines.overdue_age)
             + member.get_duration(Parameter::ExtraCutAge);
         let time = member.now.monotonic.saturating_sub(overdue_age);
-        let available = self.tips.iter().filter(|(_, reports)| {
-            reports.reporters.len() >= member.network.quorum && reports.broadcast_at <= time
+        let overdue = self.tips.iter().filter(|(id, echoes)| {
+            // The members' own echoes can confirm a batch of a hostile lane sooner.
+            let is_hostile = member.is_colluder(id.lane)
+                && echoes.senders.len() >= member.network.get_honest_threshold();
+            is_hostile
+                || echoes
+                    .confirmed_at
+                    .is_some_and(|confirmed_at| confirmed_at <= time)
         });
-        let highest: BTreeMap<_, _> = available.map(|(id, _)| (id.lane, *id)).collect();
+        let highest: BTreeMap<_, _> = overdue.map(|(id, _)| (id.lane, *id)).collect();
         highest.into_values().collect()
     }
 }

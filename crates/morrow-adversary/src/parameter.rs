@@ -32,11 +32,13 @@ pub enum Parameter {
     ExtraCutAge,
     /// How long before the view timeout a late proposal leaves.
     LateProposalMargin,
-    /// How long before the pace time an early proposal leaves.
+    /// How long before the tick an early proposal leaves.
     EarlyProposalLead,
+    /// How long before the tick a stale proposal leaves that must still serve that tick.
+    StaleProposalLead,
     /// What each message delay leaves for signature checks and jitter.
     StepMargin,
-    /// How long past the pace time a proposal leaves that must not count as late.
+    /// How long a complete proposal waits that must not count as late.
     UnnoticedDelay,
     /// The number of consecutive hostile leaders from which they stall.
     StallLeaderCount,
@@ -56,20 +58,22 @@ pub enum Parameter {
     GuardReleaseDelay,
     /// The number of batches in a withheld chain.
     ChainLength,
-    /// How long before the pace time a withheld chain is sent.
+    /// How long before the tick a withheld chain is sent.
     ChainLead,
     /// How long a leader waits for the false reports of the tips that it proposes.
     ReportWait,
-    /// The number of honest validators that each get their own forks of a lane.
+    /// The number of honest validators to whom the members report and echo the forks.
+    ForkTargetCount,
+    /// The number of honest validators that each get their own forks. 0 uses minimal quorums.
     ForkHolderCount,
-    /// The number of forks of a lane that each of those gets.
+    /// The number of forks of a lane in each round.
     ForkCount,
     /// The time between a lane's rounds of forks.
     ForkPeriod,
     /// The size of each hostile lane's scarce batch, in KiB.
     ScarceBatchKib,
-    /// The share of the honest validators that hold a scarce batch. At least one does.
-    ScarceHolderPercent,
+    /// The share of the honest validators that get the false reports of a scarce batch at once.
+    ScarceReportPercent,
     /// The number of views between a lane's scarce batches.
     ScarceViewPeriod,
     /// The time between a lane's forged shards.
@@ -84,7 +88,7 @@ pub enum Parameter {
     SaturationMemoBytes,
     /// The share of the honest validators that get the messages that frame a leader.
     FramingTargetPercent,
-    /// How long before the pace time the batch that frames a leader is sent.
+    /// How long before the tick the batch that frames a leader is sent.
     FramingLead,
 }
 
@@ -137,6 +141,8 @@ impl Parameter {
             CensorStall,
             CensorDeadline,
             CensorIntermittent,
+            StaleCandidate,
+            WithholdFinalization,
             DeadlineCut,
         ];
         const MUTING: &[Behavior] = &[
@@ -155,6 +161,11 @@ impl Parameter {
             Self::ExtraCutAge => (0, 0..=500, STALE_CUTS),
             Self::LateProposalMargin => (60, 0..=300, &[Censor, CensorLate]),
             Self::EarlyProposalLead => (300, 0..=1_000, &[Censor, CensorEarly]),
+            Self::StaleProposalLead => (
+                25,
+                0..=500,
+                &[Censor, CensorStall, DeadlineCut, WithholdFinalization],
+            ),
             Self::StepMargin => (8, 0..=100, &[CensorDeadline, CensorIntermittent]),
             Self::UnnoticedDelay => (80, 0..=300, &[CensorIntermittent]),
             Self::StallLeaderCount => (3, 1..=5, &[CensorIntermittent]),
@@ -165,27 +176,28 @@ impl Parameter {
             Self::FinalizationTimePercent => (97, 0..=300, &[DeadlineCut]),
             Self::CandidateTimePercent => (100, 0..=150, &[StaleCandidate]),
             Self::GuardReleaseDelay => (25, 0..=200, &[WithholdFinalization]),
-            // Just below what a validator accepts of a lane before a quorum reports it.
-            Self::ChainLength => (60, 1..=64, CHAINS),
+            // Just below what a validator accepts of a lane before it is confirmed, at n = 150.
+            Self::ChainLength => (16, 1..=64, CHAINS),
             Self::ChainLead => (
                 70,
                 0..=1_000,
                 &[WithholdBatches, WithholdPartial, WithholdLeader],
             ),
             Self::ReportWait => (10, 0..=300, SCARCE_TIPS),
-            Self::ForkHolderCount => (16, 1..=32, &[ForkReports]),
+            Self::ForkTargetCount => (1, 1..=200, &[ForkReports]),
+            Self::ForkHolderCount => (0, 0..=32, &[ForkReports]),
             Self::ForkCount => (64, 1..=64, &[ForkReports]),
-            Self::ForkPeriod => (30_000, 3_000..=60_000, &[ForkReports]),
+            Self::ForkPeriod => (5_000, 500..=60_000, &[ForkReports]),
             Self::ScarceBatchKib => (400, 0..=512, &[ScarceAllLanes]),
-            Self::ScarceHolderPercent => (0, 0..=100, &[ScarceAllLanes]),
-            Self::ScarceViewPeriod => (64, 1..=256, &[ScarceAllLanes]),
+            Self::ScarceReportPercent => (0, 0..=100, &[ScarceAllLanes]),
+            Self::ScarceViewPeriod => (16, 1..=256, &[ScarceAllLanes]),
             Self::ShardPeriod => (140, 50..=1_000, &[EchoAmplification]),
             Self::ShardTargetCount => (1, 1..=16, &[EchoAmplification]),
             Self::ShardTargetRank => (0, 0..=200, &[EchoAmplification]),
             // More than a link of 1 Gbit/s carries in the second that a receipt takes.
             Self::SaturationWindowKib => (128 << 10, 1..=256 << 10, &[SaturateLanes]),
             Self::SaturationMemoBytes => (MAX_MEMO, 0..=MAX_MEMO, &[SaturateLanes]),
-            Self::FramingLead => (820, 0..=1_000, &[FrameLeaders]),
+            Self::FramingLead => (450, 0..=1_000, &[FrameLeaders]),
             Self::FramingTargetPercent => (100, 0..=100, &[FrameLeaders]),
         };
         Definition {

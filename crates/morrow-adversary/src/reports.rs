@@ -10,13 +10,21 @@ use crate::member::Member;
 /// With one more entry per validator, a report still fits in a control message.
 const MAX_REPORTED_IDS: usize = 400;
 
+/// Reports and echoes `ids`. A repeated number is no gap, so recipients can get different reports.
 pub(crate) fn create_report(ids: impl IntoIterator<Item = BatchId>) -> Message {
+    Message::Report(create_statements(0, ids))
+}
+
+pub(crate) fn create_statements(
+    number: u64,
+    ids: impl IntoIterator<Item = BatchId>,
+) -> Arc<Report> {
     let held: Vec<BatchId> = ids.into_iter().collect();
-    Message::Report(Arc::new(Report {
-        number: 0,
+    Arc::new(Report {
+        number,
         available: held.clone(),
         held,
-    }))
+    })
 }
 
 /// Returns the batches that `message` reports, or `None` if it is not a report.
@@ -27,7 +35,15 @@ pub(crate) fn read_report(message: &Message) -> Option<&[BatchId]> {
     }
 }
 
-/// Has every member report `ids` to `recipients`, whether or not it holds those batches.
+/// Returns the batches that `message` echoes.
+pub(crate) fn read_echoes(message: &Message) -> &[BatchId] {
+    match message {
+        Message::Report(report) | Message::ReportSnapshot(report) => &report.available,
+        _ => &[],
+    }
+}
+
+/// Has every member report and echo `ids` to `recipients`, whether or not it holds those batches.
 ///
 /// Separate processes share only the peer protocol, so the request to the colluders is a report too.
 /// Its leading entries have index 0, which no batch has, and their lanes are the recipients.

@@ -22,6 +22,8 @@ pub(crate) struct Scheduler {
     leader_behavior: Option<Behavior>,
     /// The latest view with an honest leader.
     honest_view: View,
+    /// The latest `honest_view` after which the phase's conditions for `leaders` were met.
+    triggered_after: Option<View>,
 }
 
 impl Scheduler {
@@ -41,6 +43,7 @@ impl Scheduler {
             entries: behaviors.map(create_entry).collect(),
             leader_behavior: None,
             honest_view: View(0),
+            triggered_after: None,
         };
         scheduler.select_behaviors(member);
         scheduler
@@ -52,10 +55,19 @@ impl Scheduler {
         let phase = member.coalition.strategy.find_phase(member.view.0);
         let phase = phase.cloned().unwrap_or_default();
         let mut random = member.create_shared_random("leaders", self.honest_view.0);
-        self.leader_behavior = random.choice(phase.leaders);
+        if member.hostile_leader_count >= phase.min_hostile_leader_count.into()
+            && !(phase.waits_for_full_interval && member.has_short_interval)
+        {
+            self.triggered_after = Some(self.honest_view);
+        }
+        let is_triggered = self.triggered_after == Some(self.honest_view);
+        self.leader_behavior = random
+            .choice(phase.leaders)
+            .filter(|_| is_triggered)
+            .or(phase.fallback);
         for (behavior, entry) in &mut self.entries {
-            entry.is_active =
-                self.leader_behavior == Some(*behavior) || phase.lanes.contains(behavior);
+            entry.is_active = [self.leader_behavior, phase.fallback].contains(&Some(*behavior))
+                || phase.lanes.contains(behavior);
         }
         member.excluded_recipients = match phase.is_muting {
             true => member.draw_muted(),

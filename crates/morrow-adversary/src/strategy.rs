@@ -40,6 +40,13 @@ pub struct Phase {
     /// Whether no behavior of the phase sends to the muted validators. Otherwise one behavior's
     /// messages end the silence that another depends on.
     pub is_muting: bool,
+    /// `leaders` waits for this many consecutive hostile leaders, because a stall costs an identity.
+    pub min_hostile_leader_count: u8,
+    /// Whether `leaders` also waits for the end of the short interval.
+    pub waits_for_full_interval: bool,
+    /// Controls proposals and votes while `leaders` waits, and runs beside it otherwise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fallback: Option<Behavior>,
 }
 
 /// A reason why a strategy cannot run.
@@ -75,7 +82,7 @@ impl From<Behavior> for Strategy {
                 view_count: 32,
                 leaders,
                 lanes,
-                is_muting: false,
+                ..Phase::default()
             }],
             parameters: BTreeMap::new(),
         }
@@ -143,7 +150,13 @@ impl Strategy {
     pub fn iter_behaviors(&self) -> impl Iterator<Item = Behavior> {
         let phases = self.phases.iter();
         phases
-            .flat_map(|phase| phase.leaders.iter().chain(&phase.lanes))
+            .flat_map(|phase| {
+                phase
+                    .leaders
+                    .iter()
+                    .chain(&phase.lanes)
+                    .chain(&phase.fallback)
+            })
             .copied()
     }
 

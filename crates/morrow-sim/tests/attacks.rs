@@ -3,7 +3,7 @@
 mod common;
 
 use common::{generate, run_without_violation, sweep_without_violation};
-use morrow_sim::{Weakening, run};
+use morrow_sim::{Timing, Weakening, run};
 
 const ACTIONS: &[(&str, &[&str])] = &[
     ("silent", &["dropped-message"]),
@@ -65,7 +65,7 @@ const ACTIONS: &[(&str, &[&str])] = &[
             "missing-batch",
             "invalid-batch",
             "inconsistent-fragments",
-            "inconsistent-thresholds",
+            "inconsistent-indexes",
             "leader-only-batch",
             "leader-only-shard",
             "false-report",
@@ -116,7 +116,15 @@ fn every_action_happens_and_breaks_no_promise() {
             "split-vote" | "stale-candidate" | "withhold-finalization" => 400,
             _ => 60,
         };
-        let summary = sweep_without_violation(4, |seed| generate(behavior, seed, 7, views));
+        // Both members are listed before a view is guarded, so seeds from 4 on have no skip list.
+        let summary = sweep_without_violation(if views > 60 { 8 } else { 4 }, |seed| {
+            let mut scenario = generate(behavior, seed, 7, views);
+            scenario.timing = (seed >= 4).then(|| Timing {
+                first_skip_views: 0,
+                ..Timing::default()
+            });
+            scenario
+        });
         let counts = summary.counters.attacks;
         for action in *actions {
             assert!(
@@ -140,9 +148,8 @@ fn shifted_seeds_give_the_coalition_most_views_if_certificates_are_summed() {
     );
 }
 
-/// Fetching the 60 batches one at a time, from random reporters, takes about 9 s.
 #[test]
-fn chain_with_one_honest_holder_delays_receipts_by_less_than_a_block() {
+fn chain_with_the_fewest_honest_holders_delays_receipts_by_less_than_a_block() {
     let report = run_without_violation(&generate("withhold-scarce", 0, 16, 60));
     assert!(report.counters.attacks["scarce-chain"] > 10);
     assert!(

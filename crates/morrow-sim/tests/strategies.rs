@@ -94,6 +94,29 @@ fn muting_phase_keeps_hostile_views_from_finalizing() {
     assert!(get_max_views(true) > 1);
 }
 
+#[test]
+fn fallback_runs_while_the_conditions_of_a_phase_are_not_met() {
+    let count_cuts = |condition: &str| {
+        let report = run_strategy(&format!(
+            "[[strategy.phases]]
+            view_count = 1
+            leaders = ['deadline-cut']
+            fallback = 'censor-stale'
+            {condition}"
+        ));
+        ["proposal-to-minimal-quorum", "stale-cut"].map(|action| count_actions(&report, action))
+    };
+    assert!(matches!(count_cuts(""), [(1..), 0]));
+    assert!(matches!(
+        count_cuts("min_hostile_leader_count = 100"),
+        [0, (1..)]
+    ));
+    assert!(matches!(
+        count_cuts("waits_for_full_interval = true"),
+        [(1..), (1..)]
+    ));
+}
+
 /// A window of one transfer per member is refilled only after an answer.
 #[test]
 fn saturating_lanes_get_receipts_beside_a_withholding_behavior() {

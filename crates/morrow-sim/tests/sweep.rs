@@ -3,11 +3,11 @@
 mod common;
 
 use common::{generate, run_without_violation, sweep_without_violation};
-use morrow_sim::{Crypto, Scenario, list_sweep_scenarios};
+use morrow_sim::{Crypto, Scenario, list_scenarios};
 
 #[test]
 fn every_scenario_keeps_every_promise_at_small_sizes() {
-    let (names, sizes) = (list_sweep_scenarios(), [4, 5, 6, 7, 4, 9, 10, 4, 7, 13]);
+    let (names, sizes) = (list_scenarios(), [4, 5, 6, 7, 4, 9, 10, 4, 7, 13]);
     let summary = sweep_without_violation((names.len() * sizes.len()) as u64, |seed| {
         let (round, index) = (seed as usize / names.len(), seed as usize % names.len());
         generate(names[index].name, seed, sizes[round], 20)

@@ -20,8 +20,7 @@ pub(super) enum Tactic {
     Empty,
     /// Orders everything but the busiest bank's lane.
     Bank,
-    /// Orders only what validators would see as overdue. Its timestamp claims the start of an
-    /// interval.
+    /// Orders only what validators would see as overdue.
     Stale,
     /// `Stale`, just before the timeout.
     Late,
@@ -101,11 +100,6 @@ impl Censor {
 
     fn make_stale(&self, member: &Member, proposal: &mut Proposal) {
         proposal.cut = member.tips.build_overdue_cut(member);
-        let latest_ms = member.now.unix_ms + member.network.parameters.clock_skew_ms / 2;
-        let (pace_ms, _) = member.get_next_pace_time();
-        if pace_ms <= latest_ms {
-            proposal.timestamp_ms = pace_ms;
-        }
     }
 
     fn schedule_late_proposal(&mut self, member: &Member) {
@@ -154,13 +148,12 @@ impl Attack for Censor {
         self.timeout.update_start(member);
         (self.late_proposal, self.deadline) = (None, Duration::MAX);
         if leader == member.index {
-            let interval = Duration::from_millis(member.network.parameters.block_interval_ms);
             let lead = match self.draw_tactic(member) {
-                Tactic::Early => member.get_duration(Parameter::EarlyProposalLead),
-                Tactic::Stall => interval / 12,
+                Tactic::Early => Parameter::EarlyProposalLead,
+                Tactic::Stall => Parameter::StaleProposalLead,
                 _ => return,
             };
-            self.deadline = member.get_next_pace_time().1.saturating_sub(lead);
+            self.deadline = member.get_time_before_tick(lead);
         }
     }
 

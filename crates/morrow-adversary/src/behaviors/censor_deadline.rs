@@ -1,5 +1,5 @@
 //! `censor-deadline`: hostile leaders finalize stale blocks, and send the proposal, the notarization
-//! and the finalization each at the last moment at which the block is not late.
+//! and the finalization each at the last moment at which the leader is not listed.
 //!
 //! One honest validator never hears from the coalition. It votes nullify as soon as a member leads,
 //! so only the coalition can form that view's certificates.
@@ -14,14 +14,14 @@ use super::Attack;
 use crate::Parameter;
 use crate::combiner::Combiner;
 use crate::member::Member;
-use crate::observers::{DelayObserver, TimeoutObserver};
+use crate::observers::DelayObserver;
 use crate::withholding::Withholding;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Tactic {
     /// Every view uses every deadline.
     Sustained,
-    /// Views stay unnoticed until the election gives several hostile leaders in a row, who stall.
+    /// No block is late until the election gives several hostile leaders in a row, who stall.
     Intermittent,
 }
 
@@ -29,12 +29,7 @@ pub(super) struct CensorDeadline {
     tactic: Tactic,
     withholding: Withholding,
     combiner: Combiner,
-    timeout: TimeoutObserver,
     delay: DelayObserver,
-    /// The latest view with an honest leader.
-    honest_view: View,
-    /// Whether that view had a quorum of `Ready`. The members then wait for the strict timings to end.
-    is_strict: bool,
     /// The view of the latest hostile proposal.
     proposed_view: View,
     /// When to release the finalization of that view, unless it is withheld.
@@ -48,10 +43,7 @@ impl CensorDeadline {
             tactic,
             withholding: Withholding::default(),
             combiner: Combiner::default(),
-            timeout: TimeoutObserver::default(),
             delay: DelayObserver::default(),
-            honest_view: View(0),
-            is_strict: false,
             proposed_view: View(0),
             finalization_at: None,
             held_proposal: None,
@@ -66,7 +58,7 @@ impl CensorDeadline {
 
     fn is_stalling(&self, member: &Member, hostile_leader_count: u32) -> bool {
         self.tactic == Tactic::Intermittent
-            && !self.is_strict
+            && !member.has_short_interval
             && hostile_leader_count >= member.get_parameter(Parameter::StallLeaderCount)
     }
 
@@ -85,8 +77,8 @@ impl CensorDeadline {
             member.count_action("silent-leader");
         } else {
             let wait = match self.tactic {
-                _ if self.is_strict => Duration::ZERO,
-                Tactic::Sustained => self.get_wait(member, member.deadlines.late_block, 3),
+                Tactic::Intermittent if member.has_short_interval => Duration::ZERO,
+                Tactic::Sustained => self.get_wait(member, member.deadlines.view_timeout, 3),
                 Tactic::Intermittent => {
                     self.get_wait(member, member.get_parameter(Parameter::UnnoticedDelay), 1)
                 }
@@ -102,14 +94,10 @@ impl CensorDeadline {
         let is_next_hostile = member.is_colluder_elected(notarization) == Some(true);
         if is_next_hostile && self.is_stalling(member, member.hostile_leader_count + 1) {
             self.finalization_at = None;
-            let elapsed = member.get_parameter(Parameter::UnnoticedDelay);
-            let limit = member.deadlines.late_block.saturating_sub(elapsed);
-            return now + self.get_wait(member, limit, 3);
+            return now + self.get_wait(member, member.deadlines.view_timeout, 1);
         }
         self.finalization_at = Some(match self.tactic {
-            Tactic::Sustained if !self.is_strict => {
-                now + self.get_wait(member, member.deadlines.finalization_wait, 2)
-            }
+            Tactic::Sustained => now + self.get_wait(member, member.deadlines.finalization_wait, 2),
             _ => now,
         });
         now
@@ -151,7 +139,6 @@ impl Attack for CensorDeadline {
             }
             _ => {}
         }
-        self.timeout.observe_message(member, from, message);
         self.delay.observe_message(member, message);
         Withholding::is_passed(member, from, message)
     }
@@ -165,16 +152,9 @@ impl Attack for CensorDeadline {
     }
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
-        let Event::EnteredView { view, leader, .. } = *event else {
+        if !matches!(event, Event::EnteredView { .. }) {
             return;
-        };
-        if self.honest_view.plus(1) == view {
-            self.is_strict = self.timeout.get_start(self.honest_view).is_some();
         }
-        if !member.is_colluder(leader) {
-            self.honest_view = view;
-        }
-        self.timeout.update_start(member);
         self.held_proposal = None;
         self.withholding.mute_validators(member);
         let honest = self.withholding.exclude_muted(member.coalition.honest);
@@ -189,11 +169,10 @@ impl Attack for CensorDeadline {
         let Some((_, mut proposal)) = self.held_proposal.take() else {
             return;
         };
-        proposal.cut = member.tips.build_overdue_cut(member);
-        // A timestamp at the start of an interval moves the next pace time later too.
-        let parameters = member.network.parameters;
-        let latest_ms = member.now.unix_ms + parameters.clock_skew_ms * 9 / 10;
-        proposal.timestamp_ms = latest_ms - latest_ms % parameters.block_interval_ms;
+        // An omitted batch would make its block late.
+        if self.tactic == Tactic::Sustained {
+            proposal.cut = member.tips.build_overdue_cut(member);
+        }
         member.count_action("deadline-proposal");
         self.proposed_view = proposal.view;
         let (now, proposal) = (member.now.monotonic, Arc::new(proposal));

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{
-    BatchId, DurableBlock, Height, Message, Progress, Proposal, ProposalVersion, Subject,
-    ValidatorIndex, ValidatorSet, View,
+    BatchId, DurableBlock, Height, Message, Progress, Proposal, ProposalVersion, Report, Subject,
+    ValidatorIndex, ValidatorSet, View, get_first_index,
 };
 
 use super::Attack;
 use crate::false_answers::FalseAnswers;
 use crate::lane::{HostileLane, forge_fragment};
 use crate::member::Member;
-use crate::reports::create_report;
+use crate::reports::create_statements;
 
 /// The time between bursts, in percent of Δ.
 const BURST_PERIOD: u32 = 200;
@@ -38,7 +38,7 @@ impl Flood {
         let (digest, rank) = (member.draw_digest(), member.random.u8(..10));
         let height = Height(member.random.u64(..=member.view.0));
         let sign_vote = |subject| Message::Vote(member.sign_vote(subject));
-        match digest.0[0] % 18 {
+        match digest.0[0] % 20 {
             0 => sign_vote(Subject::Notarize {
                 view,
                 proposal: digest,
@@ -66,7 +66,9 @@ impl Flood {
             },
             9 => Message::GetBatch(draw_tip(member)),
             10 => Message::RestartQuery { nonce: [rank; 16] },
-            11 => create_report((0..TIPS_PER_REPORT).map(|_| draw_tip(member))),
+            11 => Message::Report(draw_statements(member)),
+            17 => Message::ReportSnapshot(draw_statements(member)),
+            18 => Message::GetReports,
             12 => {
                 let lane = draw_lane(member);
                 forge_fragment(member, lane, member.index, FRAGMENT_BYTES)
@@ -102,6 +104,18 @@ fn draw_lane(member: &mut Member) -> ValidatorIndex {
     ValidatorIndex(member.random.u16(..member.network.validator_count as u16))
 }
 
+/// The batches do not exist, and half of them have a current lease. The random number makes a gap.
+fn draw_statements(member: &mut Member) -> Arc<Report> {
+    let (number, index) = (member.random.u64(..), get_first_index(member.view.plus(1)));
+    create_statements(
+        number,
+        (0..TIPS_PER_REPORT).map(|position| match draw_tip(member) {
+            tip if position % 2 == 0 => BatchId { index, ..tip },
+            tip => tip,
+        }),
+    )
+}
+
 fn draw_tip(member: &mut Member) -> BatchId {
     BatchId {
         lane: draw_lane(member),
@@ -127,7 +141,7 @@ impl Attack for Flood {
         {
             let mut copy = Arc::clone(fragment);
             Arc::make_mut(&mut copy).batch.digest = member.draw_digest();
-            member.count_action("false-threshold");
+            member.count_action("false-batch-digest");
             member.send(to, Message::Fragment(copy));
         }
         member.send(to, message);

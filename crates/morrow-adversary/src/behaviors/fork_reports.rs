@@ -1,14 +1,12 @@
-//! `fork-reports`: one honest validator is made to hold and report thousands of empty forks that are
-//! never ordered. If it repeats those reports, its votes queue behind them.
+//! `fork-reports`: every hostile lane fills its window with empty forks, which honest validators
+//! store and report until the leases end.
 //!
-//! 1. Each hostile lane gives several honest holders as many forks as a validator accepts from an owner.
-//! 2. All members report those forks to the target alone, which then counts f + 1 reports of each.
-//! 3. The target starts to fetch them, and the owner supplies them all at once.
+//! By default each fork has a minimal quorum. The members report and echo it to the targets alone, so
+//! only those see it as available, and fetch and echo it. With f + 1 targets, every validator does.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Batch, DurableBlock, Message, TransferList, ValidatorSet};
+use morrow_types::{DurableBlock, Message, TransferList, ValidatorSet, View};
 
 use super::Attack;
 use crate::Parameter;
@@ -16,70 +14,58 @@ use crate::lane::HostileLane;
 use crate::member::{Member, subtract_set};
 use crate::reports::report_jointly;
 
-/// How long the holders' reports take to reach the target, in percent of Δ.
-const HOLDER_REPORT_WAIT: u32 = 1_000;
-/// The time between two lanes' steps 2, in percent of Δ. A validator limits its concurrent fetches.
-const LANE_GAP: u32 = 150;
-/// The time between steps 2 and 3, in percent of Δ.
-const ANSWER_DELAY: u32 = 90;
-/// Selects the target and the holders. It differs from the draw of the muted validators.
+/// Selects the targets. It differs from the draw of the muted validators.
 const TARGET_DRAW: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct ForkReports {
     lane: HostileLane,
-    /// The forks that have had step 1 only.
-    forks: Vec<Arc<Batch>>,
     /// `None` until a durable block shows that the honest validators are running.
-    step_at: Option<Duration>,
+    send_at: Option<Duration>,
 }
 
-impl ForkReports {
-    fn send_forks(&mut self, member: &mut Member, target: ValidatorSet) {
-        let holder_count = member.get_count(Parameter::ForkHolderCount);
-        let holders = subtract_set(member.draw_honest(TARGET_DRAW, holder_count + 1), target);
-        for holder in holders.iter() {
-            for _ in 0..member.get_count(Parameter::ForkCount) {
-                let fork = self.lane.create_batch(member, TransferList::default());
-                member.count_action("empty-fork");
-                member.send_to(holder, Message::Batch(fork.clone()));
-                self.forks.push(fork);
-            }
-        }
+/// Returns the honest holders of each fork of a round.
+fn list_fork_holders(member: &Member, targets: ValidatorSet) -> Vec<ValidatorSet> {
+    let numbers = 0..member.get_parameter(Parameter::ForkCount).into();
+    let holder_count = member.get_count(Parameter::ForkHolderCount);
+    if holder_count == 0 {
+        let quorums = numbers.map(|number| member.draw_minimal_quorum(View(number)));
+        return quorums
+            .map(|quorum| subtract_set(quorum, member.coalition.members))
+            .collect();
     }
-
-    fn supply_target(&mut self, member: &mut Member, target: ValidatorSet) {
-        let ids: Vec<_> = self.forks.iter().map(|fork| fork.id).collect();
-        member.count_action("reported-forks");
-        report_jointly(member, &ids, target);
-        let time = member.now.monotonic + member.get_delay(ANSWER_DELAY);
-        for fork in self.forks.drain(..) {
-            member.send_at(time, target, Message::FetchedBatch(fork));
-        }
-    }
+    let holders = subtract_set(
+        member.draw_honest(TARGET_DRAW, targets.len() + holder_count),
+        targets,
+    );
+    let sets = holders
+        .iter()
+        .map(|holder| ValidatorSet::from_iter([holder]));
+    sets.flat_map(|set| numbers.clone().map(move |_| set))
+        .collect()
 }
 
 impl Attack for ForkReports {
     fn observe_block(&mut self, member: &mut Member, block: &DurableBlock) {
         self.lane.observe_block(member, block);
-        self.step_at.get_or_insert(member.now.monotonic);
+        self.send_at.get_or_insert(member.now.monotonic);
     }
 
     fn get_deadline(&self) -> Duration {
-        self.step_at.unwrap_or(Duration::MAX)
+        self.send_at.unwrap_or(Duration::MAX)
     }
 
     fn handle_deadline(&mut self, member: &mut Member) {
-        let target = member.draw_honest(TARGET_DRAW, 1);
-        let wait = if self.forks.is_empty() {
-            self.send_forks(member, target);
-            let members = member.coalition.members.iter();
-            let earlier_count = members.filter(|index| *index < member.index).count() as u32;
-            member.get_delay(HOLDER_REPORT_WAIT + earlier_count * LANE_GAP)
-        } else {
-            self.supply_target(member, target);
-            member.get_duration(Parameter::ForkPeriod)
-        };
-        self.step_at = Some(member.now.monotonic + wait);
+        self.send_at = Some(member.now.monotonic + member.get_duration(Parameter::ForkPeriod));
+        let targets = member.draw_honest(TARGET_DRAW, member.get_count(Parameter::ForkTargetCount));
+        let mut ids = Vec::new();
+        for holders in list_fork_holders(member, targets) {
+            let fork = self.lane.create_batch(member, TransferList::default());
+            ids.push(fork.id);
+            member.count_action("empty-fork");
+            member.send(holders, Message::Batch(fork));
+        }
+        member.count_action("reported-forks");
+        report_jointly(member, &ids, targets);
     }
 }

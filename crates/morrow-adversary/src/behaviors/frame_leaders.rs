@@ -4,7 +4,7 @@
 //!
 //! - the certificate that opens its view, and `Ready`, so that their timeouts start early;
 //! - nullify votes, so that one slow honest validator makes all of them abandon the view;
-//! - the reports that complete a quorum for a batch, which the leader's cut therefore omits.
+//! - reports and echoes of a batch, so that they confirm it before the leader does.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,9 +23,6 @@ use crate::member::{Member, subtract_set};
 use crate::reports::report_jointly;
 use crate::withholding::Withholding;
 
-/// How long the validators without the framing batch wait for its parent, in percent of Δ.
-const PARENT_DELAY: u32 = 150;
-
 #[derive(Default)]
 pub(super) struct FrameLeaders {
     withholding: Withholding,
@@ -33,7 +30,7 @@ pub(super) struct FrameLeaders {
     lane: HostileLane,
     /// Those of the current and the previous view that have a hostile leader.
     hostile_views: BTreeSet<View>,
-    send_chain_at: Option<Duration>,
+    send_batch_at: Option<Duration>,
 }
 
 fn draw_targets(member: &Member) -> ValidatorSet {
@@ -51,9 +48,7 @@ impl FrameLeaders {
             Message::Vote(member.sign_vote(Subject::Nullify { view })),
         );
         if member.draw_lane_owner(view) == member.index {
-            let (_, pace_time) = member.get_next_pace_time();
-            self.send_chain_at =
-                Some(pace_time.saturating_sub(member.get_duration(Parameter::FramingLead)));
+            self.send_batch_at = Some(member.get_time_before_tick(Parameter::FramingLead));
         }
     }
 
@@ -94,7 +89,7 @@ impl Attack for FrameLeaders {
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
         if let Event::EnteredView { view, leader, .. } = *event {
-            self.send_chain_at = None;
+            self.send_batch_at = None;
             self.hostile_views.retain(|other| other.plus(1) >= view);
             if member.is_colluder(leader) {
                 self.hostile_views.insert(view);
@@ -109,23 +104,17 @@ impl Attack for FrameLeaders {
     }
 
     fn get_deadline(&self) -> Duration {
-        self.send_chain_at.unwrap_or(Duration::MAX)
+        self.send_batch_at.unwrap_or(Duration::MAX)
     }
 
-    /// A validator that has just received the parent waits for the tip, and does not yet fetch it.
     fn handle_deadline(&mut self, member: &mut Member) {
-        self.send_chain_at = None;
-        let chain = self
-            .lane
-            .create_chain(member, vec![TransferList::default(); 2]);
+        self.send_batch_at = None;
+        let batch = self.lane.create_batch(member, TransferList::default());
         member.count_action("batch-hidden-from-leader");
-        report_jointly(member, &[chain[1].id], draw_targets(member));
-        let holders = member.draw_minimal_quorum(member.view);
-        for batch in &chain {
-            member.send(holders, Message::Batch(batch.clone()));
-        }
-        let time = member.now.monotonic + member.get_delay(PARENT_DELAY);
-        let others = subtract_set(member.coalition.honest, holders);
-        member.send_at(time, others, Message::Batch(chain[0].clone()));
+        report_jointly(member, &[batch.id], draw_targets(member));
+        member.send(
+            member.draw_minimal_quorum(member.view),
+            Message::Batch(batch),
+        );
     }
 }

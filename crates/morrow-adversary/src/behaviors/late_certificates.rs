@@ -46,6 +46,8 @@ pub(super) struct LateCertificates {
     notarized: (View, Duration),
     /// The withheld finalizations that can still end a guard.
     finalizations: BTreeMap<View, Certificate>,
+    finalized_view: View,
+    propose_at: Option<Duration>,
 }
 
 impl LateCertificates {
@@ -172,10 +174,12 @@ impl Attack for LateCertificates {
                 return member.count_action("silent-leader");
             }
             Message::Propose { rank, proposal } => {
-                Arc::make_mut(proposal).cut = match self.tactic {
-                    Tactic::DeadlineCut => member.tips.build_overdue_cut(member),
-                    _ => Vec::new(),
-                };
+                // The inclusion rule is off above the age of the first guarded view.
+                Arc::make_mut(proposal).cut =
+                    match member.view > self.finalized_view.plus(GUARD_AGE) {
+                        true => Vec::new(),
+                        false => member.tips.build_overdue_cut(member),
+                    };
                 self.observe_proposal(member, member.index, proposal.view, *rank);
             }
             // Those who endorse it wait for the rank's longer timeout.
@@ -190,8 +194,25 @@ impl Attack for LateCertificates {
         false
     }
 
+    fn get_deadline(&self) -> Duration {
+        self.propose_at.unwrap_or(Duration::MAX)
+    }
+
+    fn handle_deadline(&mut self, member: &mut Member) {
+        self.propose_at = None;
+        member.force_proposal();
+    }
+
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
-        if let Event::EnteredView { view, .. } = *event {
+        if let Event::Certified(certificate) = event
+            && let Subject::Finalize { view, .. } = certificate.subject
+        {
+            self.finalized_view = self.finalized_view.max(view);
+        }
+        if let Event::EnteredView { view, leader, .. } = *event {
+            let is_proposing = leader == member.index && self.tactic != Tactic::StaleCandidate;
+            self.propose_at =
+                is_proposing.then(|| member.get_time_before_tick(Parameter::StaleProposalLead));
             self.notarization = None;
             self.proposal_times.retain(|(other, _), _| *other >= view);
             self.finalizations

@@ -106,13 +106,10 @@ impl Behavior {
     /// The name of every behavior.
     pub const NAMES: &[&str] = <Self as VariantNames>::VARIANTS;
 
-    /// The behaviors that break a promise. Sweeps, searches and random draws leave them out.
-    pub const KNOWN_FAILURES: &[Self] = &[Self::ForkReports, Self::EchoAmplification];
-
     /// Returns whether a random mix may include the behavior. `SaturateLanes` sends more data than
     /// a simulation can process.
     pub fn is_drawable(self) -> bool {
-        self != Self::SaturateLanes && !Self::KNOWN_FAILURES.contains(&self)
+        self != Self::SaturateLanes
     }
 
     /// Returns the value of `--behavior`.
@@ -147,23 +144,27 @@ impl Behavior {
             Self::CensorLate => "censor: such blocks, just before the timeout",
             Self::CensorEarly => "censor: such blocks, before the lanes flush",
             Self::CensorStall => "censor: one such block, then silent leaders",
-            Self::CensorDeadline => "f validators finalize stale blocks just before they are late",
+            Self::CensorDeadline => {
+                "f validators finalize stale blocks just before they are listed"
+            }
             Self::CensorIntermittent => {
                 "censor-deadline: unnoticed, until three leaders in a row stall"
             }
             Self::WithholdVotes => "f validators propose blocks, and send no vote or report",
-            Self::ForkReports => "f lanes make one validator report thousands of empty forks",
-            Self::ScarceAllLanes => "one block orders 400 KiB of f lanes that one validator holds",
+            Self::ForkReports => "f lanes fill their windows with forks that are never ordered",
+            Self::ScarceAllLanes => {
+                "one block orders 400 KiB of f lanes that a minimal quorum holds"
+            }
             Self::EchoAmplification => "f lanes make the busiest validator echo forged shards",
             Self::SaturateLanes => "f lanes carry valid transfers at full speed",
-            Self::StaleCandidate => "honest committee members must repeat an empty block",
+            Self::StaleCandidate => "honest committee members must repeat a stale block",
             Self::WithholdFinalization => "an old finalization ends the guard at an honest rank",
             Self::DeadlineCut => "f validators finalize the oldest cut at the view's deadlines",
             Self::FrameLeaders => "f validators make honest leaders look slow and censoring",
             Self::WithholdLeader => "withhold-batches: data that only the next leader receives",
             Self::WithholdPartial => "withhold-batches: long chains that a minimal quorum holds",
-            Self::WithholdLarge => "withhold-batches: 2 MB that one honest validator holds",
-            Self::WithholdScarce => "withhold-batches: long chains that one honest validator holds",
+            Self::WithholdLarge => "withhold-batches: a hostile leader orders a whole window",
+            Self::WithholdScarce => "withhold-batches: a hostile leader orders such a chain",
         }
     }
 

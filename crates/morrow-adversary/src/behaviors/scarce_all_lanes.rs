@@ -1,5 +1,5 @@
-//! `scarce-all-lanes`: every hostile lane gives a large batch to the same honest validator, and one
-//! hostile leader orders them all. No receipt is issued until that holder has served everyone.
+//! `scarce-all-lanes`: every hostile lane gives a large batch to the same minimal quorum, and one
+//! hostile leader orders them all. No receipt is issued until the other validators have fetched them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,13 +7,13 @@ use std::sync::Arc;
 use morrow_core::Event;
 use morrow_types::{
     BatchId, DurableBlock, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Message, Proposal, Transfer,
-    ValidatorIndex, ValidatorSet,
+    ValidatorIndex, ValidatorSet, View,
 };
 
 use super::Attack;
 use crate::Parameter;
 use crate::lane::{HostileLane, insert_tip};
-use crate::member::Member;
+use crate::member::{Member, subtract_set};
 use crate::reports::{read_report, report_jointly};
 use crate::withholding::Withholding;
 
@@ -41,11 +41,13 @@ impl ScarceAllLanes {
         let batch = self
             .lane
             .create_batch(member, copies.map(Transfer::to_ref).collect());
-        let holders = member.draw_honest_share(period + 1, Parameter::ScarceHolderPercent);
-        // With a quorum of reports, an honest leader orders it too.
-        if holders.len() + member.coalition.members.len() >= member.network.quorum {
-            report_jointly(member, &[batch.id], member.coalition.honest);
-        }
+        let holders = subtract_set(
+            member.draw_minimal_quorum(View(period)),
+            member.coalition.members,
+        );
+        // With f + 1 of these the batch is confirmed, and an honest leader orders it too.
+        let recipients = member.draw_honest_share(period, Parameter::ScarceReportPercent);
+        report_jointly(member, &[batch.id], recipients);
         member.count_action("scarce-batch");
         member.send(holders, Message::Batch(batch));
     }

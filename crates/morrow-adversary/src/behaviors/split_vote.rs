@@ -156,11 +156,9 @@ impl SplitVote {
         if member.draw_shared("split-vote", view.0, self.tactics) == Tactic::Unfinalized
             && let Some(notarization) = held.notarization.take()
         {
-            // Any later, and validators take the block to be late and do not wait for it.
-            let strict_at =
-                started_at + member.get_delay(member.deadlines.strict_finalization_wait);
+            let timeout_at = started_at + member.get_delay(member.deadlines.view_timeout);
             let time =
-                strict_at.min(held.proposed_at + member.get_duration(Parameter::UnfinalizedDelay));
+                timeout_at.min(held.proposed_at + member.get_duration(Parameter::UnfinalizedDelay));
             member.count_action("unfinalized-block");
             member.send_at(time, audience, Message::Certificate(notarization));
         }
@@ -194,8 +192,9 @@ impl Attack for SplitVote {
                 self.held.entry(proposal.view).or_default().proposed_at = member.now.monotonic;
                 self.proposal = Some(proposal.clone());
             }
-            _ => self.timeout.observe_message(member, from, message),
+            _ => {}
         }
+        self.timeout.observe_message(member, from, message);
         self.guard_attack.observe_message(member, from, message);
         self.release_due(member);
         Withholding::is_passed(member, from, message)

@@ -19,7 +19,7 @@ use crate::member::{Member, subtract_set};
 use crate::reports::{create_report, read_report};
 use crate::withholding::Withholding;
 
-/// With this many transfers in each batch, a chain is near the 2 MiB that a lane may have pending.
+/// With this many transfers in each batch, a chain is near a lane's window at n = 150.
 const LARGE_BATCH_TRANSFERS: usize = 180;
 /// Of each 64 views, those that can have such a chain. A simulation keeps n copies of it in memory.
 const LARGE_VIEWS: Range<u64> = 8..12;
@@ -30,9 +30,9 @@ const LARGE_REPORT_WAIT: u32 = 110;
 pub(super) enum Tactic {
     /// A long chain goes to a minimal quorum, so that an honest leader orders it.
     Partial,
-    /// A hostile leader orders a long chain that one honest validator holds.
+    /// A hostile leader orders a long chain that a minimal quorum holds.
     Scarce,
-    /// `Scarce`, with as much data as that validator accepts.
+    /// `Scarce`, with as much data as a validator accepts.
     Large,
     /// Each half of the validators gets another batch for the same index.
     Fork,
@@ -42,8 +42,8 @@ pub(super) enum Tactic {
     Invalid,
     /// The fragments under one root are not the encoding of one batch.
     Fragments,
-    /// The fragments under one root name different thresholds.
-    Thresholds,
+    /// The fragments under one root name different batch indexes.
+    Indexes,
     /// A batch goes to the leader alone, who waits for its reports.
     LeaderBatch,
     /// So does a shard of the greatest length, which claims the highest batch index.
@@ -59,7 +59,7 @@ impl Tactic {
         Self::Missing,
         Self::Invalid,
         Self::Fragments,
-        Self::Thresholds,
+        Self::Indexes,
         Self::LeaderBatch,
         Self::LeaderShard,
     ];
@@ -117,7 +117,7 @@ impl WithholdBatches {
                 member.count_action("scarce-chain");
                 self.send_chain(
                     member,
-                    member.draw_honest(member.view.0, 1),
+                    member.draw_minimal_quorum(member.view),
                     member.get_count(Parameter::ChainLength),
                 )
             }
@@ -174,8 +174,8 @@ fn send_mixed_fragments(member: &mut Member, batches: [&Batch; 2]) -> Option<()>
     Some(())
 }
 
-/// A minimal quorum is told the true threshold, and the others a higher one.
-fn send_mixed_thresholds(member: &mut Member, batch: &Batch, quorum: ValidatorSet) -> Option<()> {
+/// A minimal quorum is told the true batch index, and the others a higher one.
+fn send_mixed_indexes(member: &mut Member, batch: &Batch, quorum: ValidatorSet) -> Option<()> {
     for mut fragment in encode_fragments(&member.network, batch)? {
         fragment.batch.index += u64::from(!quorum.contains(fragment.index));
         send_fragment(member, fragment);
@@ -228,8 +228,7 @@ impl Attack for WithholdBatches {
         if let Event::EnteredView { view, .. } = *event
             && member.draw_lane_owner(view) == member.index
         {
-            let (_, pace_time) = member.get_next_pace_time();
-            self.deadline = pace_time.saturating_sub(member.get_duration(Parameter::ChainLead));
+            self.deadline = member.get_time_before_tick(Parameter::ChainLead);
         }
     }
 
@@ -267,10 +266,10 @@ impl Attack for WithholdBatches {
                 member.count_action("inconsistent-fragments");
                 send_mixed_fragments(member, [&batches[0], &batches[1]]);
             }
-            Tactic::Thresholds => {
+            Tactic::Indexes => {
                 let batch = self.lane.create_batch(member, transfers);
-                member.count_action("inconsistent-thresholds");
-                send_mixed_thresholds(member, &batch, quorum);
+                member.count_action("inconsistent-indexes");
+                send_mixed_indexes(member, &batch, quorum);
             }
             _ if member.is_colluder(member.leader) => {}
             Tactic::LeaderBatch => {

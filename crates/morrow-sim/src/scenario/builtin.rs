@@ -87,18 +87,6 @@ pub fn list_scenarios() -> Vec<BuiltinScenario> {
         .collect()
 }
 
-/// Returns the named scenarios that are expected to keep every promise.
-pub fn list_sweep_scenarios() -> Vec<BuiltinScenario> {
-    let mut scenarios = list_scenarios();
-    scenarios.retain(|entry| {
-        !entry
-            .name
-            .parse()
-            .is_ok_and(|behavior| Behavior::KNOWN_FAILURES.contains(&behavior))
-    });
-    scenarios
-}
-
 impl Scenario {
     /// Builds the scenario that `name` denotes for this seed and size.
     pub fn generate(

@@ -11,7 +11,7 @@ use morrow_core::Timing;
 use morrow_types::{Parameters, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
-pub use builtin::{BuiltinScenario, list_scenarios, list_sweep_scenarios};
+pub use builtin::{BuiltinScenario, list_scenarios};
 pub use fault::{ChannelKind, Fault, FaultKind, LinkFault, LogKind};
 pub use validate::ScenarioError;
 

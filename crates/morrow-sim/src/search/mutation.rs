@@ -58,13 +58,22 @@ impl Mutator<'_> {
     fn mutate_strategy(&mut self, strategy: &mut Strategy) {
         let index = self.random.usize(..strategy.phases.len());
         let phase = &mut strategy.phases[index];
-        match self.random.u8(..16) {
+        match self.random.u8(..20) {
             0..3 => self.mutate_behaviors(&mut phase.leaders),
             3..6 => self.mutate_behaviors(&mut phase.lanes),
             6 => phase.is_muting = !phase.is_muting,
             7 => phase.view_count = self.draw_log_uniform(self.view_count),
             8 => self.mutate_phases(&mut strategy.phases, index),
             9 => strategy.start_view = (self.draw_log_uniform(self.view_count) / 2).into(),
+            10 => phase.min_hostile_leader_count = self.random.u8(..=4),
+            11 => phase.waits_for_full_interval = !phase.waits_for_full_interval,
+            12 => {
+                phase.fallback = self
+                    .random
+                    .choice(self.behaviors)
+                    .copied()
+                    .filter(|_| self.random.u8(..4) > 0)
+            }
             _ => self.mutate_parameter(strategy),
         }
     }

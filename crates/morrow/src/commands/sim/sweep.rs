@@ -5,8 +5,7 @@ use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use morrow_sim::{
-    Report, Scenario, SweepControl, SweepSummary, Violation, get_current_scenario,
-    list_sweep_scenarios,
+    Report, Scenario, SweepControl, SweepSummary, Violation, get_current_scenario, list_scenarios,
 };
 use serde::Serialize;
 
@@ -170,7 +169,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
 
 fn load_sources(arguments: &[String]) -> anyhow::Result<Vec<Source>> {
     if arguments.is_empty() {
-        return list_sweep_scenarios()
+        return list_scenarios()
             .iter()
             .map(|scenario| Source::load(scenario.name))
             .collect();
