@@ -51,3 +51,11 @@ one of 3,500 transfers got a receipt.
 - `stale-candidate` first had its ordinary views notarized at the timeout, which ends a view one delay sooner than silence.
 - `saturate-lanes` without pauses did not finish 8 views in 300 s, and over half of the time was in SHA-256. The simulator
   therefore runs it in bursts. Short memos did not make 49 MiB harmful: p99 was 1,274 ms with none.
+
+## Against leases, the inclusion rule and the skip list
+
+A mechanical port left several attackers harmless. Chains of 60 batches exceeded the new windows, a batch with one honest
+holder was never available, and the observer of the view timeout missed that a notarize vote counts as `Ready`.
+
+The first search then found a fault in an attacker. `withhold-batches` repeated a colluder's report if all of its batches
+were the sender's, which is true of a report with echoes only. The members repeated it for ever, and the run took 48 GB.

@@ -117,6 +117,13 @@ fn fallback_runs_while_the_conditions_of_a_phase_are_not_met() {
     ));
 }
 
+/// The wrapped validators then broadcast reports, which their colluders must not relay in a loop.
+#[test]
+fn withheld_batches_run_beside_members_that_follow_the_protocol() {
+    let report = run_strategy("phases = [{ view_count = 1, lanes = ['withhold-partial'] }]");
+    assert!(count_actions(&report, "false-report") > 0);
+}
+
 /// A window of one transfer per member is refilled only after an answer.
 #[test]
 fn saturating_lanes_get_receipts_beside_a_withholding_behavior() {

@@ -16,7 +16,7 @@ use crate::Parameter;
 use crate::false_answers::FalseAnswers;
 use crate::lane::{HostileLane, alter_amount, forge_fragment, insert_tip};
 use crate::member::{Member, subtract_set};
-use crate::reports::{create_report, read_report};
+use crate::reports::report_jointly;
 use crate::withholding::Withholding;
 
 /// With this many transfers in each batch, a chain is near a lane's window at n = 150.
@@ -143,10 +143,9 @@ impl WithholdBatches {
     }
 }
 
-/// Each member that gets this report repeats it.
 fn report_falsely(member: &mut Member, tip: BatchId) {
     member.count_action("false-report");
-    member.broadcast(create_report([tip]));
+    report_jointly(member, &[tip], member.coalition.honest);
 }
 
 /// Half of the shards come from each of two batches, so a validator decodes either or neither.
@@ -202,14 +201,6 @@ impl Attack for WithholdBatches {
         from: ValidatorIndex,
         message: &Message,
     ) -> bool {
-        if let Some(ids) = read_report(message)
-            && member.is_colluder(from)
-        {
-            if ids.iter().all(|id| id.lane == from) {
-                member.broadcast(message.clone());
-            }
-            return false;
-        }
         // A false answer exposes its sender, whereas silence costs the peer a timeout.
         let is_answered = self.tactics.len() > 1
             && member.index == member.coalition.coordinator
