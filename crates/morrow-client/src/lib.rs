@@ -4,6 +4,7 @@
 //! made by [`Submitter`] and [`ChainVerifier`], which have no socket or clock, so that the simulator
 //! runs the same code. Without the default feature `transport`, only those are built.
 
+mod block_json;
 mod chain;
 mod expiry;
 mod outcome;
@@ -21,6 +22,6 @@ pub use receipt_verifier::ReceiptVerifier;
 pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
-    AttemptRecord, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower, Lookup,
-    Snapshot, get_first_status, get_unix_ms,
+    AttemptRecord, BlockTime, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower,
+    Lookup, Snapshot, get_first_status, get_unix_ms,
 };

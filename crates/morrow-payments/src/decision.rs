@@ -41,6 +41,19 @@ pub enum Refusal {
     MemoTooLong(usize),
 }
 
+/// What a record holds for a reference.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReferenceState {
+    /// Neither a payment nor an attempt.
+    Absent,
+    /// An attempt without a known result.
+    Attempted,
+    /// A payment on this network.
+    Paid(Settlement),
+    /// An entry with another spelling or network.
+    Refused(Refusal),
+}
+
 pub enum Decision {
     Paid(Settlement),
     Refused(Refusal),
@@ -90,8 +103,11 @@ impl<'a> Decider<'a> {
                 },
             });
         };
-        if let Some(refusal) = self.find_conflict(order, &entry)? {
+        if let Some(refusal) = self.find_conflict(reference, &entry)? {
             return Ok(Decision::Refused(refusal));
+        }
+        if entry.digest != payment.compute_digest(&entry.id) {
+            return Ok(Decision::Refused(Refusal::OtherContents));
         }
         if entry.reference.is_none() {
             entry.reference = Some(reference.clone());
@@ -137,11 +153,24 @@ impl<'a> Decider<'a> {
         Ok(Decision::Attempted { tag, entry })
     }
 
-    fn find_conflict(&self, order: &Order, entry: &Entry) -> Result<Option<Refusal>> {
+    pub fn find_state(&self, reference: &Reference) -> Result<ReferenceState> {
+        let Some(entry) = self.tables.find_entry(reference)?.1 else {
+            return Ok(ReferenceState::Absent);
+        };
+        Ok(
+            match (self.find_conflict(reference, &entry)?, entry.settlement) {
+                (Some(refusal), _) => ReferenceState::Refused(refusal),
+                (None, Some(settlement)) => ReferenceState::Paid(settlement),
+                (None, None) => ReferenceState::Attempted,
+            },
+        )
+    }
+
+    fn find_conflict(&self, reference: &Reference, entry: &Entry) -> Result<Option<Refusal>> {
         if let Some(spelling) = entry
             .reference
             .as_ref()
-            .filter(|spelling| **spelling != order.reference)
+            .filter(|spelling| *spelling != reference)
         {
             return Ok(Some(Refusal::OtherSpelling(spelling.clone())));
         }
@@ -152,8 +181,7 @@ impl<'a> Decider<'a> {
                 None => Refusal::UnknownOnOtherNetwork(network_id),
             }));
         }
-        let has_other_contents = entry.digest != order.payment.compute_digest(&entry.id);
-        Ok(has_other_contents.then_some(Refusal::OtherContents))
+        Ok(None)
     }
 
     /// Searches for an earlier payment that a new reference may stand for.

@@ -12,8 +12,8 @@
 //! The [`Record`] caches what the log has shown, and up to which block time. An old copy of it
 //! therefore makes a [`Payer`] read more of the log, and does not make it pay again.
 
+mod boundary;
 mod decision;
-mod headers;
 mod id;
 mod log_import;
 mod log_reader;
@@ -23,7 +23,7 @@ mod record;
 mod reference;
 mod similarity;
 
-pub use decision::Refusal;
+pub use decision::{ReferenceState, Refusal};
 pub use log_import::{LogImport, LogSpan};
 pub use payer::{Payer, PayerConfig, PaymentStatus};
 pub use payment::{Order, Payment};

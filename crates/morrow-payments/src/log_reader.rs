@@ -1,17 +1,18 @@
 //! Brings the record up to date with the log.
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use morrow_client::{Client, FollowConfig, Lookup};
+use morrow_client::{Client, FollowConfig, Follower, Lookup, VerifiedBlock};
 use morrow_types::{Height, LogHeader, MAX_ID_LEAD_MS};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::headers::{fetch_latest_block, find_boundary};
+use crate::boundary::find_boundary;
 use crate::id::Tag;
 use crate::record::Cursor;
 use crate::{LogImport, Record};
@@ -27,6 +28,7 @@ const HOUR_MS: u64 = 3_600_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CURRENT_DURATION: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const REPLACED_MESSAGE: &str = "the state file was replaced while it was in use";
 const PRUNED_ADVICE: &str = "Another copy of the state file may have paid in the unread blocks. If they are pruned, run `morrow reconcile` with --archive, or with --skip-pruned if no other copy was used then";
 
 pub struct LogReader {
@@ -39,9 +41,11 @@ pub struct LogReader {
     read_ms: AtomicU64,
     /// When the cursor was last seen to be in the latest slot.
     current_at: watch::Sender<Option<Instant>>,
+    /// The latest block that [`Self::follow_blocks`] has committed, and when it arrived.
+    followed: watch::Sender<Option<(LogHeader, Instant)>>,
     /// Held by the task that reads blocks.
     scan_lock: Mutex<()>,
-    lookup_permits: Semaphore,
+    pub lookup_permits: Semaphore,
 }
 
 impl LogReader {
@@ -53,6 +57,7 @@ impl LogReader {
             latest: Mutex::default(),
             read_ms: AtomicU64::new(0),
             current_at: watch::Sender::new(None),
+            followed: watch::Sender::new(None),
             scan_lock: Mutex::default(),
             lookup_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
         }
@@ -92,7 +97,7 @@ impl LogReader {
         {
             return Ok(header);
         }
-        let fetched = fetch_latest_block(&self.client).await?.header;
+        let fetched = self.client.fetch_latest_block_time().await?.header;
         let known = latest.map(|(header, _)| header);
         let header = known
             .filter(|known| known.height > fetched.height)
@@ -227,14 +232,7 @@ impl LogReader {
         let mut import = LogImport::new(&self.record);
         let mut progress_at = Instant::now() + PROGRESS_INTERVAL;
         loop {
-            let block = match timeout(self.timeout, follower.next_block()).await {
-                Ok(Ok(block)) => block.context("the block stream ended")?,
-                Ok(Err(error)) => bail!("{error}. {PRUNED_ADVICE}"),
-                Err(_) => bail!(
-                    "no validator sent a block within {:?}. {PRUNED_ADVICE}",
-                    self.timeout
-                ),
-            };
+            let block = self.receive_block(&mut follower).await?;
             import.add_block(&block).await?;
             self.read_ms.fetch_max(import.read_ms, Ordering::Relaxed);
             let header = block.get_header();
@@ -252,11 +250,53 @@ impl LogReader {
         }
         import.commit().await?;
         self.read_ms.fetch_max(import.read_ms, Ordering::Relaxed);
-        ensure!(
-            import.read_ms >= until_ms,
-            "the state file was replaced while it was in use"
-        );
+        ensure!(import.read_ms >= until_ms, REPLACED_MESSAGE);
         Ok(())
+    }
+
+    /// Commits each block after `latest` as it arrives. The record must have read up to `latest`.
+    pub async fn follow_blocks(&self, latest: LogHeader) -> Result<Infallible> {
+        let mut follower = self.client.follow(FollowConfig::new(latest.height.plus(1)));
+        loop {
+            let block = self.receive_block(&mut follower).await?;
+            let (header, received_at) = (*block.get_header(), Instant::now());
+            let mut import = LogImport::new(&self.record);
+            import.add_block(&block).await?;
+            import.commit().await?;
+            ensure!(import.read_ms > header.timestamp_ms, REPLACED_MESSAGE);
+            self.read_ms.fetch_max(import.read_ms, Ordering::Relaxed);
+            self.followed.send_replace(Some((header, received_at)));
+            self.current_at.send_replace(Some(received_at));
+        }
+    }
+
+    /// Returns the latest followed header and the milliseconds since it arrived, if it is recent.
+    pub fn get_followed_header(&self) -> Option<(LogHeader, u64)> {
+        let (header, received_at) = (*self.followed.borrow())?;
+        let age = received_at.elapsed();
+        (age < self.get_max_block_gap()).then_some((header, age.as_millis() as u64))
+    }
+
+    pub async fn wait_for_followed_block(&self) -> Result<()> {
+        let max_gap = self.get_max_block_gap();
+        let change = timeout(max_gap, self.followed.subscribe().changed()).await;
+        Ok(change.with_context(|| format!("no new block has arrived within {max_gap:?}"))??)
+    }
+
+    fn get_max_block_gap(&self) -> Duration {
+        let interval_ms = self.client.get_network().parameters.block_interval_ms;
+        CURRENT_DURATION + Duration::from_millis(2 * interval_ms)
+    }
+
+    async fn receive_block(&self, follower: &mut Follower) -> Result<VerifiedBlock> {
+        match timeout(self.timeout, follower.next_block()).await {
+            Ok(Ok(block)) => block.context("the block stream ended"),
+            Ok(Err(error)) => bail!("{error}. {PRUNED_ADVICE}"),
+            Err(_) => bail!(
+                "no validator sent a block within {:?}. {PRUNED_ADVICE}",
+                self.timeout
+            ),
+        }
     }
 
     /// Returns a height from which blocks continue `cursor` without a gap.

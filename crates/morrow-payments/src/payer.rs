@@ -1,6 +1,7 @@
 //! Pays orders: consults the record and the log, records each attempt, and then sends it.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +12,12 @@ use morrow_types::{IdAge, LogHeader, Receipt, Transfer, TransferId};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
+use crate::boundary::find_boundary;
 use crate::decision::{Decider, Decision};
-use crate::headers::find_boundary;
 use crate::id::Tag;
 use crate::log_reader::LogReader;
-use crate::record::{OrderedTransfer, Settlement};
-use crate::{Order, Record, Reference, Refusal};
+use crate::record::{OrderedTransfer, Settlement, Tables};
+use crate::{Order, Record, Reference, ReferenceState, Refusal};
 
 /// The ids that one call gives an order before it reports an unknown result.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -67,6 +68,8 @@ struct Run {
     attempts: HashMap<usize, (TransferId, Option<i64>)>,
     /// Block time is known to be at least this, because an id has expired.
     min_block_ms: u64,
+    /// By the index of the order. It is empty unless the caller asks for receipts.
+    receipts: Vec<Option<Receipt>>,
 }
 
 impl Payer {
@@ -104,11 +107,30 @@ impl Payer {
     /// is one of the record's file. The call can be cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
         let mut run = Run::new(orders);
+        self.complete_run(&mut run).await
+    }
+
+    /// Like [`Self::pay_orders`], and adds each receipt that has just arrived or is stored.
+    /// [`Self::fetch_receipt`] gets the others.
+    ///
+    /// It does not wait for the commit of the receipts. Each attempt is durable before it is sent,
+    /// so after a crash the log supplies its result.
+    pub async fn pay_with_receipts(
+        &self,
+        orders: Arc<[Order]>,
+    ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
+        let mut run = Run::new(orders);
+        run.receipts.resize(run.orders.len(), None);
+        let statuses = self.complete_run(&mut run).await?;
+        Ok(statuses.into_iter().zip(run.receipts).collect())
+    }
+
+    async fn complete_run(&self, run: &mut Run) -> Result<Vec<PaymentStatus>> {
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             // A current record needs no lookups, so one pass over the orders is enough.
             let tags = match attempt_index == 0 && self.log.is_current() {
                 true => None,
-                false => Some(self.decide_orders(&mut run, None).await?),
+                false => Some(self.decide_orders(run, None).await?),
             };
             if tags.as_ref().is_some_and(Vec::is_empty) {
                 break;
@@ -116,12 +138,12 @@ impl Payer {
             let latest = match self.prepare_slot(tags.as_deref(), run.min_block_ms).await {
                 Ok(latest) => latest,
                 Err(error) => {
-                    self.decide_orders(&mut run, None).await?;
+                    self.decide_orders(run, None).await?;
                     return Ok(run.finish(&format!("{error:#}")));
                 }
             };
-            self.decide_orders(&mut run, Some(latest)).await?;
-            self.send_attempts(&mut run, latest).await?;
+            self.decide_orders(run, Some(latest)).await?;
+            self.send_attempts(run, latest).await?;
         }
         Ok(run.finish("each of its ids expired before it was ordered. Run the same command again"))
     }
@@ -129,33 +151,59 @@ impl Payer {
     /// Returns the receipt of `reference` if the record has it as paid on this network. A receipt
     /// that the record does not store is fetched from the validators.
     pub async fn get_receipt(&self, reference: Reference) -> Result<Option<Receipt>> {
-        let stored = self.log.record.execute(move |tables| {
-            let entry = tables.find_entry(&reference)?.1;
-            let entry = entry.filter(|entry| entry.network_number == tables.network_number);
-            let Some(settlement) = entry.and_then(|entry| entry.settlement) else {
-                return Ok(None);
-            };
-            Ok(Some((settlement, tables.get_receipt(settlement.sequence)?)))
-        });
-        let Settlement { id, height, .. } = match stored.await? {
-            Some((settlement, None)) => settlement,
-            stored => return Ok(stored.and_then(|(_, receipt)| receipt)),
-        };
-        match self
-            .log
-            .client
-            .get_receipt(self.log.record.account.sender, id)
-            .await?
-        {
-            Lookup::Found(receipt) => Ok(Some(receipt)),
-            _ => bail!(
-                "the reference is paid, but no validator provides the receipt of id {id} at height {height}; `morrow archive receipt` builds it from an archive"
-            ),
+        match self.log.record.find_reference(reference).await? {
+            ReferenceState::Paid(settlement) => self.fetch_receipt(settlement).await.map(Some),
+            _ => Ok(None),
         }
     }
 
-    /// Reads the log up to the latest block, and returns that block's header. A service calls this
-    /// every second or so, so that no payment has to wait for it.
+    /// Returns the receipt of `settlement`, from the record or else from the validators.
+    pub async fn fetch_receipt(&self, settlement: Settlement) -> Result<Receipt> {
+        let (
+            record,
+            Settlement {
+                id,
+                height,
+                sequence,
+            },
+        ) = (&self.log.record, settlement);
+        if let Some(receipt) = record
+            .execute(move |tables| tables.get_receipt(sequence))
+            .await?
+        {
+            return Ok(receipt);
+        }
+        let _permit = self.log.lookup_permits.acquire().await?;
+        let lookup = self.log.client.get_receipt(record.account.sender, id);
+        let Lookup::Found(receipt) = lookup.await? else {
+            bail!(
+                "the reference is paid, but no validator provides the receipt of id {id} at height {height}; `morrow archive receipt` builds it from an archive"
+            );
+        };
+        if self.stores_receipts {
+            let receipt = receipt.clone();
+            drop(record.enqueue_job(move |tables| tables.put_receipt(&receipt)));
+        }
+        Ok(receipt)
+    }
+
+    /// Reads the log and then each new block, until that fails. A service runs this in a task, so
+    /// that no payment has to wait for the log or for a header.
+    pub async fn follow_log(&self) -> Result<Infallible> {
+        self.log.follow_blocks(self.read_log().await?).await
+    }
+
+    /// Returns the latest header that [`Self::follow_log`] has recorded, if it arrived recently.
+    pub fn get_followed_header(&self) -> Option<LogHeader> {
+        Some(self.log.get_followed_header()?.0)
+    }
+
+    /// Waits until [`Self::follow_log`] has recorded another block. Fails once that is overdue.
+    pub async fn wait_for_followed_block(&self) -> Result<()> {
+        self.log.wait_for_followed_block().await
+    }
+
+    /// Reads the log up to the latest block, and returns that block's header.
     pub async fn read_log(&self) -> Result<LogHeader> {
         let latest = self.log.wait_for_header(|_| true).await?;
         self.log
@@ -188,13 +236,23 @@ impl Payer {
         let parameters = account.network.parameters;
         let margin_ms = (2 * (parameters.block_interval_ms + parameters.delay_bound_ms))
             .min(parameters.transfer_lifetime_ms);
+        let is_usable = |header: &LogHeader, age_ms: u64| {
+            let block_ms = header.timestamp_ms;
+            block_ms >= min_block_ms
+                && get_slot(block_ms) == get_slot(block_ms + age_ms + margin_ms)
+        };
+        // The record holds every block up to a followed one, so no earlier slot is unread.
+        if let Some((header, age_ms)) = self.log.get_followed_header()
+            && is_usable(&header, age_ms)
+        {
+            return Ok(header);
+        }
         let mut checked_slot = None;
         loop {
-            let is_usable = |header: &LogHeader| {
-                let block_ms = header.timestamp_ms;
-                block_ms >= min_block_ms && get_slot(block_ms) == get_slot(block_ms + margin_ms)
-            };
-            let latest = self.log.wait_for_header(is_usable).await?;
+            let latest = self
+                .log
+                .wait_for_header(|header| is_usable(header, 0))
+                .await?;
             // The check can take longer than a slot.
             if checked_slot == Some(get_slot(latest.timestamp_ms)) {
                 return Ok(latest);
@@ -215,6 +273,7 @@ impl Payer {
             Some(latest) => Some(self.log.get_read_ms(latest).await?),
             None => None,
         };
+        let returns_receipts = !run.receipts.is_empty();
         let decisions = self.log.record.execute(move |tables| {
             ensure!(
                 tables.get_cursor()?.map(|cursor| cursor.read_ms) >= checked_read_ms,
@@ -226,13 +285,22 @@ impl Payer {
                 Some(slot) => decider.start_attempt(order, slot),
                 None => decider.decide_order(order),
             };
-            let decisions = indexes
-                .into_iter()
-                .map(|index| Ok((index, decide(&orders[index])?)));
-            decisions.collect::<Result<Vec<_>>>()
+            let (mut decisions, mut receipts) = (Vec::with_capacity(indexes.len()), Vec::new());
+            for index in indexes {
+                let decision = decide(&orders[index])?;
+                if let (Decision::Paid(settlement), true) = (&decision, returns_receipts) {
+                    receipts.push((index, tables.get_receipt(settlement.sequence)?));
+                }
+                decisions.push((index, decision));
+            }
+            Ok((decisions, receipts))
         });
+        let (decisions, receipts) = decisions.await?;
+        for (index, receipt) in receipts {
+            run.receipts[index] = receipt;
+        }
         let mut tags = Vec::new();
-        for (index, decision) in decisions.await? {
+        for (index, decision) in decisions {
             match decision {
                 Decision::Paid(settlement) => {
                     run.statuses[index] = Some(PaymentStatus::Paid {
@@ -260,10 +328,10 @@ impl Payer {
         let (sender, mut outcomes) = mpsc::unbounded_channel();
         for (index, transfer) in self.sign_attempts(run).await? {
             let sender = sender.clone();
-            let stores_receipts = self.stores_receipts;
+            let needs_path = self.stores_receipts || !run.receipts.is_empty();
             let send_outcome = move |mut outcome| {
                 // A block's receipts arrive together, and their verified paths are most of their size.
-                if let (Outcome::Acknowledged(receipt), false) = (&mut outcome, stores_receipts) {
+                if let (Outcome::Acknowledged(receipt), false) = (&mut outcome, needs_path) {
                     receipt.path = Vec::new();
                 }
                 drop(sender.send((index, outcome)));
@@ -290,7 +358,10 @@ impl Payer {
                         is_recorded: false,
                     });
                     transfers.push(transfer);
-                    receipts.extend(self.stores_receipts.then_some(receipt));
+                    receipts.extend(self.stores_receipts.then(|| receipt.clone()));
+                    if let Some(returned) = run.receipts.get_mut(index) {
+                        *returned = is_paid.then_some(receipt);
+                    }
                 }
                 Outcome::Expired => {
                     let end_ms = *network.get_id_range(id.get_created_ms()).end();
@@ -309,7 +380,7 @@ impl Payer {
                 Outcome::Invalid => bail!("the signature of id {id} is invalid"),
             }
         }
-        let commit = self.log.record.execute(move |tables| {
+        let record_outcomes = move |tables: &Tables| {
             expired_ids
                 .iter()
                 .try_for_each(|id| tables.mark_expired(id))?;
@@ -317,8 +388,12 @@ impl Payer {
                 .iter()
                 .try_for_each(|receipt| tables.put_receipt(receipt))?;
             tables.settle_transfers(&transfers)
-        });
-        commit.await.map(drop)
+        };
+        if run.receipts.is_empty() {
+            return self.log.record.execute(record_outcomes).await.map(drop);
+        }
+        drop(self.log.record.enqueue_job(record_outcomes));
+        Ok(())
     }
 
     /// Signing is deterministic, so an attempt that is sent again has the same bytes.
@@ -346,6 +421,7 @@ impl Run {
             orders,
             attempts: HashMap::new(),
             min_block_ms: 0,
+            receipts: Vec::new(),
         }
     }
 
@@ -356,13 +432,13 @@ impl Run {
     }
 
     /// Gives each open order an unknown result with `advice`.
-    fn finish(self, advice: &str) -> Vec<PaymentStatus> {
+    fn finish(&mut self, advice: &str) -> Vec<PaymentStatus> {
         let advice: Arc<str> = advice.into();
         let to_unknown = |index| PaymentStatus::Unknown {
             id: self.attempts.get(&index).map(|(id, _)| *id),
             advice: advice.clone(),
         };
-        let statuses = self.statuses.into_iter().enumerate();
+        let statuses = std::mem::take(&mut self.statuses).into_iter().enumerate();
         statuses
             .map(|(index, status)| status.unwrap_or_else(|| to_unknown(index)))
             .collect()

@@ -46,6 +46,7 @@ define_commands! {
     Bench => bench,
     Keygen => keygen,
     Submit => submit,
+    Gateway => gateway,
     Reconcile => reconcile,
     Receipt => receipt,
     Verify => verify,

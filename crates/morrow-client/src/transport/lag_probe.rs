@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::Connector;
-use super::id_clock::fetch_header;
+use super::headers::request_header;
 
 pub struct LagProbe {
     network: Network,
@@ -49,11 +49,18 @@ impl LagProbe {
         self.probe_count += 1;
         let from_height = height.0.saturating_add(2 * self.max_lag_blocks);
         let (connector, verifier) = (others[index].clone(), self.verifier.clone());
-        let probe = timeout(
-            self.stall_timeout,
-            fetch_header(connector, self.network, verifier, from_height),
-        );
-        self.probes.spawn(async { Some(probe.await.ok()??.height) });
+        let (network, stall_timeout) = (self.network, self.stall_timeout);
+        self.probes.spawn(async move {
+            let probe = request_header(&connector, &network, &*verifier, Height(from_height));
+            Some(
+                timeout(stall_timeout, probe)
+                    .await
+                    .ok()?
+                    .ok()?
+                    .header
+                    .height,
+            )
+        });
     }
 
     /// Consumes the finished probes, and returns whether one proves that the log is more than a

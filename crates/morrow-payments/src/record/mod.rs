@@ -20,8 +20,9 @@ pub use tables::Settlement;
 pub(crate) use tables::{Cursor, Entry, OrderedTransfer, Tables};
 use tokio::sync::oneshot;
 
+use crate::decision::Decider;
 use crate::id::{SlotSchedule, TagKey};
-use crate::{LogSpan, Reference};
+use crate::{LogSpan, Reference, ReferenceState};
 
 /// The most jobs that share one commit.
 const MAX_JOBS_PER_COMMIT: usize = 4096;
@@ -110,6 +111,12 @@ impl Record {
         self.execute(|tables| tables.get_paid_count()).await
     }
 
+    /// Returns what the record holds for `reference`. The log may be ahead of it.
+    pub async fn find_reference(&self, reference: Reference) -> Result<ReferenceState> {
+        self.execute(move |tables| Decider::new(tables)?.find_state(&reference))
+            .await
+    }
+
     /// Removes the attempts that only blocks of `span` could order. The caller has imported it.
     pub async fn expire_covered_attempts(&self, span: LogSpan) -> Result<()> {
         self.execute(move |tables| {
@@ -171,6 +178,15 @@ impl Record {
         &self,
         job: impl FnOnce(&Tables) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let result = self.enqueue_job(job).await;
+        result.context("the record's thread has stopped")?
+    }
+
+    /// Like [`Self::execute`], but `job` runs before all later jobs even if nobody awaits it.
+    pub(crate) fn enqueue_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Tables) -> Result<T> + Send + 'static,
+    ) -> oneshot::Receiver<Result<T>> {
         let (sender, receiver) = oneshot::channel();
         // If the thread has ended, the job is dropped, which `receiver` reports.
         let _ = self.jobs.send(Box::new(move |tables| {
@@ -186,7 +202,7 @@ impl Record {
                 drop(sender.send(commit.and_then(|()| value.context("the job did not run"))));
             })
         }));
-        receiver.await.context("the record's thread has stopped")?
+        receiver
     }
 }
 

@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use morrow_client::{FollowConfig, Follower, VerifiedBlock};
-use morrow_types::{Height, LogHeader, TransferRef};
+use morrow_types::{Height, LogHeader};
 use tokio::sync::mpsc;
 
 use crate::client::connection::ConnectionArguments;
 use crate::client::run_async;
 use crate::output::{UsageError, print_line, write_output};
 
-/// The size of one write to standard output.
-const WRITE_BYTES: usize = 128 * 1024;
 /// The most that Linux grants by default. With 64 KiB, the reader and the writer take turns.
 const PIPE_BYTES: usize = 1024 * 1024;
 
@@ -92,58 +90,6 @@ fn print_block_summary(block: &VerifiedBlock) -> Result<()> {
     ))
 }
 
-/// Writes the line in parts, with no copy of the whole of it.
 fn print_block_json(block: &VerifiedBlock) -> Result<()> {
-    let header = block.get_header();
-    let LogHeader {
-        height,
-        view,
-        timestamp_ms,
-        first_sequence,
-        ..
-    } = *header;
-    let digest = header.compute_digest();
-    let mut buffer = format!(
-        r#"{{"height":{height},"view":{view},"digest":"{digest}","timestamp_ms":{timestamp_ms},"transfers":["#
-    )
-    .into_bytes();
-    for (sequence, transfer) in block.iter() {
-        if sequence != first_sequence {
-            buffer.push(b',');
-        }
-        append_transfer_json(&mut buffer, sequence, transfer);
-        if buffer.len() >= WRITE_BYTES {
-            write_output(&buffer)?;
-            buffer.clear();
-        }
-    }
-    buffer.extend_from_slice(b"]}\n");
-    write_output(&buffer)
-}
-
-/// Every value is a number, hexadecimal digits or letters from A to Z, so nothing needs escaping.
-/// `write!` would cost as much as verifying the transfer.
-fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferRef) {
-    let id = uuid::Uuid::from_bytes(*transfer.get_id().as_bytes()).hyphenated();
-    buffer.extend_from_slice(br#"{"sequence":"#);
-    buffer.extend_from_slice(itoa::Buffer::new().format(sequence).as_bytes());
-    buffer.extend_from_slice(br#","sender":""#);
-    append_hex(buffer, &transfer.get_sender().0);
-    buffer.extend_from_slice(br#"","id":""#);
-    buffer.extend_from_slice(id.encode_lower(&mut uuid::Uuid::encode_buffer()).as_bytes());
-    buffer.extend_from_slice(br#"","amount":"#);
-    buffer.extend_from_slice(itoa::Buffer::new().format(transfer.get_amount()).as_bytes());
-    buffer.extend_from_slice(br#","receiver":""#);
-    append_hex(buffer, &transfer.get_receiver().0);
-    buffer.extend_from_slice(br#"","currency":""#);
-    buffer.extend_from_slice(transfer.get_currency().as_bytes());
-    buffer.extend_from_slice(br#"","memo":""#);
-    append_hex(buffer, transfer.get_memo());
-    buffer.extend_from_slice(br#""}"#);
-}
-
-fn append_hex(buffer: &mut Vec<u8>, bytes: &[u8]) {
-    let start = buffer.len();
-    buffer.resize(start + 2 * bytes.len(), 0);
-    const_hex::encode_to_slice(bytes, &mut buffer[start..]).expect("two digits for each byte");
+    block.write_json(write_output)
 }

@@ -10,6 +10,7 @@ pub mod devnet;
 pub mod dkg;
 pub mod evidence;
 pub mod follow;
+pub mod gateway;
 pub mod init;
 pub mod keygen;
 pub mod receipt;

@@ -15,6 +15,7 @@ mod disk_shim;
 mod durability;
 mod explain;
 mod faults;
+mod gateway;
 mod largest_block;
 mod load;
 mod payments;

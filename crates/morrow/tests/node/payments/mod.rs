@@ -19,17 +19,17 @@ use serde_json::Value;
 use crate::support::{TestNetwork, wait_until};
 
 const HEADER: &str = "reference,receiver,amount,currency,memo\n";
-const SHORT_LIFETIME: [&str; 2] = ["--transfer-lifetime-ms", "10000"];
+pub const SHORT_LIFETIME: [&str; 2] = ["--transfer-lifetime-ms", "10000"];
 
 /// A key from `keygen`, in the file `NAME.key`. It pays itself.
 pub struct Account {
     name: String,
     key: PublicKey,
-    state_path: PathBuf,
+    pub state_path: PathBuf,
 }
 
 impl Account {
-    fn generate(network: &TestNetwork, name: &str) -> Self {
+    pub fn generate(network: &TestNetwork, name: &str) -> Self {
         let output = network.run_json(&format!("keygen --output {name}.key"));
         Self {
             name: name.to_owned(),
@@ -57,11 +57,11 @@ impl Account {
         self.get_remaining_slot_ms(network) + get_unix_ms()
     }
 
-    fn format_command(&self, command: &str, flags: &str) -> String {
+    pub fn format_command(&self, command: &str, flags: &str) -> String {
         format!("{command} --directory . --key {}.key {flags}", self.name)
     }
 
-    fn format_single(&self, reference: &str, amount: u64) -> String {
+    pub fn format_single(&self, reference: &str, amount: u64) -> String {
         let flags = format!(
             "--reference {reference} --receiver {} --amount {amount} --currency EUR",
             self.key
@@ -88,17 +88,17 @@ impl Account {
         self.write_csv(network, &(HEADER.to_owned() + &rows.collect::<String>()))
     }
 
-    fn read_state(&self) -> Vec<u8> {
+    pub fn read_state(&self) -> Vec<u8> {
         fs::read(&self.state_path).unwrap()
     }
 
     /// Overwrites the state file in place, as `cp` does.
-    fn restore_state(&self, backup: &[u8]) {
+    pub fn restore_state(&self, backup: &[u8]) {
         fs::write(&self.state_path, backup).unwrap();
     }
 
     /// Returns the amounts of the account's transfers, ascending.
-    fn list_amounts(&self, transfers: &[Value]) -> Vec<u64> {
+    pub fn list_amounts(&self, transfers: &[Value]) -> Vec<u64> {
         let own = transfers
             .iter()
             .filter(|transfer| transfer["sender"] == self.key.to_string());
@@ -116,6 +116,6 @@ impl Account {
     }
 }
 
-fn wait_for_time(unix_ms: u64) {
+pub fn wait_for_time(unix_ms: u64) {
     wait_until("the slot ends", || get_unix_ms() > unix_ms);
 }

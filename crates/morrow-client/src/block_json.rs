@@ -1,0 +1,68 @@
+//! The JSON form of a verified block.
+
+use morrow_types::{LogHeader, TransferRef};
+
+use crate::VerifiedBlock;
+
+const WRITE_BYTES: usize = 128 * 1024;
+
+impl VerifiedBlock {
+    /// Passes one line of JSON to `write_part` in parts of about 128 KiB, with no copy of the whole.
+    pub fn write_json<E>(
+        &self,
+        mut write_part: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let header = self.get_header();
+        let LogHeader {
+            height,
+            view,
+            timestamp_ms,
+            first_sequence,
+            ..
+        } = *header;
+        let digest = header.compute_digest();
+        let mut buffer = format!(
+        r#"{{"height":{height},"view":{view},"digest":"{digest}","timestamp_ms":{timestamp_ms},"transfers":["#
+    )
+    .into_bytes();
+        for (sequence, transfer) in self.iter() {
+            if sequence != first_sequence {
+                buffer.push(b',');
+            }
+            append_transfer_json(&mut buffer, sequence, transfer);
+            if buffer.len() >= WRITE_BYTES {
+                write_part(&buffer)?;
+                buffer.clear();
+            }
+        }
+        buffer.extend_from_slice(b"]}\n");
+        write_part(&buffer)
+    }
+}
+
+/// Every value is a number, hexadecimal digits or letters from A to Z, so nothing needs escaping.
+/// `write!` would cost as much as verifying the transfer.
+fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferRef) {
+    let id = uuid::Uuid::from_bytes(*transfer.get_id().as_bytes()).hyphenated();
+    buffer.extend_from_slice(br#"{"sequence":"#);
+    buffer.extend_from_slice(itoa::Buffer::new().format(sequence).as_bytes());
+    buffer.extend_from_slice(br#","sender":""#);
+    append_hex(buffer, &transfer.get_sender().0);
+    buffer.extend_from_slice(br#"","id":""#);
+    buffer.extend_from_slice(id.encode_lower(&mut uuid::Uuid::encode_buffer()).as_bytes());
+    buffer.extend_from_slice(br#"","amount":"#);
+    buffer.extend_from_slice(itoa::Buffer::new().format(transfer.get_amount()).as_bytes());
+    buffer.extend_from_slice(br#","receiver":""#);
+    append_hex(buffer, &transfer.get_receiver().0);
+    buffer.extend_from_slice(br#"","currency":""#);
+    buffer.extend_from_slice(transfer.get_currency().as_bytes());
+    buffer.extend_from_slice(br#"","memo":""#);
+    append_hex(buffer, transfer.get_memo());
+    buffer.extend_from_slice(br#""}"#);
+}
+
+fn append_hex(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    let start = buffer.len();
+    buffer.resize(start + 2 * bytes.len(), 0);
+    const_hex::encode_to_slice(bytes, &mut buffer[start..]).expect("two digits for each byte");
+}

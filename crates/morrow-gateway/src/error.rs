@@ -1,0 +1,91 @@
+//! The body and the status code of every failure.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use morrow_payments::{Reference, Refusal};
+use serde::Serialize;
+
+/// A parser's message can quote its whole input.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    Pending,
+    InvalidRequest,
+    Unauthorized,
+    NotFound,
+    UnknownPath,
+    RequestTimeout,
+    Conflict,
+    TooLarge,
+    Overloaded,
+    Unavailable,
+    ReceiptUnavailable,
+    UnknownResult,
+}
+
+/// Why a request, or one payment of a batch, has no receipt.
+#[derive(Debug, Serialize)]
+pub struct ApiError {
+    #[serde(rename = "error")]
+    pub(crate) code: ErrorCode,
+    pub(crate) message: String,
+}
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl Display) -> ApiError {
+        let mut message = format!("{message:#}");
+        message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        ApiError {
+            code: self,
+            message,
+        }
+    }
+
+    fn get_status(self) -> StatusCode {
+        match self {
+            Self::Pending => StatusCode::ACCEPTED,
+            Self::InvalidRequest => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::NotFound | Self::UnknownPath => StatusCode::NOT_FOUND,
+            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            Self::Conflict => StatusCode::CONFLICT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unavailable | Self::ReceiptUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::UnknownResult => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+impl ApiError {
+    pub(crate) fn from_refusal(reference: &Reference, refusal: &Refusal) -> Self {
+        let cause =
+            (refusal.to_string()).replace("name it with --allow-repeat", "set allow_repeat");
+        ErrorCode::Conflict.with_message(format_args!("reference {reference} {cause}"))
+    }
+}
+
+/// A failure of the state file or of the validators.
+impl From<anyhow::Error> for ApiError {
+    fn from(error: anyhow::Error) -> Self {
+        ErrorCode::Unavailable.with_message(error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = self.code.get_status();
+        let header = match status.as_u16() {
+            401 => Some((WWW_AUTHENTICATE, "Bearer")),
+            202 | 429 | 500.. => Some((RETRY_AFTER, "1")),
+            _ => None,
+        };
+        (status, AppendHeaders(header), Json(self)).into_response()
+    }
+}

@@ -1,0 +1,218 @@
+//! The requests that pay references and look them up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use morrow_client::ReceiptFile;
+use morrow_payments::{Order, PaymentStatus, Reference, ReferenceState, Settlement};
+use morrow_types::Receipt;
+use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Gateway;
+use crate::error::{ApiError, ErrorCode};
+use crate::request::{parse_batch, parse_field, parse_order};
+
+/// Holds the longest memo with every byte escaped.
+const MAX_PAYMENT_BYTES: usize = 32 * 1024;
+const MAX_BATCH_BYTES: usize = 16 * 1024 * 1024;
+const MAX_CONCURRENT_FETCHES: usize = 64;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+type ReferencePath = Result<Path<String>, PathRejection>;
+type PaymentResult = Result<ReceiptFile, ApiError>;
+
+#[derive(Serialize)]
+struct BatchResponse<'a> {
+    paid_count: usize,
+    results: Vec<BatchEntry<'a>>,
+}
+
+#[derive(Serialize)]
+struct BatchEntry<'a> {
+    reference: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<&'a ReceiptFile>,
+    #[serde(flatten)]
+    error: Option<&'a ApiError>,
+}
+
+/// Counts as pending until it is written, so that a slow reader cannot accumulate responses.
+struct ResponseBuffer {
+    json: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ResponseBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
+pub async fn put_payment(
+    State(gateway): State<Arc<Gateway>>,
+    path: ReferencePath,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let (body, body_permit) = gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?;
+    let orders = [parse_order(parse_reference(path)?, &body)?].into();
+    drop(body);
+    let (mut results, permit) = pay_orders(gateway, orders, body_permit).await?;
+    create_response(&results.remove(0)?, permit)
+}
+
+pub async fn post_batch(
+    State(gateway): State<Arc<Gateway>>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let (body, body_permit) = gateway.capacity.read_body(body, MAX_BATCH_BYTES).await?;
+    let parser = spawn_blocking(move || parse_batch(&body));
+    let orders: Arc<[Order]> = parser.await.context("cannot parse the batch")??.into();
+    let (results, permit) = pay_orders(gateway, orders.clone(), body_permit).await?;
+    let encoder = spawn_blocking(move || {
+        let entries = orders
+            .iter()
+            .zip(&results)
+            .map(|(order, result)| BatchEntry {
+                reference: order.reference.as_str(),
+                receipt: result.as_ref().ok(),
+                error: result.as_ref().err(),
+            });
+        let response = BatchResponse {
+            paid_count: results.iter().flatten().count(),
+            results: entries.collect(),
+        };
+        create_response(&response, permit)
+    });
+    encoder.await.context("cannot encode the results")?
+}
+
+pub async fn get_payment(
+    State(gateway): State<Arc<Gateway>>,
+    path: ReferencePath,
+) -> Result<Response, ApiError> {
+    let reference = parse_reference(path)?;
+    let permit = gateway.capacity.payments.acquire_permit(1)?;
+    let record = gateway.payer.get_record();
+    let mut state = record.find_reference(reference.clone()).await?;
+    if !matches!(state, ReferenceState::Paid(_)) {
+        // The record may be a restored backup, or another copy of it may have paid.
+        let read = timeout(FETCH_TIMEOUT, gateway.payer.read_log()).await;
+        read.context("the state file has not caught up with the log")??;
+        state = record.find_reference(reference.clone()).await?;
+    }
+    if state == ReferenceState::Absent && gateway.payer.get_followed_header().is_none() {
+        // Without a new block, the validators that answered may be cut off from the others.
+        gateway.payer.wait_for_followed_block().await?;
+        state = record.find_reference(reference.clone()).await?;
+    }
+    match state {
+        ReferenceState::Paid(settlement) => {
+            let receipt = fetch_receipt(&gateway, settlement, Instant::now() + FETCH_TIMEOUT).await?;
+            create_response(&ReceiptFile::new(gateway.client.get_network(), &receipt), permit)
+        }
+        ReferenceState::Attempted => Err(ErrorCode::Pending.with_message(format_args!(
+            "reference {reference} was submitted and is not in the log yet. Repeat the payment to finish it"
+        ))),
+        ReferenceState::Absent => Err(ErrorCode::NotFound.with_message(format_args!(
+            "reference {reference} is in neither the state file nor the log"
+        ))),
+        ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(&reference, &refusal)),
+    }
+}
+
+/// Runs as a task, so that a disconnect releases no permit while its transfers are still pending.
+async fn pay_orders(
+    gateway: Arc<Gateway>,
+    orders: Arc<[Order]>,
+    body_permit: OwnedSemaphorePermit,
+) -> Result<(Vec<PaymentResult>, OwnedSemaphorePermit), ApiError> {
+    let permit = gateway.capacity.payments.acquire_permit(orders.len())?;
+    let task = tokio::spawn(async move {
+        let _guards = (body_permit, gateway.metrics.payment_seconds.start_timer());
+        let statuses = gateway.payer.pay_with_receipts(orders.clone()).await?;
+        let deadline = Instant::now() + FETCH_TIMEOUT;
+        let results = stream::iter(statuses)
+            .enumerate()
+            .map(|(index, (status, receipt))| {
+                resolve_status(
+                    &gateway,
+                    &orders[index].reference,
+                    status,
+                    receipt,
+                    deadline,
+                )
+            });
+        Ok((
+            results.buffered(MAX_CONCURRENT_FETCHES).collect().await,
+            permit,
+        ))
+    });
+    task.await.context("the payment task has stopped")?
+}
+
+async fn resolve_status(
+    gateway: &Gateway,
+    reference: &Reference,
+    status: PaymentStatus,
+    receipt: Option<Receipt>,
+    deadline: Instant,
+) -> PaymentResult {
+    gateway.metrics.count_payment(&status);
+    let receipt = match (status, receipt) {
+        (PaymentStatus::Paid { .. }, Some(receipt)) => receipt,
+        (PaymentStatus::Paid { settlement, .. }, None) => {
+            // The future is large and rarely needed.
+            Box::pin(fetch_receipt(gateway, settlement, deadline)).await?
+        }
+        (PaymentStatus::Refused(refusal), _) => {
+            return Err(ApiError::from_refusal(reference, &refusal));
+        }
+        (PaymentStatus::Unknown { advice, .. }, _) => {
+            let advice = advice.replace("Run the same command", "Send the same request");
+            return Err(ErrorCode::UnknownResult.with_message(format_args!(
+                "reference {reference} may or may not be paid: {advice}"
+            )));
+        }
+    };
+    Ok(ReceiptFile::new(gateway.client.get_network(), &receipt))
+}
+
+async fn fetch_receipt(
+    gateway: &Gateway,
+    settlement: Settlement,
+    deadline: Instant,
+) -> Result<Receipt, ApiError> {
+    let fetched = timeout_at(deadline, gateway.payer.fetch_receipt(settlement)).await;
+    (fetched
+        .context("the reference is paid, but its receipt has not arrived")
+        .flatten())
+    .map_err(|error| ErrorCode::ReceiptUnavailable.with_message(error))
+}
+
+fn parse_reference(path: ReferencePath) -> Result<Reference, ApiError> {
+    let text = path.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+    parse_field("reference", &text)
+}
+
+fn create_response(
+    value: &impl Serialize,
+    permit: OwnedSemaphorePermit,
+) -> Result<Response, ApiError> {
+    let json = serde_json::to_vec(value).context("cannot encode the response")?;
+    let body = Bytes::from_owner(ResponseBuffer {
+        json,
+        _permit: permit,
+    });
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}

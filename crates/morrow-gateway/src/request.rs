@@ -1,0 +1,236 @@
+//! Parses the paths, queries and bodies of requests.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::num::NonZeroU64;
+use std::str::FromStr;
+
+use morrow_client::FollowConfig;
+use morrow_payments::{Order, Payment, Reference};
+use morrow_types::{Height, MAX_MEMO_BYTES};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+
+use crate::error::ApiError;
+use crate::error::ErrorCode::InvalidRequest;
+
+/// The most payments in one request.
+pub const MAX_BATCH_COUNT: usize = 10_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PaymentBody {
+    reference: Option<String>,
+    receiver: String,
+    amount: u64,
+    currency: String,
+    memo: Option<String>,
+    allow_repeat: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BatchBody {
+    payments: OrderList,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BlockQuery {
+    from_height: NonZeroU64,
+    to_height: Option<NonZeroU64>,
+}
+
+/// Parses the body of a single payment, whose path names `reference`.
+pub fn parse_order(reference: Reference, body: &[u8]) -> Result<Order, ApiError> {
+    let body: PaymentBody = parse_json(body)?;
+    if (body.reference.as_ref()).is_some_and(|text| text.trim() != reference.as_str()) {
+        return Err(InvalidRequest.with_message("reference differs between the path and the body"));
+    }
+    body.into_order(reference)
+}
+
+/// Parses the body of a batch. One malformed payment fails all of it.
+pub fn parse_batch(body: &[u8]) -> Result<Vec<Order>, ApiError> {
+    Ok(parse_json::<BatchBody>(body)?.payments.0)
+}
+
+/// Parses the query string of a block stream.
+pub fn parse_block_range(query: &str) -> Result<FollowConfig, ApiError> {
+    let BlockQuery {
+        from_height,
+        to_height,
+    } = serde_urlencoded::from_str(query).map_err(|error| {
+        InvalidRequest.with_message(format_args!(
+            "expected from_height and optionally to_height, both at least 1: {error}"
+        ))
+    })?;
+    if to_height.is_some_and(|height| height < from_height) {
+        return Err(InvalidRequest.with_message("to_height is below from_height"));
+    }
+    Ok(FollowConfig {
+        to_height: to_height.map(|height| Height(height.get())),
+        ..FollowConfig::new(Height(from_height.get()))
+    })
+}
+
+pub fn parse_field<T: FromStr<Err: fmt::Display>>(name: &str, text: &str) -> Result<T, ApiError> {
+    text.parse()
+        .map_err(|error| InvalidRequest.with_message(format_args!("{name} is invalid: {error}")))
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let mut parser = serde_json::Deserializer::from_slice(body);
+    let Object(value) = serde_path_to_error::deserialize(&mut parser)
+        .map_err(|error| InvalidRequest.with_message(error))?;
+    parser
+        .end()
+        .map_err(|error| InvalidRequest.with_message(error))?;
+    Ok(value)
+}
+
+impl PaymentBody {
+    fn into_order(self, reference: Reference) -> Result<Order, ApiError> {
+        let memo = self.memo.unwrap_or_default().into_bytes();
+        if memo.len() > MAX_MEMO_BYTES {
+            return Err(InvalidRequest.with_message(format_args!(
+                "memo has {} bytes, above the limit of {MAX_MEMO_BYTES}",
+                memo.len()
+            )));
+        }
+        Ok(Order {
+            reference,
+            payment: Payment {
+                receiver: parse_field("receiver", &self.receiver)?,
+                amount: self.amount,
+                currency: parse_field("currency", &self.currency)?,
+                memo,
+            },
+            is_repeat_allowed: self.allow_repeat.unwrap_or(false),
+        })
+    }
+}
+
+/// Accepts only a JSON object. A derived parser also accepts an array of the fields' values.
+struct Object<T>(T);
+
+struct ObjectVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(ObjectVisitor(PhantomData))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
+    type Value = Object<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Object<T>, A::Error> {
+        T::deserialize(MapAccessDeserializer::new(fields)).map(Object)
+    }
+}
+
+/// Stops parsing at the first payment above the limit.
+struct OrderList(Vec<Order>);
+
+impl<'de> Deserialize<'de> for OrderList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for OrderList {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "an array of at most {MAX_BATCH_COUNT} payments")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut payments: A) -> Result<Self, A::Error> {
+        while let Some(Object(mut body)) = payments.next_element::<Object<PaymentBody>>()? {
+            let index = self.0.len();
+            if index == MAX_BATCH_COUNT {
+                return Err(Error::invalid_length(index + 1, &self));
+            }
+            let order = parse_field("reference", &body.reference.take().unwrap_or_default())
+                .and_then(|reference| body.into_order(reference))
+                .map_err(|error| Error::custom(format_args!("index {index}: {}", error.message)))?;
+            self.0.push(order);
+        }
+        Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_body(fields: &str) -> String {
+        format!(
+            r#"{{"receiver":"{}","currency":"eur",{fields}}}"#,
+            "Ab".repeat(32)
+        )
+    }
+
+    fn parse_body(body: &str) -> Result<Order, ApiError> {
+        parse_order("r".parse().unwrap(), body.as_bytes())
+    }
+
+    #[test]
+    fn payment_keeps_all_64_bits_and_ignores_a_byte_order_mark() {
+        let body = format_body(r#""amount":18446744073709551615,"memo":null"#);
+        let payment = parse_body(&format!("\u{feff}{body}\r\n")).unwrap().payment;
+        assert_eq!(
+            (payment.amount, payment.currency.as_bytes()),
+            (u64::MAX, b"EUR")
+        );
+        assert_eq!((payment.receiver.0, payment.memo), ([0xab; 32], Vec::new()));
+    }
+
+    #[test]
+    fn malformed_payment_names_the_cause() {
+        let long_memo = format!(r#""amount":1,"memo":"{}""#, "é".repeat(2049));
+        for (fields, expected) in [
+            (r#""amount":12.50"#, "amount: invalid type: floating point"),
+            (r#""amount":1e2"#, "amount: invalid type: floating point"),
+            (r#""amount":-1"#, "amount: invalid value"),
+            (r#""amount":18446744073709551616"#, "amount: invalid type"),
+            (r#""amount":1,"amount":2"#, "duplicate field `amount`"),
+            (r#""amount":1,"fee":2"#, "unknown field `fee`"),
+            (r#""amount":1}{"amount":2"#, "trailing characters"),
+            (r#""amount":1,"reference":"s""#, "reference differs"),
+            (r#""memo":"""#, "missing field `amount`"),
+            (&long_memo, "memo has 4098 bytes"),
+        ] {
+            let message = parse_body(&format_body(fields)).unwrap_err().message;
+            assert!(message.contains(expected), "{message}");
+        }
+        assert!(
+            parse_batch(b"[[]]")
+                .unwrap_err()
+                .message
+                .contains("expected an object")
+        );
+    }
+
+    #[test]
+    fn batch_is_limited_in_count() {
+        let payment = format_body(r#""amount":1,"reference":"r""#);
+        let parse_copies = |count| {
+            let payments = vec![payment.as_str(); count].join(",");
+            parse_batch(format!(r#"{{"payments":[{payments}]}}"#).as_bytes())
+        };
+        assert_eq!(
+            parse_copies(MAX_BATCH_COUNT).unwrap().len(),
+            MAX_BATCH_COUNT
+        );
+        let message = parse_copies(MAX_BATCH_COUNT + 1).unwrap_err().message;
+        assert!(message.contains("at most 10000 payments"), "{message}");
+    }
+}

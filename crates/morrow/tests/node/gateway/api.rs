@@ -1,0 +1,158 @@
+//! The answers of a gateway that does not fail.
+
+use super::*;
+
+#[test]
+fn payment_is_repeatable_and_its_receipt_verifies() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let client = &gateway.client;
+    let [put, get] = ["PUT", "GET"].map(|method| format!("{method} /v1/payments/inv%2F%C3%A9"));
+    client.assert_error(&get, "", 404, "not_found");
+    let (status, receipt) = client.request_json(&put, &format_payment(1));
+    assert_eq!(
+        (status, &receipt["transfer"]["memo"]),
+        (200, &json!("c3a9"))
+    );
+    assert_eq!(client.request_json(&get, ""), (200, receipt.clone()));
+    assert_eq!(
+        client.request_json(&put, &format_payment(1)),
+        (200, receipt.clone())
+    );
+    network.write_file("receipt.json", receipt.to_string());
+    network.run_json("verify receipt.json --genesis genesis.json");
+
+    client.assert_error(&put, &format_payment(9), 409, "other contents");
+    client.assert_error(
+        "PUT /v1/payments/INV%2F%C3%A9",
+        &format_payment(1),
+        409,
+        "spelling",
+    );
+    client.assert_error("GET /v1/payments/INV%2F%C3%A9", "", 409, "spelling");
+    client.assert_error(
+        "PUT /v1/payments/null",
+        &format_payment(9),
+        400,
+        "reference is invalid",
+    );
+    client.assert_error("PUT /v1/payments/%FF", &format_payment(9), 400, "UTF-8");
+    client.assert_error("GET /v1/payments/inv/1", "", 404, "unknown_path");
+    client.wait_for_metric(r#"payments_total{result="repeated"} 1"#);
+    client.wait_for_metric(r#"responses_total{status="409"} 3"#);
+
+    // The command line shares the state file.
+    network.run_json(&account.format_single("r2", 2));
+    let shared = client.request_json("GET /v1/payments/r2", "").1;
+    assert_paid_once(&network, &account, 2, &[receipt, shared]);
+}
+
+#[test]
+fn batch_reports_each_payment_and_a_malformed_one_pays_nothing() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--no-stored-receipts");
+    let (client, line) = (&gateway.client, "POST /v1/batches");
+    let malformed = format_batch([8, 9]).replace("r9", " ");
+    client.assert_error(line, &malformed, 400, "index 1: reference is invalid");
+    let first = client.pay_until_acknowledged(1..=1).remove(0);
+    let (status, response) =
+        client.request_json(line, &format_batch([1, 2, 2, 9, 3]).replace("r9", "r2"));
+    let results = &response["results"];
+    assert_eq!((status, &response["paid_count"]), (200, &json!(4)));
+    assert_eq!((&results[0]["receipt"], &results[1]), (&first, &results[2]));
+    assert_eq!(
+        [&results[3]["reference"], &results[3]["error"]],
+        ["r2", "conflict"]
+    );
+
+    assert_eq!(
+        client
+            .request_json("PUT /v1/payments/1.10", &format_payment(4))
+            .0,
+        200
+    );
+    client.assert_error(
+        "PUT /v1/payments/1.1",
+        &format_payment(4),
+        409,
+        "set allow_repeat",
+    );
+    assert_paid_once(&network, &account, 4, &client.pay_until_acknowledged(1..=3));
+    let mut repeat = create_payment(4);
+    repeat["allow_repeat"] = true.into();
+    assert_eq!(
+        client
+            .request_json("PUT /v1/payments/1.1", &repeat.to_string())
+            .0,
+        200
+    );
+}
+
+#[test]
+fn stream_runs_into_live_blocks_and_reports_its_end() {
+    let network = TestNetwork::start(&[]);
+    let mut gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    let client = gateway.client.clone();
+    let mut live = client.stream_blocks("from_height=2");
+    let receipt = client.pay_until_acknowledged(1..=2000).remove(1999);
+    let height = receipt["header"]["height"].as_u64().unwrap();
+    let expected = network.run_json(&format!(
+        "follow --directory . --from-height 2 --to-height {height}"
+    ));
+    assert!(live.by_ref().take(expected.len()).eq(expected.clone()));
+    assert!(
+        client
+            .stream_blocks(&format!("from_height=2&to_height={height}"))
+            .eq(expected)
+    );
+    for query in [
+        "",
+        "from_height=0",
+        "from_height=2&to_height=1",
+        "from_height=1&to=2",
+    ] {
+        client.assert_error(&format!("GET /v1/blocks?{query}"), "", 400, "from_height");
+    }
+
+    client.wait_for_metric("block_streams 1");
+    let waiting: Vec<_> = (0..15)
+        .map(|_| client.stream_blocks("from_height=18446744073709551615"))
+        .collect();
+    client.wait_for_metric("block_streams 16");
+    client.assert_error("GET /v1/blocks?from_height=1", "", 429, "16 block streams");
+    drop(waiting);
+    client.wait_for_metric("block_streams 1");
+    send_signal(gateway.child.id(), Signal::TERM);
+    assert_eq!(live.last().unwrap()["message"], "the gateway is stopping");
+    assert!(gateway.wait_for_exit().success());
+}
+
+#[test]
+fn overload_is_refused_and_pays_nothing() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--max-pending 3");
+    let client = &gateway.client;
+    client.assert_error("POST /v1/batches", &format_batch(5..=8), 413, "limit of 3");
+    let oversized = client
+        .format_request("POST /v1/batches", "")
+        .replace("Length: 0", "Length: 16777217");
+    assert_eq!(
+        read_response(client.send_bytes(&oversized).unwrap())
+            .unwrap()
+            .0,
+        413
+    );
+
+    (2..4).for_each(|index| network.signal_validator(index, Signal::STOP));
+    let abandoned = client.start_request("POST /v1/batches", &format_batch(1..=3));
+    client.wait_for_metric("pending_payments 3");
+    drop(abandoned);
+    client.wait_for_metric("connections 1");
+    client.assert_error("PUT /v1/payments/r9", &format_payment(9), 429, "3 payments");
+    (2..4).for_each(|index| network.signal_validator(index, Signal::CONT));
+    client.wait_for_metric("pending_payments 0");
+    assert_paid_once(&network, &account, 4, &client.pay_until_acknowledged(4..=4));
+}

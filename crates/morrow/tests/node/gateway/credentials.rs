@@ -1,0 +1,96 @@
+//! The token and TLS.
+
+use std::os::unix::fs::PermissionsExt;
+
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use super::*;
+use crate::support::assert_failure;
+
+#[test]
+fn token_is_required_and_reloaded() {
+    let network = TestNetwork::initialize(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "");
+    let other = HttpClient {
+        token: "renewed",
+        ..gateway.client.clone()
+    };
+    for line in [
+        "PUT /v1/payments/r1",
+        "GET /v1/payments/r1",
+        "POST /v1/batches",
+        "GET /v1/blocks?from_height=1",
+        "GET /metrics",
+    ] {
+        other.assert_error(line, "", 401, "unauthorized");
+        let socket = other.send_bytes(&format!("{line} HTTP/1.0\r\n\r\n"));
+        assert_eq!(read_response(socket.unwrap()).unwrap().0, 401);
+    }
+    other.wait_for_status("GET /healthz", 200);
+    other.assert_error("GET /readyz", "", 503, "no recent block");
+
+    network.write_file("token", "\n");
+    send_signal(gateway.child.id(), Signal::HUP);
+    wait_until("the reload fails", || {
+        gateway.read_log().contains("keeping the previous")
+    });
+    gateway.client.wait_for_status("GET /metrics", 200);
+    network.write_file("token", "renewed\r\n");
+    send_signal(gateway.child.id(), Signal::HUP);
+    other.wait_for_status("GET /metrics", 200);
+    gateway
+        .client
+        .assert_error("GET /metrics", "", 401, "unauthorized");
+
+    let token_path = network.directory.path().join("token");
+    fs::set_permissions(token_path, fs::Permissions::from_mode(0o644)).unwrap();
+    let flags = format!("--listen {} --token-file token", other.address);
+    assert_failure(
+        &network.run_client(&account.format_command("gateway", &flags)),
+        1,
+        "chmod 600",
+    );
+}
+
+#[test]
+fn certificate_is_served_and_reloaded() {
+    let network = TestNetwork::start(&[]);
+    let write_certificate = || {
+        let issued = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        network.write_file("server.pem", issued.cert.pem());
+        network.write_file("server.key", issued.signing_key.serialize_pem());
+        let key_path = network.directory.path().join("server.key");
+        fs::set_permissions(key_path, fs::Permissions::from_mode(0o600)).unwrap();
+        issued.cert
+    };
+    let first = write_certificate();
+    let flags = "--server-certificate server.pem --server-private-key server.key";
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, flags);
+    let send_payment = |trusted: &rcgen::Certificate| {
+        let mut roots = RootCertStore::empty();
+        roots.add(trusted.der().clone()).unwrap();
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let builder = ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions();
+        let config = builder
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let connection = ClientConnection::new(config.into(), "localhost".try_into().unwrap());
+        let mut stream = StreamOwned::new(connection.unwrap(), gateway.client.send_bytes("")?);
+        let request = gateway
+            .client
+            .format_request("PUT /v1/payments/r1", &format_payment(1));
+        stream.write_all(request.as_bytes()).ok()?;
+        Some(read_response(stream)?.0)
+    };
+    assert_eq!(send_payment(&first), Some(200));
+    assert_eq!(gateway.client.try_request("GET /healthz", ""), None);
+    let second = write_certificate();
+    send_signal(gateway.child.id(), Signal::HUP);
+    wait_until("the new certificate is served", || {
+        send_payment(&second) == Some(200)
+    });
+    assert_eq!(send_payment(&first), None);
+}

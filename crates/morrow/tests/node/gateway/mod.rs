@@ -1,0 +1,234 @@
+//! `morrow gateway` as a real process beside real validators.
+
+mod api;
+mod credentials;
+mod faults;
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::{Child, ExitStatus};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::payments::Account;
+use crate::support::{TIMEOUT, TWIN, TestNetwork, send_signal, wait_until};
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+struct GatewayProcess {
+    child: Child,
+    client: HttpClient,
+    log_path: PathBuf,
+}
+
+impl GatewayProcess {
+    /// Waits until the gateway listens. `port_offset` is from 0 to 2.
+    fn spawn(network: &TestNetwork, account: &Account, port_offset: u16, flags: &str) -> Self {
+        let token_path = network.directory.path().join("token");
+        if !token_path.exists() {
+            morrow_node::create_secret_file(&token_path, format!("{TOKEN}\n")).unwrap();
+        }
+        let address = network.get_address(TWIN, port_offset);
+        let flags = format!("--listen {address} --token-file token {flags}");
+        let log_path = token_path.with_file_name(format!("gateway-{port_offset}.log"));
+        let mut command = network.create_client_command(&account.format_command("gateway", &flags));
+        let mut process = Self {
+            child: command
+                .stderr(File::create(&log_path).unwrap())
+                .spawn()
+                .unwrap(),
+            client: HttpClient {
+                address,
+                token: TOKEN,
+            },
+            log_path,
+        };
+        wait_until("the gateway listens", || {
+            assert_eq!(process.child.try_wait().unwrap(), None);
+            TcpStream::connect(&process.client.address).is_ok()
+        });
+        process
+    }
+
+    fn start(network: &TestNetwork, account: &Account, flags: &str) -> Self {
+        let process = Self::spawn(network, account, 0, flags);
+        process.client.wait_for_status("GET /readyz", 200);
+        process
+    }
+
+    fn stop(&mut self, signal: Signal) -> ExitStatus {
+        send_signal(self.child.id(), signal);
+        self.wait_for_exit()
+    }
+
+    fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_until("the gateway exits", || {
+            self.child.try_wait().unwrap().is_some()
+        });
+        self.child.wait().unwrap()
+    }
+
+    fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_path).unwrap_or_default()
+    }
+}
+
+impl Drop for GatewayProcess {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("gateway:\n{}", self.read_log());
+        }
+    }
+}
+
+#[derive(Clone)]
+struct HttpClient {
+    address: String,
+    token: &'static str,
+}
+
+impl HttpClient {
+    /// `line` is the method and the path. With HTTP/1.0, a response ends with its connection.
+    fn format_request(&self, line: &str, body: &str) -> String {
+        let (token, length) = (self.token, body.len());
+        format!(
+            "{line} HTTP/1.0\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n{body}"
+        )
+    }
+
+    fn send_bytes(&self, request: &str) -> Option<TcpStream> {
+        let mut socket = TcpStream::connect(&self.address).ok()?;
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket.write_all(request.as_bytes()).ok()?;
+        Some(socket)
+    }
+
+    fn start_request(&self, line: &str, body: &str) -> TcpStream {
+        self.send_bytes(&self.format_request(line, body)).unwrap()
+    }
+
+    fn try_request(&self, line: &str, body: &str) -> Option<(u16, String)> {
+        read_response(self.send_bytes(&self.format_request(line, body))?)
+    }
+
+    fn request_json(&self, line: &str, body: &str) -> (u16, Value) {
+        let (status, body) = self.try_request(line, body).unwrap();
+        (status, serde_json::from_str(&body).unwrap())
+    }
+
+    /// Repeats the request as a hub would, until it has a receipt for every payment.
+    fn pay_until_acknowledged(&self, amounts: RangeInclusive<u64>) -> Vec<Value> {
+        let is_single = amounts.start() == amounts.end();
+        let (line, body) = match is_single {
+            true => (
+                format!("PUT /v1/payments/r{}", amounts.end()),
+                format_payment(*amounts.end()),
+            ),
+            false => ("POST /v1/batches".to_owned(), format_batch(amounts.clone())),
+        };
+        let mut receipts = Vec::new();
+        wait_until("each payment has a receipt", || {
+            let (status, text) = self
+                .try_request(&line, &body)
+                .unwrap_or((503, String::new()));
+            assert!(
+                matches!(status, 200 | 429 | 503 | 504) && !text.contains("conflict"),
+                "{text}"
+            );
+            let response: Value = serde_json::from_str(&text).unwrap_or_default();
+            receipts = match response["results"].as_array() {
+                Some(results) => results
+                    .iter()
+                    .map(|result| result["receipt"].clone())
+                    .collect(),
+                None => vec![response],
+            };
+            receipts.iter().all(|receipt| receipt["sequence"].is_u64())
+        });
+        assert!(receipts.iter().map(get_amount).eq(amounts));
+        receipts
+    }
+
+    #[track_caller]
+    fn assert_error(&self, line: &str, body: &str, status: u16, expected: &str) {
+        let (actual, error) = self.request_json(line, body);
+        let text = format!("{}: {}", error["error"], error["message"]);
+        assert!(
+            actual == status && text.contains(expected),
+            "{line}: {actual} {error}"
+        );
+    }
+
+    #[track_caller]
+    fn wait_for_status(&self, line: &str, expected: u16) {
+        wait_until(&format!("{line} answers {expected}"), || {
+            self.try_request(line, "")
+                .is_some_and(|(status, _)| status == expected)
+        });
+    }
+
+    #[track_caller]
+    fn wait_for_metric(&self, sample: &str) {
+        let line = format!("\nmorrow_gateway_{sample}\n");
+        wait_until(sample, || {
+            self.try_request("GET /metrics", "")
+                .unwrap()
+                .1
+                .contains(&line)
+        });
+    }
+
+    fn stream_blocks(&self, query: &str) -> impl Iterator<Item = Value> + use<> {
+        let socket = self.start_request(&format!("GET /v1/blocks?{query}"), "");
+        let lines = BufReader::new(socket).lines().map(Result::unwrap);
+        let body = lines.skip_while(|line| !line.is_empty()).skip(1);
+        body.map(|line| serde_json::from_str(&line).unwrap())
+    }
+}
+
+fn read_response(mut socket: impl Read) -> Option<(u16, String)> {
+    let mut response = String::new();
+    socket.read_to_string(&mut response).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    Some((head.get(9..12)?.parse().ok()?, body.to_owned()))
+}
+
+fn create_payment(amount: u64) -> Value {
+    json!({ "receiver": "ab".repeat(32), "amount": amount, "currency": "EUR", "memo": "é" })
+}
+
+fn format_payment(amount: u64) -> String {
+    create_payment(amount).to_string()
+}
+
+/// Reference `rN` has the amount N.
+fn format_batch(amounts: impl IntoIterator<Item = u64>) -> String {
+    let payments = amounts.into_iter().map(|amount| {
+        let mut payment = create_payment(amount);
+        payment["reference"] = format!("r{amount}").into();
+        payment
+    });
+    json!({ "payments": payments.collect::<Vec<_>>() }).to_string()
+}
+
+fn get_amount(receipt: &Value) -> u64 {
+    receipt["transfer"]["amount"].as_u64().unwrap()
+}
+
+/// Asserts that the log has each amount from 1 to `count` once, where each of `receipts` says.
+#[track_caller]
+fn assert_paid_once(network: &TestNetwork, account: &Account, count: u64, receipts: &[Value]) {
+    let transfers = network.read_ordered_transfers();
+    assert_eq!(account.list_amounts(&transfers), Vec::from_iter(1..=count));
+    for receipt in receipts {
+        let transfer = &transfers[receipt["sequence"].as_u64().unwrap() as usize - 1];
+        assert_eq!(transfer["id"], receipt["transfer"]["id"]);
+        assert_eq!(transfer["amount"], get_amount(receipt));
+    }
+}
