@@ -39,11 +39,18 @@ fn verify_archive(bytes: &[u8]) -> Option<()> {
     Some(())
 }
 
+/// Returns what lies between the header and the index of a valid archive that starts at height 1.
+fn get_block_bytes(archive: &[u8]) -> &[u8] {
+    let (version, last_height) = (archive[8], usize::from(archive[52]));
+    let index_bytes = if version == 1 { 0 } else { 8 * last_height };
+    &archive[60..archive.len() - index_bytes]
+}
+
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     let bytes = apply_edits(&ARCHIVE, edits);
     // A lower last height with the later blocks cut off is a valid, shorter archive.
     match verify_archive(&bytes) {
-        Some(()) => assert!(ARCHIVE[60..].starts_with(&bytes[60..])),
+        Some(()) => assert!(ARCHIVE[60..].starts_with(get_block_bytes(&bytes))),
         None => assert_ne!(bytes, *ARCHIVE),
     }
 });

@@ -46,3 +46,6 @@ pub const MAX_MESSAGE_ENTRIES: usize = 4096;
 pub const MAX_PATH_LENGTH: usize = 32;
 /// The time between heartbeats on a submit stream.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// The `validator_index` in an observer's status. No validator has it, so no client counts an
+/// observer's denials.
+pub const OBSERVER_INDEX: u32 = u32::MAX;

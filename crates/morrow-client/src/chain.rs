@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{
-    BlockChunk, CertifiedHeader, Height, LogHeader, MerkleTree, Network, ProofError, TransferList,
-    TransferRef, hash_leaf,
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, LogHeader, MerkleTree, Network,
+    ProofError, TransferList, TransferRef, hash_lane_indexes, hash_leaf,
 };
 use rayon::prelude::*;
 
@@ -22,6 +22,8 @@ pub enum ChainError {
     WrongChunk(Height),
     #[error("the header of height {0} does not continue the previous digest and sequence number")]
     BrokenChain(Height),
+    #[error("the lane indexes of height {0} do not match the header's lanes_digest")]
+    WrongLaneIndexes(Height),
     #[error(transparent)]
     Proof(#[from] ProofError),
 }
@@ -30,6 +32,8 @@ pub enum ChainError {
 #[derive(Clone, Debug)]
 pub struct VerifiedBlock {
     certified: CertifiedHeader,
+    /// Unverified, unless the verifier requires lane indexes.
+    lane_indexes: Vec<u64>,
     chunks: Vec<TransferList>,
 }
 
@@ -49,11 +53,23 @@ impl VerifiedBlock {
         let transfers = self.chunks.iter().flat_map(TransferList::iter);
         (self.certified.header.first_sequence..).zip(transfers)
     }
+
+    /// Converts the block for storage. Fails if its lane indexes do not match `lanes_digest`.
+    pub fn into_durable_block(self) -> Result<DurableBlock, ChainError> {
+        check_lane_indexes(&self.certified.header, &self.lane_indexes)?;
+        Ok(DurableBlock {
+            body: BlockBody::from_chunks(&self.certified.header, self.chunks)?,
+            certified: self.certified,
+            lane_indexes: self.lane_indexes,
+            finality: None,
+        })
+    }
 }
 
 /// A block whose header is verified. The header bounds the memory that its chunks can take.
 struct PartialBlock {
     certified: CertifiedHeader,
+    lane_indexes: Vec<u64>,
     chunks: Vec<TransferList>,
     transfer_count: usize,
     byte_count: u64,
@@ -68,6 +84,7 @@ pub struct ChainVerifier {
     /// its certificate alone.
     next_link: Option<(Digest, u64)>,
     partial: Option<PartialBlock>,
+    requires_lane_indexes: bool,
 }
 
 impl ChainVerifier {
@@ -84,7 +101,13 @@ impl ChainVerifier {
             next_height: from_height,
             next_link,
             partial: None,
+            requires_lane_indexes: false,
         }
+    }
+
+    /// Also checks each block's lane indexes against `lanes_digest`. Only storage needs them.
+    pub fn require_lane_indexes(&mut self) {
+        self.requires_lane_indexes = true;
     }
 
     /// Returns the height of the next block.
@@ -101,7 +124,7 @@ impl ChainVerifier {
     pub fn handle_chunk(&mut self, chunk: BlockChunk) -> Result<Option<VerifiedBlock>, ChainError> {
         let mut block = match self.partial.take() {
             Some(block) => block,
-            None => self.start_block(chunk.certified)?,
+            None => self.start_block(chunk.certified, chunk.lane_indexes)?,
         };
         let header = block.certified.header;
         let transfer_count = header.transfer_count as usize;
@@ -128,11 +151,16 @@ impl ChainVerifier {
         self.next_link = Some((header.compute_digest(), header.get_next_sequence()));
         Ok(Some(VerifiedBlock {
             certified: block.certified,
+            lane_indexes: block.lane_indexes,
             chunks: block.chunks,
         }))
     }
 
-    fn start_block(&self, certified: CertifiedHeader) -> Result<PartialBlock, ChainError> {
+    fn start_block(
+        &self,
+        certified: CertifiedHeader,
+        lane_indexes: Vec<u64>,
+    ) -> Result<PartialBlock, ChainError> {
         let header = &certified.header;
         if header.height != self.next_height {
             return Err(ChainError::WrongHeight {
@@ -147,13 +175,24 @@ impl ChainVerifier {
         {
             return Err(ChainError::BrokenChain(header.height));
         }
+        if self.requires_lane_indexes {
+            check_lane_indexes(header, &lane_indexes)?;
+        }
         Ok(PartialBlock {
             certified,
+            lane_indexes,
             chunks: Vec::new(),
             transfer_count: 0,
             byte_count: 0,
         })
     }
+}
+
+fn check_lane_indexes(header: &LogHeader, lane_indexes: &[u64]) -> Result<(), ChainError> {
+    if hash_lane_indexes(lane_indexes) != header.lanes_digest {
+        return Err(ChainError::WrongLaneIndexes(header.height));
+    }
+    Ok(())
 }
 
 /// Hashing is most of the cost of following, so a large block uses rayon's threads.

@@ -50,18 +50,30 @@ impl Clock {
 #[derive(Clone)]
 pub struct InputSender {
     inputs: Sender<Input>,
-    wakeup: Arc<Wakeup>,
+    wakeup: Option<Arc<Wakeup>>,
 }
 
 impl InputSender {
     pub fn new(wakeup: Arc<Wakeup>) -> (Self, Receiver<Input>) {
         let (inputs, receiver) = crossbeam_channel::unbounded();
+        let wakeup = Some(wakeup);
         (Self { inputs, wakeup }, receiver)
     }
 
+    /// Returns a sender that drops every input, for a process without a machine.
+    pub fn disconnected() -> Self {
+        let (inputs, _) = crossbeam_channel::unbounded();
+        Self {
+            inputs,
+            wakeup: None,
+        }
+    }
+
     pub fn send(&self, input: Input) {
-        if self.inputs.send(input).is_ok() {
-            self.wakeup.notify_urgently();
+        if self.inputs.send(input).is_ok()
+            && let Some(wakeup) = &self.wakeup
+        {
+            wakeup.notify_urgently();
         }
     }
 }

@@ -33,6 +33,7 @@ mod observer;
 mod peer;
 mod rate;
 mod reload;
+mod replica;
 mod setup;
 mod signals;
 mod snapshot;
@@ -50,6 +51,7 @@ pub use layout::{
     read_hosts_file, write_validator_directory,
 };
 pub use node::run_node;
+pub use replica::{BlockSink, Replica, ReplicaApi};
 pub use setup::Setup;
 
 const MIB: usize = 1024 * 1024;

@@ -294,7 +294,7 @@ fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-fn create_api_runtime() -> Result<Runtime> {
+pub fn create_api_runtime() -> Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(get_core_count().min(MAX_API_THREADS))
         .thread_name("api")

@@ -32,9 +32,6 @@ pub struct SnapshotCell(Arc<Mutex<Arc<Snapshot>>>);
 
 impl SnapshotCell {
     pub fn new(status: Status, network: &Network, registry: Arc<Registry>) -> Self {
-        // Longer than three failed views and a guarded one with an honest leader.
-        let parameters = network.parameters;
-        let max_age_ms = 2 * parameters.block_interval_ms + 30 * parameters.delay_bound_ms;
         Self(Arc::new(Mutex::new(Arc::new(Snapshot {
             status,
             activity: Activity::new(network.validator_count),
@@ -43,7 +40,7 @@ impl SnapshotCell {
             is_read_stalled: false,
             registry,
             quorum: network.quorum,
-            max_recent_age: Duration::from_millis(max_age_ms.max(2_000)),
+            max_recent_age: get_max_recent_age(network),
         }))))
     }
 
@@ -70,4 +67,11 @@ impl SnapshotCell {
     pub fn set_read_stalled(&self, is_stalled: bool) {
         Arc::make_mut(&mut self.0.lock()).is_read_stalled = is_stalled;
     }
+}
+
+/// Longer than three failed views and a guarded one with an honest leader.
+pub fn get_max_recent_age(network: &Network) -> Duration {
+    let parameters = network.parameters;
+    let max_age_ms = 2 * parameters.block_interval_ms + 30 * parameters.delay_bound_ms;
+    Duration::from_millis(max_age_ms.max(2_000))
 }

@@ -1,9 +1,11 @@
 //! A file of consecutive blocks that verifies offline, from genesis alone.
 //!
 //! `magic (8) | version (4) | network (32) | first height (8) | last height (8)`, then each
-//! [`BlockChunk`] after its length (4). It has no checksum: the certificates cover every byte.
+//! [`BlockChunk`] after its length (4), then from version 2 the file offset (8) of each block.
+//! It has no checksum: the certificates cover the blocks, which determine the offsets.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::RangeInclusive;
 
 use borsh::BorshDeserialize;
@@ -12,10 +14,13 @@ use morrow_types::{BlockChunk, Channel, Height, Network, encode, hash_lane_index
 
 use crate::{BlockReader, StorageError};
 
-/// The version of the archive format.
-pub const ARCHIVE_FORMAT_VERSION: u32 = 1;
+/// The version of the archives that this build writes. It reads all earlier ones.
+pub const ARCHIVE_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"MORROWAR";
+const HEADER_BYTES: u64 = 60;
+const LENGTH_BYTES: u64 = 4;
+const OFFSET_BYTES: u64 = 8;
 
 /// A reason why an archive cannot be written or is not valid.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +36,9 @@ pub enum ArchiveError {
     Unavailable(Height),
     #[error("the file is not a Morrow archive")]
     NotAnArchive,
-    #[error("the archive has format version {0}; this build reads {ARCHIVE_FORMAT_VERSION}")]
+    #[error(
+        "the archive has format version {0}; this build reads versions 1 to {ARCHIVE_FORMAT_VERSION}"
+    )]
     UnsupportedVersion(u32),
     #[error("the archive belongs to network {actual}, expected {expected}")]
     WrongNetwork { actual: Digest, expected: Digest },
@@ -39,6 +46,8 @@ pub enum ArchiveError {
     Truncated(Height),
     #[error("a chunk of the block at height {0} is malformed or out of order")]
     InvalidChunk(Height),
+    #[error("the index of the archive is cut off or has a wrong offset for height {0}")]
+    InvalidIndex(Height),
     #[error("the archive has bytes after its last block, height {0}")]
     TrailingBytes(Height),
 }
@@ -59,12 +68,16 @@ pub fn export_archive(
         first,
         last,
     )))?;
+    let (mut index, mut offset) = (Vec::new(), HEADER_BYTES);
     for height in (first.0..=last.0).map(Height) {
+        index.extend(offset.to_le_bytes());
         let mut position = 0;
         loop {
             let chunk = reader.read_chunk(height, position)?;
             let chunk = chunk.ok_or(ArchiveError::Unavailable(height))?;
-            output.write_all(&(borsh::object_length(&chunk)? as u32).to_le_bytes())?;
+            let length = borsh::object_length(&chunk)? as u32;
+            offset += LENGTH_BYTES + u64::from(length);
+            output.write_all(&length.to_le_bytes())?;
             borsh::to_writer(&mut output, &chunk)?;
             position += chunk.transfers.len() as u32;
             if position >= chunk.certified.header.transfer_count {
@@ -72,6 +85,7 @@ pub fn export_archive(
             }
         }
     }
+    output.write_all(&index)?;
     Ok(output.flush()?)
 }
 
@@ -81,18 +95,24 @@ pub struct ArchiveReader<R> {
     heights: RangeInclusive<Height>,
     /// The height and position of the next chunk, or `None` after the last block.
     next: Option<(Height, u32)>,
+    /// The file offset of the next chunk.
+    offset: u64,
+    /// The file offsets of the blocks that were read. The index must agree with them.
+    block_offsets: BTreeMap<Height, u64>,
+    has_index: bool,
+    is_at_end: bool,
 }
 
 impl<R: Read> ArchiveReader<R> {
     /// Reads the start of an archive of `network`.
     pub fn new(mut input: R, network: &Network) -> Result<Self, ArchiveError> {
-        let bytes = read_bytes(&mut input, 60, ArchiveError::NotAnArchive)?;
+        let bytes = read_bytes(&mut input, HEADER_BYTES, ArchiveError::NotAnArchive)?;
         let (magic, version, actual, first, last) =
             <([u8; 8], u32, Digest, Height, Height)>::try_from_slice(&bytes)?;
         if magic != MAGIC {
             return Err(ArchiveError::NotAnArchive);
         }
-        if version != ARCHIVE_FORMAT_VERSION {
+        if !(1..=ARCHIVE_FORMAT_VERSION).contains(&version) {
             return Err(ArchiveError::UnsupportedVersion(version));
         }
         if actual != network.id {
@@ -104,6 +124,10 @@ impl<R: Read> ArchiveReader<R> {
             input,
             heights: first..=last,
             next: Some((first, 0)),
+            offset: HEADER_BYTES,
+            block_offsets: BTreeMap::from([(first, HEADER_BYTES)]),
+            has_index: version >= 2,
+            is_at_end: false,
         })
     }
 
@@ -116,12 +140,17 @@ impl<R: Read> ArchiveReader<R> {
     pub fn read_chunk(&mut self) -> Result<Option<BlockChunk>, ArchiveError> {
         let last_height = *self.heights.end();
         let Some((height, position)) = self.next else {
-            return match io::copy(&mut self.input.by_ref().take(1), &mut io::sink())? {
-                0 => Ok(None),
-                _ => Err(ArchiveError::TrailingBytes(last_height)),
-            };
+            if !self.is_at_end {
+                self.check_index()?;
+                self.is_at_end = true;
+            }
+            return Ok(None);
         };
-        let chunk = decode_chunk(&mut self.input, height)?;
+        if position == 0 {
+            self.block_offsets.insert(height, self.offset);
+        }
+        let (chunk, length) = decode_chunk(&mut self.input, height)?;
+        self.offset += LENGTH_BYTES + length;
         let header = &chunk.certified.header;
         if (header.height, chunk.first_position) != (height, position)
             || hash_lane_indexes(&chunk.lane_indexes) != header.lanes_digest
@@ -135,6 +164,74 @@ impl<R: Read> ArchiveReader<R> {
         };
         Ok(Some(chunk))
     }
+
+    /// Reads what follows the last block.
+    fn check_index(&mut self) -> Result<(), ArchiveError> {
+        let (first, last) = self.get_heights().into_inner();
+        if self.has_index {
+            for height in (first.0..=last.0).map(Height) {
+                let offset = self.read_offset(height)?;
+                if self
+                    .block_offsets
+                    .get(&height)
+                    .is_some_and(|expected| *expected != offset)
+                {
+                    return Err(ArchiveError::InvalidIndex(height));
+                }
+            }
+        }
+        match io::copy(&mut self.input.by_ref().take(1), &mut io::sink())? {
+            0 => Ok(()),
+            _ => Err(ArchiveError::TrailingBytes(last)),
+        }
+    }
+
+    fn read_offset(&mut self, height: Height) -> Result<u64, ArchiveError> {
+        let bytes = read_bytes(
+            &mut self.input,
+            OFFSET_BYTES,
+            ArchiveError::InvalidIndex(height),
+        )?;
+        Ok(u64::try_from_slice(&bytes)?)
+    }
+}
+
+impl<R: Read + Seek> ArchiveReader<R> {
+    /// Makes the block at `height` the next one. A wrong index causes an error, here or at the next
+    /// read. Version 1 has no index, so the blocks before `height` are decoded once.
+    pub fn seek_to_height(&mut self, height: Height) -> Result<(), ArchiveError> {
+        if !self.heights.contains(&height) {
+            return Err(ArchiveError::Unavailable(height));
+        }
+        let known = self.block_offsets.range(..=height).next_back();
+        let (&known_height, &known_offset) = known.expect("the first offset is always known");
+        let (start_height, offset) = match self.has_index && known_height != height {
+            true => (height, self.find_offset(height)?),
+            false => (known_height, known_offset),
+        };
+        self.offset = self.input.seek(SeekFrom::Start(offset))?;
+        (self.next, self.is_at_end) = (Some((start_height, 0)), false);
+        while self
+            .next
+            .is_some_and(|(next_height, _)| next_height < height)
+        {
+            self.read_chunk()?;
+        }
+        Ok(())
+    }
+
+    fn find_offset(&mut self, height: Height) -> Result<u64, ArchiveError> {
+        let file_bytes = self.input.seek(SeekFrom::End(0))?;
+        let distance = (self.heights.end().0 - height.0 + 1).saturating_mul(OFFSET_BYTES);
+        let entry_offset = file_bytes.checked_sub(distance);
+        self.input.seek(SeekFrom::Start(
+            entry_offset.ok_or(ArchiveError::InvalidIndex(height))?,
+        ))?;
+        match self.read_offset(height)? {
+            offset if offset < file_bytes => Ok(offset),
+            _ => Err(ArchiveError::InvalidIndex(height)),
+        }
+    }
 }
 
 fn check_range(first: Height, last: Height) -> Result<(), ArchiveError> {
@@ -144,22 +241,25 @@ fn check_range(first: Height, last: Height) -> Result<(), ArchiveError> {
     Err(ArchiveError::InvalidRange { first, last })
 }
 
-fn decode_chunk(input: &mut impl Read, height: Height) -> Result<BlockChunk, ArchiveError> {
-    let length = read_bytes(input, 4, ArchiveError::Truncated(height))?;
-    let length = u32::try_from_slice(&length)? as usize;
-    if length > Channel::Bulk.get_max_message_bytes() {
+/// Also returns the length of the chunk's encoding.
+fn decode_chunk(input: &mut impl Read, height: Height) -> Result<(BlockChunk, u64), ArchiveError> {
+    let length = read_bytes(input, LENGTH_BYTES, ArchiveError::Truncated(height))?;
+    let length = u64::from(u32::try_from_slice(&length)?);
+    if length > Channel::Bulk.get_max_message_bytes() as u64 {
         return Err(ArchiveError::InvalidChunk(height));
     }
     let bytes = read_bytes(input, length, ArchiveError::Truncated(height))?;
-    BlockChunk::try_from_slice(&bytes).map_err(|_| ArchiveError::InvalidChunk(height))
+    let chunk =
+        BlockChunk::try_from_slice(&bytes).map_err(|_| ArchiveError::InvalidChunk(height))?;
+    Ok((chunk, length))
 }
 
 fn read_bytes(
     input: &mut impl Read,
-    length: usize,
+    length: u64,
     end_of_file_error: ArchiveError,
 ) -> Result<Vec<u8>, ArchiveError> {
-    let mut bytes = vec![0; length];
+    let mut bytes = vec![0; length as usize];
     match input.read_exact(&mut bytes) {
         Ok(()) => Ok(bytes),
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(end_of_file_error),

@@ -52,6 +52,7 @@ define_commands! {
     Verify => verify,
     Status => status,
     Follow => follow,
+    Observe => observe,
     #[cfg(feature = "simulation")]
     Sim => sim,
     Archive => archive,

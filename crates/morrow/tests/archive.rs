@@ -21,7 +21,7 @@ struct Fixture {
     root: TempDir,
     chain: Chain,
     /// Holds the directory's lock, as a running validator does.
-    _opened: Opened,
+    opened: Opened,
 }
 
 impl Fixture {
@@ -39,7 +39,7 @@ impl Fixture {
         Self {
             root,
             chain,
-            _opened: opened,
+            opened,
         }
     }
 
@@ -130,8 +130,10 @@ fn bad_input_names_its_cause_and_leaves_no_file() {
     let path = |name| fixture.root.path().join(name);
     fixture.run(&format!("{EXPORT} --output a"), 0);
     let mut bytes = fs::read(path("a")).unwrap();
-    fs::write(path("truncated"), &bytes[..bytes.len() - 1]).unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
+    let last_block_offset = bytes.len() - 5 * 8 - 1;
+    fs::write(path("truncated"), &bytes[..last_block_offset]).unwrap();
+    fs::write(path("short-index"), &bytes[..bytes.len() - 1]).unwrap();
+    bytes[last_block_offset] ^= 1;
     fs::write(path("changed"), bytes).unwrap();
     let mut segment = fs::read(path("data/data-0000000000.log")).unwrap();
     segment[300] ^= 1;
@@ -173,6 +175,7 @@ fn bad_input_names_its_cause_and_leaves_no_file() {
             "belongs to network",
         ),
         (verify("truncated"), 1, "ends before the block at height 5"),
+        (verify("short-index"), 1, "index of the archive"),
         (verify("changed"), 1, "Merkle root"),
         (verify("genesis.json"), 1, "not a Morrow archive"),
     ] {
@@ -180,4 +183,59 @@ fn bad_input_names_its_cause_and_leaves_no_file() {
         assert!(message.contains(cause), "{arguments}: {message}");
     }
     assert_eq!(fs::read_dir(&fixture.root).unwrap().count(), file_count);
+}
+
+#[test]
+fn receipt_reads_only_the_blocks_that_can_order_its_id() {
+    let mut fixture = Fixture::new();
+    let chain = &mut fixture.chain;
+    let mut records = chain.add_blocks(15, 1, 20_000);
+    let early = chain::create_transfer(chain.now_ms + 200_000, 1 << 40, 0);
+    records.extend([chain.add_transfers(0, &[early]), chain.add_block(1_000)]);
+    records.extend(chain.add_blocks(40, 1, 20_000));
+    write_records(&mut fixture.opened, &records);
+    fixture.run(&format!("{EXPORT} --output a"), 0);
+    let path = fixture.root.path().join("a");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[60..1_000].fill(0);
+    fs::write(path, bytes).unwrap();
+    fixture.run("archive verify a --genesis genesis.json", 1);
+    for height in [18, 21, 61] {
+        let transfer = fixture.chain.get_block(height).body.get(0).unwrap();
+        let (sender, id) = (transfer.get_sender(), transfer.get_id());
+        let find =
+            format!("archive receipt a --genesis genesis.json --json --sender {sender} --id {id}");
+        assert_eq!(fixture.run_json(&find)["height"], height);
+    }
+}
+
+#[test]
+fn stream_joins_overlapping_archives_and_refuses_a_gap() {
+    let fixture = Fixture::new();
+    fixture.run(&format!("{EXPORT} --output a --to-height 2"), 0);
+    fixture.run(
+        &format!("{EXPORT} --output b --from-height 2 --to-height 3"),
+        0,
+    );
+    fixture.run(&format!("{EXPORT} --output c --from-height 4"), 0);
+    let stream = "archive stream --genesis genesis.json --json";
+    let read_sequences = |flags| -> Vec<u64> {
+        let text = fixture.run(&format!("{stream} {flags}"), 0);
+        let blocks = text.lines().map(|line| line.parse::<Value>().unwrap());
+        let transfers = blocks.flat_map(|block| block["transfers"].as_array().unwrap().clone());
+        transfers
+            .map(|transfer| transfer["sequence"].as_u64().unwrap())
+            .collect()
+    };
+    assert_eq!(read_sequences("c a b"), Vec::from_iter(1..=50));
+    assert_eq!(
+        read_sequences("c a b --from-height 3 --to-height 4"),
+        Vec::from_iter(21..=40)
+    );
+    let error = fixture.read_output(&format!("{stream} a c"), 1).stderr;
+    assert!(
+        String::from_utf8(error)
+            .unwrap()
+            .contains("no archive holds height 3")
+    );
 }

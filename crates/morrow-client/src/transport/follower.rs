@@ -144,6 +144,11 @@ impl Follower {
         }
     }
 
+    /// Also leaves a validator whose lane indexes do not match `lanes_digest`.
+    pub fn require_lane_indexes(&mut self) {
+        self.chain.require_lane_indexes();
+    }
+
     /// Returns the next block, or `None` after `to_height`. It can be cancelled, and called again
     /// after an error, without skipping or repeating a block.
     pub async fn next_block(&mut self) -> Result<Option<VerifiedBlock>, ClientError> {

@@ -86,6 +86,12 @@ fn check_identity(
             "the validator is not in network {expected_network_id}, which genesis defines"
         ));
     }
+    if index == morrow_api::OBSERVER_INDEX {
+        return Err(
+            "the observer has no receipt, and only validators can confirm that none exists"
+                .to_owned(),
+        );
+    }
     if index != u32::from(expected_index.0) {
         return Err(format!(
             "the validator has index {index}, expected {expected_index}"

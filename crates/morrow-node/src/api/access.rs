@@ -21,7 +21,9 @@ pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
 
 #[derive(Debug, thiserror::Error)]
-#[error("user id {0} is not in this validator's api.allowed_user_ids")]
+#[error(
+    "user id {0} is not in api.allowed_user_ids of this validator, or --allow-user-id of this observer"
+)]
 pub struct UserRefused(u32);
 
 /// Without TLS, the listener is on loopback and every connection counts as client 0.
@@ -97,8 +99,11 @@ impl AccessPolicy {
 impl Authenticator {
     /// Reads the files that `[api.tls]` names.
     pub fn new(setup: &Setup) -> Result<Self> {
-        let key_origin = setup.genesis.key_origin;
-        let policy = AccessPolicy::load(&setup.config.api, key_origin, None)?;
+        Self::from_config(&setup.config.api, setup.genesis.key_origin)
+    }
+
+    pub fn from_config(config: &ApiConfig, key_origin: KeyOrigin) -> Result<Self> {
+        let policy = AccessPolicy::load(config, key_origin, None)?;
         Ok(Self {
             policy: watch::Sender::new(policy.into()),
             key_origin,

@@ -1,10 +1,10 @@
 //! Applies what follows from a reload or from the time: client shares, and certificate expiry.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::Authenticator;
+use super::backend::Backend;
 use super::certificates::CertificateReport;
-use super::{Api, Authenticator};
 
 /// Expiry is polled, because a timer would not follow a step of the wall clock.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -12,16 +12,16 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 const SERVER_PROBLEM: &str = "the API certificate is outside its validity period";
 
 struct AccessMonitor {
-    api: Arc<Api>,
+    backend: Backend,
     authenticator: Authenticator,
     /// The latest published report, and when it was published.
     published: Option<(CertificateReport, Instant)>,
 }
 
-pub fn spawn_access_monitor(api: Arc<Api>, authenticator: Authenticator) {
+pub fn spawn_access_monitor(backend: Backend, authenticator: Authenticator) {
     let mut policies = authenticator.policy.subscribe();
     let mut monitor = AccessMonitor {
-        api,
+        backend,
         authenticator,
         published: None,
     };
@@ -41,7 +41,7 @@ pub fn spawn_access_monitor(api: Arc<Api>, authenticator: Authenticator) {
 
 impl AccessMonitor {
     fn assign_shares(&self) {
-        let (policy, clients) = (self.authenticator.get_policy(), &self.api.clients);
+        let (policy, clients) = (self.authenticator.get_policy(), &self.backend.clients);
         let client_count = (0..clients.len())
             .filter(|index| policy.has_client(*index))
             .count();
@@ -62,8 +62,8 @@ impl AccessMonitor {
         }
         report.log_warnings();
         let problem = (!report.is_server_valid).then_some(SERVER_PROBLEM);
-        self.api.snapshot.set_api_problem(problem);
-        let gauges = &self.api.metrics.certificate_expiry;
+        self.backend.health.set_api_problem(problem);
+        let gauges = &self.backend.metrics.certificate_expiry;
         gauges.reset();
         for (role, path, expiry_time) in &report.expiry_times {
             gauges

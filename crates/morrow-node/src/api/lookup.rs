@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use morrow_api::{Answer, BusyReason};
+use morrow_core::Ticket;
 use morrow_crypto::PublicKey;
 use morrow_storage::{Lookup, Resolution};
-use morrow_types::{Height, Transfer, TransferId};
+use morrow_types::{Transfer, TransferId};
 
+use super::backend::{Health, LogState};
 use super::client::Client;
 use crate::fair_queue::FairQueue;
-use crate::snapshot::SnapshotCell;
 use crate::storage::Reader;
 use crate::threads::{Supervisor, ThreadClass};
 
@@ -28,31 +29,29 @@ pub enum Query {
 
 struct Request {
     query: Query,
-    /// A block is durable shortly before it is readable, and the answer must not omit it.
-    min_height: Height,
-    is_ready: bool,
-    /// Whether no reachable peer has the blocks that storage lacks.
-    is_gap_pruned: bool,
+    state: LogState,
     deadline: Instant,
     respond: Box<dyn FnOnce(Answer) + Send>,
 }
 
 pub struct Lookups {
     requests: Arc<FairQueue<Request>>,
-    snapshot: SnapshotCell,
+    health: Arc<dyn Health>,
 }
 
 impl Lookups {
     pub fn spawn(
         supervisor: &Supervisor,
-        client_count: usize,
         reader: &Reader,
-        snapshot: &SnapshotCell,
+        health: Arc<dyn Health>,
     ) -> Result<Self> {
-        let requests = Arc::new(FairQueue::new(client_count, MAX_QUEUED_LOOKUPS_PER_CLIENT));
+        let requests = Arc::new(FairQueue::new(
+            Ticket::MAX_CLIENT_COUNT,
+            MAX_QUEUED_LOOKUPS_PER_CLIENT,
+        ));
         let lookups = Self {
             requests: requests.clone(),
-            snapshot: snapshot.clone(),
+            health,
         };
         let reader = reader.clone();
         supervisor.spawn("lookup", ThreadClass::Background, move || {
@@ -72,12 +71,9 @@ impl Lookups {
         query: Query,
         respond: impl FnOnce(Answer) + Send + 'static,
     ) -> Result<(), BusyReason> {
-        let snapshot = self.snapshot.get();
         let request = Request {
             query,
-            min_height: snapshot.status.durable_height,
-            is_ready: snapshot.is_ready(),
-            is_gap_pruned: snapshot.status.has_all_available_blocks(),
+            state: self.health.get_log_state(),
             deadline: Instant::now() + QUEUE_TIMEOUT,
             respond: Box::new(respond),
         };
@@ -91,7 +87,7 @@ impl Lookups {
 impl Request {
     fn find_answer(&self, reader: &Reader) -> Answer {
         while Instant::now() < self.deadline {
-            if reader.blocks.get_height() >= self.min_height {
+            if reader.blocks.get_height() >= self.state.durable_height {
                 return (self.read_answer(reader)).unwrap_or(Answer::Busy(BusyReason::Behind));
             }
             std::thread::sleep(STORAGE_POLL_INTERVAL);
@@ -107,7 +103,7 @@ impl Request {
                 Resolution::Conflict(receipt) => Some(Answer::Conflict(receipt)),
                 Resolution::Expired => Some(Answer::Expired),
                 Resolution::Pruned => Some(Answer::Pruned),
-                Resolution::Unknown if self.is_gap_pruned => {
+                Resolution::Unknown if self.state.is_gap_pruned => {
                     let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
                     let lookup = reader.read(|blocks| blocks.find_transfer(&sender, &id))?;
                     (lookup == Lookup::Incomplete).then_some(Answer::Pruned)
@@ -119,8 +115,8 @@ impl Request {
                     Lookup::Found(receipt) => Some(Answer::Receipt(receipt)),
                     Lookup::Expired => Some(Answer::Expired),
                     Lookup::Pruned => Some(Answer::Pruned),
-                    Lookup::Pending => self.is_ready.then_some(Answer::NotYetKnown),
-                    Lookup::Incomplete => self.is_gap_pruned.then_some(Answer::Pruned),
+                    Lookup::Pending => self.state.is_ready.then_some(Answer::NotYetKnown),
+                    Lookup::Incomplete => self.state.is_gap_pruned.then_some(Answer::Pruned),
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 mod access;
 mod access_monitor;
+mod backend;
 mod blocks;
 mod call;
 mod certificates;
@@ -10,6 +11,7 @@ mod connection;
 mod local_user;
 mod lookup;
 mod quota;
+mod read_only;
 mod request_body;
 mod response_body;
 mod router;
@@ -33,9 +35,11 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::access::Authenticator;
+pub use self::backend::{Health, LogState};
 use self::blocks::BlockSource;
 use self::client::Client;
 use self::lookup::Lookups;
+pub use self::read_only::spawn_read_only_api;
 use self::router::Router;
 pub use self::router::{Reply, ReplySender};
 use crate::Setup;
@@ -98,12 +102,7 @@ pub fn spawn_api(
     let api = Api {
         network_id: setup.network.id,
         index: setup.index,
-        lookups: Lookups::spawn(
-            supervisor,
-            Ticket::MAX_CLIENT_COUNT,
-            &reader,
-            &parts.snapshot,
-        )?,
+        lookups: Lookups::spawn(supervisor, &reader, Arc::new(parts.snapshot.clone()))?,
         blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
         clients: Client::create_all(limits, max_connection_count, &metrics),
         snapshot: parts.snapshot,

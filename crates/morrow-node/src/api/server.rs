@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use morrow_api::proto::validator_server::{SERVICE_NAME, ValidatorServer};
+use morrow_api::proto::validator_server::{SERVICE_NAME, Validator, ValidatorServer};
 use morrow_api::{FILE_DESCRIPTOR_SET, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use tokio::net::TcpListener;
 use tonic::service::Routes;
@@ -12,6 +12,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use super::access_monitor::spawn_access_monitor;
+use super::backend::{Backend, Health};
 use super::connection::Connection;
 use super::service::Service;
 use super::{Api, Authenticator};
@@ -24,17 +25,32 @@ pub fn spawn_server(
     listener: TcpListener,
     authenticator: Authenticator,
 ) -> Result<()> {
+    let backend = Backend {
+        clients: api.clients.clone(),
+        health: Arc::new(api.snapshot.clone()),
+        metrics: api.metrics.clone(),
+    };
+    let routes = create_routes(Service(api), &backend)?;
+    serve_routes(routes, backend, listener, authenticator)
+}
+
+pub fn serve_routes(
+    routes: Routes,
+    backend: Backend,
+    listener: TcpListener,
+    authenticator: Authenticator,
+) -> Result<()> {
     // A listener belongs to the runtime that created it.
     let listener = TcpListener::from_std(listener.into_std()?)?;
-    let routes = create_routes(&api)?;
-    let metrics = api.metrics.get_listener_metrics("api");
-    spawn_access_monitor(api.clone(), authenticator.clone());
-    let shared = Arc::new((api, authenticator, routes));
+    let routes = routes.prepare().into_axum_router();
+    let metrics = backend.metrics.get_listener_metrics("api");
+    spawn_access_monitor(backend.clone(), authenticator.clone());
+    let shared = Arc::new((backend, authenticator, routes));
     let handshake = move |socket| {
         let shared = shared.clone();
         async move {
-            let (api, authenticator, routes) = &*shared;
-            let connection = Connection::accept(socket, authenticator, &api.clients).await?;
+            let (backend, authenticator, routes) = &*shared;
+            let connection = Connection::accept(socket, authenticator, &backend.clients).await?;
             tokio::spawn(connection.serve(routes.clone()));
             Ok(())
         }
@@ -48,12 +64,12 @@ pub fn spawn_server(
     Ok(())
 }
 
-fn create_routes(api: &Arc<Api>) -> Result<axum::Router> {
-    let validator = ValidatorServer::new(Service(api.clone()))
+pub fn create_routes(service: impl Validator, backend: &Backend) -> Result<Routes> {
+    let validator = ValidatorServer::new(service)
         .max_decoding_message_size(MAX_REQUEST_BYTES)
         .max_encoding_message_size(MAX_RESPONSE_BYTES);
     let (reporter, health) = tonic_health::server::health_reporter();
-    tokio::spawn(report_health(api.clone(), reporter));
+    tokio::spawn(report_health(backend.health.clone(), reporter));
     let create_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
@@ -63,14 +79,14 @@ fn create_routes(api: &Arc<Api>) -> Result<axum::Router> {
         .add_service(health)
         .add_service(create_reflection().build_v1()?)
         .add_service(create_reflection().build_v1alpha()?);
-    Ok(routes.prepare().into_axum_router())
+    Ok(routes)
 }
 
 /// The health service mirrors `/readyz`, for the server and for the validator service.
-async fn report_health(api: Arc<Api>, reporter: HealthReporter) {
+async fn report_health(health: Arc<dyn Health>, reporter: HealthReporter) {
     let mut reported_status = ServingStatus::Unknown;
     loop {
-        let status = match api.snapshot.get().is_ready() {
+        let status = match health.get_log_state().is_ready {
             true => ServingStatus::Serving,
             false => ServingStatus::NotServing,
         };

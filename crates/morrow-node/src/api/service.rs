@@ -11,19 +11,21 @@ use tokio::sync::oneshot;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::Api;
+use super::blocks::BlockSource;
 use super::client::Client;
-use super::lookup::Query;
+use super::lookup::{Lookups, Query};
 use super::session::{Results, Session};
 use super::submit_stream::SubmitStream;
 
-type RpcResult<T> = Result<Response<T>, Status>;
+pub type RpcResult<T> = Result<Response<T>, Status>;
+pub type BlockStream = BoxStream<'static, Result<proto::BlockChunk, Status>>;
 
 pub struct Service(pub Arc<Api>);
 
 #[tonic::async_trait]
 impl Validator for Service {
     type SubmitStreamStream = BoxStream<'static, Result<proto::SubmitStreamResponse, Status>>;
-    type StreamBlocksStream = BoxStream<'static, Result<proto::BlockChunk, Status>>;
+    type StreamBlocksStream = BlockStream;
 
     async fn submit(
         &self,
@@ -51,14 +53,7 @@ impl Validator for Service {
         &self,
         request: Request<proto::GetReceiptRequest>,
     ) -> RpcResult<proto::TransferResult> {
-        let (sender, id) = request.get_ref().parse()?;
-        let (answer_sender, answer_receiver) = oneshot::channel();
-        let respond = |answer| drop(answer_sender.send(answer));
-        let (client, query) = (get_client(&request)?, Query::Receipt(sender, id));
-        let answer = match self.0.lookups.start(&client, query, respond) {
-            Ok(()) => (answer_receiver.await).unwrap_or(Answer::Busy(BusyReason::Overloaded)),
-            Err(reason) => Answer::Busy(reason),
-        };
+        let answer = find_receipt(&self.0.lookups, request).await?;
         self.0.results.record(&answer);
         Ok(Response::new(answer.into()))
     }
@@ -67,17 +62,7 @@ impl Validator for Service {
         &self,
         request: Request<proto::StreamBlocksRequest>,
     ) -> RpcResult<Self::StreamBlocksStream> {
-        let from_height = Height(request.get_ref().from_height);
-        let to_height = Height(request.get_ref().to_height.unwrap_or(u64::MAX));
-        if from_height == Height(0) || to_height < from_height {
-            return Err(Status::invalid_argument(format!(
-                "from_height is {from_height}, expected 1 to {to_height}"
-            )));
-        }
-        let (blocks, client) = (self.0.blocks.clone(), get_client(&request)?);
-        Ok(Response::new(
-            blocks.open_stream(client, from_height..=to_height),
-        ))
+        open_block_stream(&self.0.blocks, &request)
     }
 
     async fn get_status(
@@ -114,6 +99,38 @@ impl Validator for Service {
                 .collect(),
         }))
     }
+}
+
+pub async fn find_receipt(
+    lookups: &Lookups,
+    request: Request<proto::GetReceiptRequest>,
+) -> Result<Answer, Status> {
+    let (sender, id) = request.get_ref().parse()?;
+    let (answer_sender, answer_receiver) = oneshot::channel();
+    let respond = |answer| drop(answer_sender.send(answer));
+    let (client, query) = (get_client(&request)?, Query::Receipt(sender, id));
+    let answer = match lookups.start(&client, query, respond) {
+        Ok(()) => (answer_receiver.await).unwrap_or(Answer::Busy(BusyReason::Overloaded)),
+        Err(reason) => Answer::Busy(reason),
+    };
+    Ok(answer)
+}
+
+pub fn open_block_stream(
+    blocks: &Arc<BlockSource>,
+    request: &Request<proto::StreamBlocksRequest>,
+) -> RpcResult<BlockStream> {
+    let from_height = Height(request.get_ref().from_height);
+    let to_height = Height(request.get_ref().to_height.unwrap_or(u64::MAX));
+    if from_height == Height(0) || to_height < from_height {
+        return Err(Status::invalid_argument(format!(
+            "from_height is {from_height}, expected 1 to {to_height}"
+        )));
+    }
+    let (blocks, client) = (blocks.clone(), get_client(request)?);
+    Ok(Response::new(
+        blocks.open_stream(client, from_height..=to_height),
+    ))
 }
 
 fn get_client<T>(request: &Request<T>) -> Result<Arc<Client>, Status> {

@@ -103,7 +103,7 @@ pub fn spawn_data_log(
 }
 
 /// After a loss of the disk, the oldest retained blocks are absent until they are fetched.
-fn get_first_stored_height(blocks: &BlockReader) -> Height {
+pub fn get_first_stored_height(blocks: &BlockReader) -> Height {
     let first_height = blocks.get_first_height();
     match blocks.get_missing().first() {
         Some(gap) if *gap.start() == first_height => gap.end().plus(1),

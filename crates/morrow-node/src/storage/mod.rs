@@ -13,7 +13,7 @@ use morrow_storage::{FileDisk, Opened, Options, count_segments_to_rebuild};
 use morrow_types::{Network, ValidatorIndex};
 
 pub use self::block_server::BlockServer;
-pub use self::logs::{LogWriter, spawn_data_log, spawn_vote_log};
+pub use self::logs::{LogWriter, get_first_stored_height, spawn_data_log, spawn_vote_log};
 pub use self::reader::Reader;
 use crate::{MIB, Setup};
 

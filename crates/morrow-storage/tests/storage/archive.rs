@@ -107,11 +107,35 @@ fn certified_blocks_of_two_different_chains_do_not_link() {
         chain.add_blocks(2, 2, interval_ms);
         export(&store_blocks(&chain), 1, 2).unwrap()
     });
-    let boundary = 60 + (first.len() - 60) / 2;
+    let boundary = 60 + (first.len() - 60 - 2 * 8) / 2;
     let spliced = [&first[..boundary], &second[boundary..]].concat();
     let result = verify(&spliced, &create_verifier());
     assert!(matches!(
         result.unwrap_err().downcast(),
         Ok(ChainError::BrokenChain(Height(2)))
     ));
+}
+
+#[test]
+fn seek_reaches_every_block_with_and_without_an_index() {
+    let mut chain = create_certified_chain();
+    chain.add_blocks(3, 2, 1_000);
+    chain.add_batch(0, 701, MAX_MEMO_BYTES);
+    chain.add_blocks(3, 2, 1_000);
+    let indexed = export(&store_blocks(&chain), 2, 6).unwrap();
+    let mut version_1 = indexed[..indexed.len() - 5 * 8].to_vec();
+    version_1[8] = 1;
+    for bytes in [indexed, version_1] {
+        let mut archive =
+            ArchiveReader::new(std::io::Cursor::new(bytes), &create_network()).unwrap();
+        for height in [5, 3, 2, 4, 6] {
+            archive.seek_to_height(Height(height)).unwrap();
+            let chunk = archive.read_chunk().unwrap().unwrap();
+            assert_eq!(chunk.certified, chain.get_block(height).certified);
+        }
+        assert!(archive.read_chunk().unwrap().is_none());
+        for height in [1, 7] {
+            assert!(archive.seek_to_height(Height(height)).is_err());
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::BufReader;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,14 +11,15 @@ use morrow_client::{ChainVerifier, VerifiedBlock};
 use morrow_crypto::GroupVerifier;
 use morrow_payments::LogSpan;
 use morrow_storage::ArchiveReader;
-use morrow_types::{ClockState, Network};
+use morrow_types::{BlockChunk, ClockState, Height, Network, TransferId};
 
 pub struct ArchiveFile {
     reader: ArchiveReader<BufReader<File>>,
     chain: ChainVerifier,
     network: Network,
+    verifier: Arc<GroupVerifier>,
     error_context: String,
-    /// The blocks that were returned so far.
+    /// The blocks that were returned since the latest seek.
     pub span: Option<LogSpan>,
 }
 
@@ -32,12 +34,56 @@ impl ArchiveFile {
         };
         let reader = open().context(error_context.clone())?;
         Ok(Self {
-            chain: ChainVerifier::new(network, verifier, *reader.get_heights().start()),
+            chain: ChainVerifier::new(network, verifier.clone(), *reader.get_heights().start()),
             reader,
             network,
+            verifier,
             error_context,
             span: None,
         })
+    }
+
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
+        self.reader.get_heights()
+    }
+
+    /// Makes the block at `height` the next one.
+    pub fn seek_to_height(&mut self, height: Height) -> Result<()> {
+        self.chain = ChainVerifier::new(self.network, self.verifier.clone(), height);
+        self.span = None;
+        let result = self.reader.seek_to_height(height);
+        result.with_context(|| self.error_context.clone())
+    }
+
+    /// Skips the blocks that are too old to order `id`. The search reads unverified headers, which
+    /// is safe because `span` covers only verified blocks.
+    pub fn seek_to_id(&mut self, id: &TransferId) -> Result<()> {
+        let start_ms = *self.network.get_id_range(id.get_created_ms()).start();
+        let (Height(first_height), Height(mut high)) = self.get_heights().into_inner();
+        let mut low = first_height;
+        while low < high {
+            let middle = high - (high - low) / 2;
+            match self.peek_chunk(middle)?.certified.header.timestamp_ms < start_ms {
+                true => low = middle,
+                false => high = middle - 1,
+            }
+        }
+        let lane_indexes = self.peek_chunk(low)?.lane_indexes;
+        let clock = ClockState::decode(&self.network, &lane_indexes);
+        let early_heights = clock.early_ranges.iter_heights(id.get_created_ms());
+        let height = early_heights
+            .map(|heights| *heights.start())
+            .fold(low, u64::min);
+        self.seek_to_height(Height(height.max(first_height)))
+    }
+
+    fn peek_chunk(&mut self, height: u64) -> Result<BlockChunk> {
+        self.seek_to_height(Height(height))?;
+        let chunk = self
+            .reader
+            .read_chunk()
+            .with_context(|| self.error_context.clone())?;
+        Ok(chunk.expect("a block follows a seek"))
     }
 
     /// Returns `None` after the last block.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, proto};
+use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, OBSERVER_INDEX, proto};
 use morrow_client::{Client, ClientConfig, Connector, get_first_status};
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
@@ -145,11 +145,20 @@ impl NodeArguments {
             ensure!(!identified.is_empty(), error);
             tracing::warn!("{error:#}");
         }
-        identified.sort_unstable();
+        identified.sort_unstable_by_key(|(position, index)| (index.is_none(), *position));
         let mut nodes: Vec<Node> = Vec::new();
         for (position, index) in identified {
             let url = self.node[position].clone();
-            if nodes.iter().any(|node| node.index == index) {
+            // The client checks the identity behind each denial, so only an observer's receipts count.
+            let is_unused = |index: &_| nodes.iter().all(|node| node.index != *index);
+            let Some(index) = index.or_else(|| network.iter_validators().find(is_unused)) else {
+                tracing::warn!(
+                    url,
+                    "ignoring an observer, because every validator is listed"
+                );
+                continue;
+            };
+            if !is_unused(&index) {
                 tracing::warn!(url, %index, "ignoring a second URL for one validator");
             } else {
                 nodes.push(Node {
@@ -166,11 +175,13 @@ impl NodeArguments {
 impl ConnectionArguments {
     /// Loads and validates genesis.
     pub fn load_network(&self) -> Result<(Network, Arc<GroupVerifier>)> {
-        load_network(&resolve_path(
-            &self.genesis,
-            &self.nodes.directory,
-            GENESIS_FILE_NAME,
-        ))
+        let (genesis, verifier) = self.load_genesis()?;
+        Ok((genesis.to_network(), Arc::new(verifier)))
+    }
+
+    pub fn load_genesis(&self) -> Result<(Genesis, GroupVerifier)> {
+        let path = resolve_path(&self.genesis, &self.nodes.directory, GENESIS_FILE_NAME);
+        Ok(Genesis::load(&path)?)
     }
 
     /// Builds a client whose preferred validator is the one that the flags name first.
@@ -216,18 +227,22 @@ fn resolve_path(file: &Option<PathBuf>, directory: &Option<PathBuf>, file_name: 
         .unwrap_or_else(|| directory.clone().unwrap_or_default().join(file_name))
 }
 
-async fn identify_node(connector: &Connector, network: &Network) -> Result<ValidatorIndex> {
+/// Returns `None` for an observer.
+async fn identify_node(connector: &Connector, network: &Network) -> Result<Option<ValidatorIndex>> {
     let (status, url) = (connector.get_status().await?, connector.get_url());
     ensure!(
         status.network_id[..] == network.id.0,
         "{url} is not in network {}, which genesis defines",
         network.id
     );
+    if status.validator_index == OBSERVER_INDEX {
+        return Ok(None);
+    }
     let index = u16::try_from(status.validator_index)
         .ok()
         .map(ValidatorIndex);
     let index = index.filter(|index| network.contains(*index));
-    index.with_context(|| {
+    index.map(Some).with_context(|| {
         format!(
             "{url} claims index {}, which is not in genesis",
             status.validator_index

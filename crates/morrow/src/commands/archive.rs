@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use morrow_client::VerifiedBlock;
+use morrow_client::{ChainError, VerifiedBlock};
 use morrow_crypto::{Digest, GroupVerifier, PublicKey};
 use morrow_node::create_file_atomically;
 use morrow_storage::{FileDisk, export_archive, open_reader};
 use morrow_types::{Height, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
 
+use super::follow::create_block_printer;
 use crate::client::archive_file::ArchiveFile;
 use crate::client::connection::load_network;
 use crate::client::result::{TransferResult, write_receipt_file};
@@ -29,6 +30,7 @@ enum Command {
     Export(ExportArguments),
     Verify(VerifyArguments),
     Receipt(ReceiptArguments),
+    Stream(StreamArguments),
 }
 
 #[derive(clap::Args)]
@@ -92,6 +94,22 @@ struct ReceiptArguments {
     common: CommonArguments,
 }
 
+/// Print the verified blocks of consecutive archives as `morrow follow` does, offline
+#[derive(clap::Args)]
+struct StreamArguments {
+    /// Files from `morrow archive export`, in any order. They may overlap
+    #[arg(required = true)]
+    archives: Vec<PathBuf>,
+    /// The first height [default: the lowest archived one]
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
+    from_height: Option<u64>,
+    /// The last height [default: the highest archived one]
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
+    to_height: Option<u64>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
 /// What a verified archive holds. An archive continues the one whose `last_digest` is its
 /// `previous_digest`.
 #[derive(Default, Serialize)]
@@ -111,17 +129,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
             print_summary(&verify_archive(&archive, network, verifier)?, common.json)
         }
         Command::Receipt(arguments) => find_receipt(arguments),
+        Command::Stream(arguments) => stream_blocks(arguments),
     }
 }
 
-fn export_blocks(arguments: ExportArguments) -> Result<()> {
-    if let (Some(first), Some(last)) = (arguments.from_height, arguments.to_height)
+fn check_heights(from_height: Option<u64>, to_height: Option<u64>) -> Result<()> {
+    if let (Some(first), Some(last)) = (from_height, to_height)
         && first > last
     {
         bail!(UsageError(format!(
             "--from-height {first} is above --to-height {last}"
         )));
     }
+    Ok(())
+}
+
+fn export_blocks(arguments: ExportArguments) -> Result<()> {
+    check_heights(arguments.from_height, arguments.to_height)?;
     let (network, verifier) = load_network(&arguments.common.genesis)?;
     let reader = open_reader(
         FileDisk::open_read_only(&arguments.data_directory)?,
@@ -162,11 +186,51 @@ fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -
     Ok(summary)
 }
 
+fn stream_blocks(arguments: StreamArguments) -> Result<()> {
+    check_heights(arguments.from_height, arguments.to_height)?;
+    let (network, verifier) = load_network(&arguments.common.genesis)?;
+    let open_archive = |path| ArchiveFile::open(path, network, verifier.clone());
+    let (mut archives, mut lowest, mut highest) = (Vec::new(), u64::MAX, 0);
+    for path in &arguments.archives {
+        let heights = open_archive(path)?.get_heights();
+        (lowest, highest) = (lowest.min(heights.start().0), highest.max(heights.end().0));
+        archives.push((heights, path));
+    }
+    let last_height = arguments.to_height.unwrap_or(highest);
+    let mut height = Height(arguments.from_height.unwrap_or(lowest.min(last_height)));
+    let (print_block, mut previous_digest) = (create_block_printer(arguments.common.json), None);
+    loop {
+        let Some((_, path)) = archives
+            .iter()
+            .find(|(heights, _)| heights.contains(&height))
+        else {
+            bail!("no archive holds height {height}");
+        };
+        let mut archive = open_archive(path)?;
+        archive.seek_to_height(height)?;
+        while let Some(block) = archive.read_block()? {
+            let header = block.get_header();
+            let expected = previous_digest.replace(header.compute_digest());
+            ensure!(
+                expected.is_none_or(|digest| digest == header.previous),
+                ChainError::BrokenChain(height)
+            );
+            print_block(&block)?;
+            if height.0 == last_height {
+                return Ok(());
+            }
+            height = height.plus(1);
+        }
+    }
+}
+
 fn find_receipt(arguments: ReceiptArguments) -> Result<()> {
     let ReceiptArguments { sender, id, .. } = arguments;
     let (network, verifier) = load_network(&arguments.common.genesis)?;
     let mut archive = ArchiveFile::open(&arguments.archive, network, verifier)?;
     let (path, is_json) = (arguments.archive.display(), arguments.common.json);
+    let end_ms = *network.get_id_range(id.get_created_ms()).end();
+    archive.seek_to_id(&id)?;
     while let Some(block) = archive.read_block()? {
         if let Some(receipt) = build_receipt(&block, sender, id) {
             if let Some(path) = &arguments.output {
@@ -179,6 +243,9 @@ fn find_receipt(arguments: ReceiptArguments) -> Result<()> {
             bail!(
                 "transfer {id} of {sender} is absent from the log: {path} has every block that can order it, and does not hold it"
             );
+        }
+        if block.get_header().timestamp_ms >= end_ms {
+            break;
         }
     }
     bail!("{path} does not hold transfer {id} of {sender}; it may be in other blocks")

@@ -38,12 +38,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let from_height = arguments.from_height;
-    if let Some(to_height) = arguments.to_height.filter(|height| *height < from_height) {
-        return Err(UsageError(format!(
-            "--to-height {to_height} is below --from-height {from_height}"
-        ))
-        .into());
-    }
+    check_height_range(from_height, arguments.to_height)?;
     let config = FollowConfig {
         from_height: Height(from_height),
         to_height: arguments.to_height.map(Height),
@@ -52,12 +47,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let connectors = arguments.connection.nodes.get_connectors()?;
     let (network, verifier) = arguments.connection.load_network()?;
     let mut follower = Follower::new(network, verifier, connectors, config);
-    // This fails harmlessly if standard output is not a pipe.
-    let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdout(), PIPE_BYTES);
-    let print_block = match arguments.json {
-        true => print_block_json,
-        false => print_block_summary,
-    };
+    let print_block = create_block_printer(arguments.json);
     // Receiving, verifying and printing each get a thread. In a spawned task, verifying would
     // share a worker with the connection that wakes it.
     run_async(1, async {
@@ -74,6 +64,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .await;
         printer.await?.and(result)
     })
+}
+
+pub fn check_height_range(from_height: u64, to_height: Option<u64>) -> Result<()> {
+    if let Some(to_height) = to_height.filter(|height| *height < from_height) {
+        return Err(UsageError(format!(
+            "--to-height {to_height} is below --from-height {from_height}"
+        ))
+        .into());
+    }
+    Ok(())
+}
+
+pub fn create_block_printer(is_json: bool) -> fn(&VerifiedBlock) -> Result<()> {
+    // This fails harmlessly if standard output is not a pipe.
+    let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdout(), PIPE_BYTES);
+    match is_json {
+        true => print_block_json,
+        false => print_block_summary,
+    }
 }
 
 fn print_block_summary(block: &VerifiedBlock) -> Result<()> {

@@ -13,6 +13,7 @@ pub mod follow;
 pub mod gateway;
 pub mod init;
 pub mod keygen;
+pub mod observe;
 pub mod receipt;
 pub mod reconcile;
 #[cfg(feature = "simulation")]

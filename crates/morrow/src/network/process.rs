@@ -77,7 +77,7 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
-async fn wait_for_closed_input() {
+pub async fn wait_for_closed_input() {
     let (sender, receiver) = oneshot::channel();
     std::thread::spawn(move || sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
     let _ = receiver.await;

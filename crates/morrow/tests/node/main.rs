@@ -18,6 +18,7 @@ mod faults;
 mod gateway;
 mod largest_block;
 mod load;
+mod observer;
 mod payments;
 mod peer_connections;
 mod privacy;

@@ -224,3 +224,24 @@ async fn reload_adds_and_removes_clients_and_a_failed_one_changes_nothing() {
         kept_stream.message().await.unwrap().unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn observer_admits_only_listed_clients_and_reloads_them() {
+    let mut tls = TlsNetwork::initialize();
+    let (listed_certificate, listed) = tls.create_client(YEAR);
+    let (later_certificate, later) = tls.create_client(YEAR);
+    tls.write_file(CLIENT_FILE, &listed_certificate);
+    let command = tls.network.create_client_command(&format!(
+        "observe --directory . --data-directory observer --listen {} \
+         --server-certificate validator-0/api.pem --server-private-key validator-0/api.key \
+         --allow-client validator-0/{CLIENT_FILE}",
+        tls.network.get_address(0, 1)
+    ));
+    tls.network.spawn(0, command);
+    tls.network.wait_for_log(0, "observer started");
+    assert!(listed.get_status().await.is_ok() && later.get_status().await.is_err());
+    tls.write_file(CLIENT_FILE, &later_certificate);
+    tls.network.signal_validator(0, Signal::HUP);
+    tls.network.wait_for_log(0, "certificates reloaded");
+    assert!(listed.get_status().await.is_err() && later.get_status().await.is_ok());
+}

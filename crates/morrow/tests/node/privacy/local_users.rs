@@ -1,23 +1,26 @@
 //! The API without TLS, on a network from the ceremony.
 
 use morrow_api::proto::StreamBlocksRequest;
-use morrow_api::proto::validator_client::ValidatorClient;
+use morrow_client::Connector;
 use rustix::process::{Signal, Uid, geteuid};
 use tonic::{Code, Status};
 
-use crate::api::open_channel;
+use crate::observer::OBSERVER;
 use crate::support::*;
 
 const OTHER_USER_ID: u32 = 65_534;
 
-/// Reads the first block from validator 0, on a thread that runs as `user_id`.
-fn read_block_as_user(network: &TestNetwork, user_id: Uid) -> Result<(), Status> {
+/// Reads the first block from the process at `index`, on a thread that runs as `user_id`.
+fn read_block_as_user(network: &TestNetwork, index: usize, user_id: Uid) -> Result<(), Status> {
     let read_block = async {
         let request = StreamBlocksRequest {
             from_height: 1,
             to_height: Some(1),
         };
-        let response = ValidatorClient::new(open_channel(network))
+        let url = format!("http://{}", network.get_address(index, 1));
+        let response = Connector::new(&url, None)
+            .unwrap()
+            .open_channel()
             .stream_blocks(request)
             .await?;
         assert!(response.into_inner().message().await?.is_some());
@@ -38,12 +41,15 @@ fn ceremony_network_serves_only_its_own_and_listed_users() {
     rehearsal.args(network.create_network_command("rehearse").get_args());
     assert!(rehearsal.output().unwrap().status.success());
     network.start_validators(0..3);
-    read_block_as_user(&network, geteuid()).unwrap();
+    network.start_observer("");
+    for index in [0, OBSERVER] {
+        read_block_as_user(&network, index, geteuid()).unwrap();
+    }
     if !geteuid().is_root() {
         return eprintln!("the steps as another user are skipped, because they need root");
     }
 
-    let read_as_other_user = || read_block_as_user(&network, Uid::from_raw(OTHER_USER_ID));
+    let read_as_other_user = || read_block_as_user(&network, 0, Uid::from_raw(OTHER_USER_ID));
     let error = read_as_other_user().unwrap_err();
     assert_eq!(error.code(), Code::PermissionDenied, "{error}");
     assert!(error.message().contains("api.allowed_user_ids"), "{error}");
@@ -54,5 +60,12 @@ fn ceremony_network_serves_only_its_own_and_listed_users() {
     network.signal_validator(0, Signal::HUP);
     network.wait_for_log(0, "configuration reloaded");
     read_as_other_user().unwrap();
-    assert!(read_block_as_user(&network, Uid::from_raw(OTHER_USER_ID - 1)).is_err());
+    assert!(read_block_as_user(&network, 0, Uid::from_raw(OTHER_USER_ID - 1)).is_err());
+
+    let other_user = Uid::from_raw(OTHER_USER_ID);
+    let error = read_block_as_user(&network, OBSERVER, other_user).unwrap_err();
+    assert_eq!(error.code(), Code::PermissionDenied, "{error}");
+    network.stop_validator(OBSERVER, Signal::TERM);
+    network.start_observer(&format!("--allow-user-id {OTHER_USER_ID}"));
+    read_block_as_user(&network, OBSERVER, other_user).unwrap();
 }

@@ -1,0 +1,114 @@
+//! `morrow.v1.Validator` as an observer serves it: a validator's read calls, and no submissions.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::stream::Empty;
+use morrow_api::proto::validator_server::Validator;
+use morrow_api::{OBSERVER_INDEX, proto};
+use tokio::net::TcpListener;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::Authenticator;
+use super::backend::{Backend, Health};
+use super::blocks::BlockSource;
+use super::client::Client;
+use super::lookup::Lookups;
+use super::server::{create_routes, serve_routes};
+use super::service::{BlockStream, RpcResult, find_receipt, open_block_stream};
+use crate::Limits;
+use crate::descriptors::get_max_client_connections;
+use crate::replica::ReplicaState;
+use crate::storage::get_first_stored_height;
+use crate::threads::Supervisor;
+
+const SUBMISSION_ERROR: &str = "an observer accepts no transfers; submit to a validator";
+
+struct ReadOnlyService {
+    state: Arc<ReplicaState>,
+    lookups: Lookups,
+    blocks: Arc<BlockSource>,
+}
+
+/// Starts serving on the current runtime.
+pub fn spawn_read_only_api(
+    supervisor: &Supervisor,
+    state: Arc<ReplicaState>,
+    listener: TcpListener,
+    authenticator: Authenticator,
+) -> Result<()> {
+    let (limits, reader) = (Limits::default(), &state.reader);
+    let backend = Backend {
+        clients: Client::create_all(
+            &limits,
+            get_max_client_connections(state.network.validator_count),
+            &reader.metrics,
+        ),
+        health: state.clone(),
+        metrics: reader.metrics.clone(),
+    };
+    let service = ReadOnlyService {
+        lookups: Lookups::spawn(supervisor, reader, state.clone())?,
+        blocks: BlockSource::new(reader.clone(), state.stored_height.subscribe(), &limits).into(),
+        state,
+    };
+    serve_routes(
+        create_routes(service, &backend)?,
+        backend,
+        listener,
+        authenticator,
+    )
+}
+
+#[tonic::async_trait]
+impl Validator for ReadOnlyService {
+    type SubmitStreamStream = Empty<Result<proto::SubmitStreamResponse, Status>>;
+    type StreamBlocksStream = BlockStream;
+
+    async fn submit(&self, _: Request<proto::SubmitRequest>) -> RpcResult<proto::TransferResult> {
+        Err(Status::unimplemented(SUBMISSION_ERROR))
+    }
+
+    async fn submit_stream(
+        &self,
+        _: Request<Streaming<proto::SubmitStreamRequest>>,
+    ) -> RpcResult<Self::SubmitStreamStream> {
+        Err(Status::unimplemented(SUBMISSION_ERROR))
+    }
+
+    async fn get_receipt(
+        &self,
+        request: Request<proto::GetReceiptRequest>,
+    ) -> RpcResult<proto::TransferResult> {
+        let answer = find_receipt(&self.lookups, request).await?;
+        Ok(Response::new(answer.into()))
+    }
+
+    async fn stream_blocks(
+        &self,
+        request: Request<proto::StreamBlocksRequest>,
+    ) -> RpcResult<BlockStream> {
+        open_block_stream(&self.blocks, &request)
+    }
+
+    async fn get_status(
+        &self,
+        _: Request<proto::GetStatusRequest>,
+    ) -> RpcResult<proto::GetStatusResponse> {
+        let (log, blocks) = (self.state.get_log_state(), &self.state.reader.blocks);
+        let gaps = blocks.get_missing();
+        let gap_block_count: u64 = gaps.iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum();
+        Ok(Response::new(proto::GetStatusResponse {
+            network_id: Bytes::copy_from_slice(&self.state.network.id.0),
+            validator_index: OBSERVER_INDEX,
+            finalized_height: log.durable_height.0,
+            durable_height: log.durable_height.0,
+            is_ready: log.is_ready,
+            missing_block_count: gap_block_count.max((!log.is_ready).into()),
+            is_whole: log.is_ready && gaps.is_empty(),
+            first_height: get_first_stored_height(blocks).0,
+            ..Default::default()
+        }))
+    }
+}

@@ -1,0 +1,124 @@
+//! An observer's copy of the log: a validator's storage and read API, with no keys, peers or
+//! machine. The caller verifies the blocks and passes them to a [`BlockSink`].
+
+mod sink;
+mod state;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
+use morrow_types::{KeyOrigin, Network, ValidatorIndex};
+use tokio::sync::mpsc;
+
+pub use self::sink::BlockSink;
+pub use self::state::ReplicaState;
+use crate::api::{Authenticator, spawn_read_only_api};
+use crate::descriptors::reserve_descriptors;
+use crate::driver::InputSender;
+use crate::listener::bind;
+use crate::metrics::Metrics;
+use crate::node::create_api_runtime;
+use crate::storage::Reader;
+use crate::threads::{Supervisor, ThreadClass};
+use crate::{ApiConfig, Limits};
+
+/// The owner in the headers of an observer's files, so that no validator opens them.
+const OBSERVER_OWNER: ValidatorIndex = ValidatorIndex(u16::MAX);
+
+/// An open data directory, with the threads that write and check it.
+pub struct Replica {
+    /// Accepts verified blocks, in any order.
+    pub sink: BlockSink,
+    /// Reads the synced blocks.
+    pub blocks: BlockReader,
+    state: Arc<ReplicaState>,
+    supervisor: Supervisor,
+}
+
+/// A running read API.
+pub struct ReplicaApi {
+    config: ApiConfig,
+    authenticator: Authenticator,
+}
+
+impl Replica {
+    /// Opens an observer's `directory`, or that of the stopped `validator`. The receiver yields the
+    /// first failure of a thread.
+    pub fn open(
+        directory: &Path,
+        network: Network,
+        validator: Option<ValidatorIndex>,
+    ) -> Result<(Self, mpsc::Receiver<anyhow::Error>)> {
+        let (disk, owner) = (
+            FileDisk::open(directory)?,
+            validator.unwrap_or(OBSERVER_OWNER),
+        );
+        let opened = morrow_storage::open(disk, &network, owner, Options::default())
+            .map_err(|error| match error {
+                StorageError::WrongValidator {
+                    actual: OBSERVER_OWNER,
+                    ..
+                } => anyhow!("it belongs to an observer"),
+                StorageError::WrongValidator { actual, .. } => {
+                    anyhow!("it belongs to validator {actual}")
+                }
+                error => error.into(),
+            })
+            .with_context(|| format!("cannot open data directory {}", directory.display()))?;
+        let reader = Reader {
+            blocks: opened.reader.clone(),
+            inputs: InputSender::disconnected(),
+            metrics: Arc::new(Metrics::new()?),
+            monitor: Default::default(),
+            logged_damage: Arc::default(),
+        };
+        let state = Arc::new(ReplicaState::new(network, reader.clone()));
+        let (supervisor, failures) = Supervisor::new();
+        let (checker, directory) = (reader.clone(), directory.to_owned());
+        supervisor.spawn("disk-check", ThreadClass::Data, move || {
+            checker.maintain_storage(&directory)
+        })?;
+        let scrub = move || reader.scrub_blocks(Limits::default().scrub_mib_per_second);
+        supervisor.spawn("scrub", ThreadClass::Background, scrub)?;
+        let replica = Self {
+            sink: BlockSink::spawn(&supervisor, opened.data_log, state.clone())?,
+            blocks: opened.reader,
+            state,
+            supervisor,
+        };
+        Ok((replica, failures))
+    }
+
+    /// Serves the read calls on threads of their own, until the process exits.
+    pub fn serve_api(&self, config: ApiConfig, key_origin: KeyOrigin) -> Result<ReplicaApi> {
+        reserve_descriptors(self.state.network.validator_count)?;
+        let authenticator = Authenticator::from_config(&config, key_origin)?;
+        let listener = bind("--listen", config.listen)?;
+        let _runtime_guard = Box::leak(Box::new(create_api_runtime()?)).enter();
+        spawn_read_only_api(
+            &self.supervisor,
+            self.state.clone(),
+            listener,
+            authenticator.clone(),
+        )?;
+        Ok(ReplicaApi {
+            config,
+            authenticator,
+        })
+    }
+
+    /// Records that no source has the blocks that are missing now. Lookups that depend on them
+    /// then answer `pruned` instead of `busy`.
+    pub fn mark_gaps_unavailable(&self) {
+        *self.state.unavailable_gaps.lock() = self.blocks.get_missing();
+    }
+}
+
+impl ReplicaApi {
+    /// Reads the certificate files again. After an error, the previous ones stay in use.
+    pub fn reload_certificates(&self) -> Result<()> {
+        self.authenticator.reload_policy(&self.config)
+    }
+}

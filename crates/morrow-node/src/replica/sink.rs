@@ -1,0 +1,95 @@
+//! The thread that writes a replica's blocks. It syncs everything that was queued during its
+//! previous sync.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use anyhow::{Context, Result};
+use morrow_storage::DataLog;
+use morrow_types::{ClockState, DataRecord, DurableBlock};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::ReplicaState;
+use crate::threads::{Supervisor, ThreadClass};
+
+/// The limit on blocks that are queued and not yet synced. A larger block is queued alone.
+const MAX_QUEUED_BYTES: u32 = 128 << 20;
+/// What a block counts besides its transfers. It limits the queue to 1,024 blocks.
+const BLOCK_OVERHEAD_BYTES: u64 = 128 << 10;
+
+type QueuedBlock = (Arc<DurableBlock>, u32);
+
+/// The bounded queue to the writer thread.
+pub struct BlockSink {
+    blocks: Sender<QueuedBlock>,
+    /// Only a sync returns capacity, so nothing appears synced after the writer has failed.
+    capacity: Arc<Semaphore>,
+}
+
+impl BlockSink {
+    pub(super) fn spawn(
+        supervisor: &Supervisor,
+        log: DataLog,
+        state: Arc<ReplicaState>,
+    ) -> Result<Self> {
+        let (blocks, receiver) = channel();
+        let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES as usize));
+        let sink = Self {
+            blocks,
+            capacity: capacity.clone(),
+        };
+        supervisor.spawn("data-log", ThreadClass::Data, move || {
+            write_blocks(log, &receiver, &capacity, &state).context("cannot write the data log")
+        })?;
+        Ok(sink)
+    }
+
+    /// Waits for room and queues `block`, whose certificate the caller has verified.
+    pub async fn push_block(&self, block: DurableBlock) {
+        let byte_count = block.certified.header.transfer_bytes + BLOCK_OVERHEAD_BYTES;
+        let byte_count = byte_count.min(MAX_QUEUED_BYTES.into()) as u32;
+        self.acquire_capacity(byte_count).await.forget();
+        // A closed writer has already reported its failure.
+        let _ = self.blocks.send((Arc::new(block), byte_count));
+    }
+
+    /// Waits until every queued block is synced and readable.
+    pub async fn flush(&self) {
+        drop(self.acquire_capacity(MAX_QUEUED_BYTES).await);
+    }
+
+    async fn acquire_capacity(&self, byte_count: u32) -> OwnedSemaphorePermit {
+        let permit = self.capacity.clone().acquire_many_owned(byte_count).await;
+        permit.expect("the semaphore is never closed")
+    }
+}
+
+fn write_blocks(
+    mut log: DataLog,
+    blocks: &Receiver<QueuedBlock>,
+    capacity: &Semaphore,
+    state: &ReplicaState,
+) -> Result<()> {
+    let (mut height, mut clock_ms) = (state.reader.blocks.get_height(), 0);
+    for first in blocks {
+        let mut group_bytes = 0;
+        for (block, byte_count) in std::iter::once(first).chain(blocks.try_iter()) {
+            let header = &block.certified.header;
+            if header.height > height {
+                let clock = ClockState::decode(&state.network, &block.lane_indexes);
+                (height, clock_ms) = (
+                    header.height,
+                    clock.get_network_clock_ms(header.timestamp_ms),
+                );
+            }
+            log.append(&DataRecord::Block(block))?;
+            group_bytes += byte_count as usize;
+        }
+        log.sync()?;
+        state.network_clock_ms.store(clock_ms, Ordering::Release);
+        state.stored_height.send_replace(height);
+        capacity.add_permits(group_bytes);
+    }
+    Ok(())
+}

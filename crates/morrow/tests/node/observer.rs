@@ -1,0 +1,171 @@
+//! `morrow observe`. Forged, stalled and pruned sources are in `python/tests/test_observer.py`.
+
+use std::fs;
+
+use morrow_client::{Client, ClientConfig, Connector, Lookup};
+use morrow_types::{Genesis, TransferId};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::*;
+
+/// The index of the observer's directory, ports and process.
+pub const OBSERVER: usize = TWIN;
+const OBSERVE: &str = "observe --directory . --data-directory";
+
+impl TestNetwork {
+    pub fn start_observer(&mut self, flags: &str) {
+        fs::create_dir_all(self.get_path(OBSERVER, "")).unwrap();
+        let address = self.get_address(OBSERVER, 1);
+        let line = format!("{OBSERVE} observer --listen {address} {flags}");
+        self.spawn(OBSERVER, self.create_client_command(&line));
+        self.wait_for_log(OBSERVER, "observer started");
+    }
+
+    fn get_node_flag(&self, index: usize) -> String {
+        format!("--node http://{}", self.get_address(index, 1))
+    }
+
+    fn wait_until_observer_is_whole(&self, height: u64) {
+        wait_until("the observer is whole", || {
+            let status = self.run_json(&format!("status {}", self.get_node_flag(OBSERVER)));
+            status[0]["is_whole"] == true && status[0]["durable_height"].as_u64() >= Some(height)
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocks_and_receipts_equal_a_validators_after_kills_and_damage() {
+    let mut network = TestNetwork::start(&[]);
+    let mut receipts = Vec::new();
+    for _ in 0..8 {
+        network.start_observer("");
+        receipts.extend(network.submit_transfers(400, 4_000).await);
+        network.stop_validator(OBSERVER, Signal::KILL);
+    }
+    let height = get_max_height(&receipts);
+    let expected = network.read_blocks(0, height);
+    network.start_observer("");
+    assert!(network.read_blocks(OBSERVER, height) == expected);
+    assert!(network.stop_validator(OBSERVER, Signal::TERM).success());
+
+    let mut segment = network.read_file("observer/data-0000000000.log");
+    segment[1_000_000..1_000_100].fill(0);
+    network.write_file("observer/data-0000000000.log", segment);
+    network.start_observer("");
+    assert!(network.read_blocks(OBSERVER, height) == expected);
+    network.wait_until_observer_is_whole(height);
+    for receipt in receipts.iter().step_by(777) {
+        let (sender, id) = (
+            receipt.transfer.to_ref().get_sender(),
+            receipt.transfer.to_ref().get_id(),
+        );
+        let [expected, actual] = [0, OBSERVER].map(|index| {
+            let (node, name) = (network.get_node_flag(index), format!("{id}-{index}.json"));
+            network.run_json(&format!(
+                "receipt {node} --genesis genesis.json --sender {sender} --id {id} --output {name}"
+            ));
+            network.read_file(&name)
+        });
+        assert_eq!(actual, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn submissions_are_refused_and_expiry_claims_do_not_count() {
+    let mut network = TestNetwork::start(&[]);
+    network.start_observer("");
+    network.wait_until_observer_is_whole(1);
+    let url = format!("http://{}", network.get_address(OBSERVER, 1));
+    let mut channel = Connector::new(&url, None).unwrap().open_channel();
+    let transfer = network.create_transfers(1, 0).remove(0);
+    let request = morrow_api::proto::SubmitRequest {
+        transfer: transfer.to_ref().as_bytes().to_vec().into(),
+    };
+    let error = channel.submit(request).await.unwrap_err();
+    assert_eq!(error.code(), tonic::Code::Unimplemented);
+    assert!(channel.submit_stream(tokio_stream::empty()).await.is_err());
+
+    let (sender, id) = (
+        transfer.to_ref().get_sender(),
+        TransferId::new(1_000, &[0; 10]),
+    );
+    let request = morrow_api::proto::GetReceiptRequest::new(&sender, &id);
+    let answer = channel.get_receipt(request).await.unwrap().into_inner();
+    assert!(matches!(answer.try_into(), Ok(morrow_api::Answer::Expired)));
+    let mut list = network.read_nodes();
+    list.nodes.truncate(2);
+    for (second_url, is_expired) in [(list.nodes[1].url.clone(), true), (url, false)] {
+        list.nodes[1].url = second_url;
+        let (genesis, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
+        let verifier = std::sync::Arc::new(verifier);
+        let client = Client::new(
+            genesis.to_network(),
+            verifier,
+            &list,
+            ClientConfig::default(),
+        );
+        let lookup = client.unwrap().get_receipt(sender, id).await.unwrap();
+        assert_eq!(lookup == Lookup::Expired, is_expired, "{lookup:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wiped_validator_fills_its_disk_from_an_observer_and_distrusts_its_votes() {
+    let mut network = TestNetwork::start(&[]);
+    network.start_observer("");
+    let height = get_max_height(&network.submit_transfers(100, 10).await);
+    let expected = network.read_blocks(OBSERVER, height);
+    (0..VALIDATOR_COUNT)
+        .for_each(|index| assert!(network.stop_validator(index, Signal::TERM).success()));
+    fs::remove_dir_all(network.get_path(3, "data")).unwrap();
+    let source = network.get_node_flag(OBSERVER);
+    network.read_output(&format!(
+        "{OBSERVE} validator-3/data --fill-validator 3 --to-height {height} {source}"
+    ));
+
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_log(3, "the vote log is missing");
+    assert_eq!(network.read_blocks(3, height), expected);
+    network.start_validators(0..3);
+    network.wait_until_safe_to_stop(3);
+    let status: Value = network
+        .run_json("status --directory . --validator 0")
+        .remove(0);
+    assert_eq!(status["offenders"], serde_json::json!([]));
+}
+
+#[test]
+fn bad_usage_names_its_cause() {
+    let network = TestNetwork::initialize(&[]);
+    for (flags, code, cause) in [
+        (
+            "a --listen 0.0.0.0:0",
+            2,
+            "--server-certificate is required",
+        ),
+        ("a", 2, "--to-height"),
+        (
+            "a --listen 127.0.0.1:0 --fill-validator 1",
+            2,
+            "--to-height",
+        ),
+        ("a --from-height 3 --to-height 2", 2, "is below"),
+        (
+            "validator-1/data --to-height 1",
+            1,
+            "belongs to validator 1",
+        ),
+        (
+            "a --to-height 1 --import genesis.json",
+            1,
+            "not a Morrow archive",
+        ),
+    ] {
+        assert_failure(
+            &network.run_client(&format!("{OBSERVE} {flags}")),
+            code,
+            cause,
+        );
+    }
+}
