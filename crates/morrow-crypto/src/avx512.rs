@@ -11,8 +11,10 @@ pub const LANE_COUNT: usize = 8;
 pub struct Ifma(());
 
 impl Ifma {
+    /// Returns `None` also if the process has selected the portable arithmetic.
     pub fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx512f")
+        (!*crate::arithmetic::IS_PORTABLE.get_or_init(|| false)
+            && is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512ifma"))
         .then_some(Self(()))

@@ -6,6 +6,7 @@
 //!
 //! `docs/cryptography.md` has the equations and the soundness arguments.
 
+mod arithmetic;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod batch;
@@ -32,6 +33,7 @@ mod traits;
 mod transcript;
 mod wire;
 
+pub use arithmetic::select_portable_arithmetic;
 pub use bls::{Bls, Bls12, G1, G2, PortableBls, SIGNATURE_CIPHERSUITE, Scalar};
 pub use certificate::GroupVerifier;
 pub use collector::{RoundProgress, ShareCollector};

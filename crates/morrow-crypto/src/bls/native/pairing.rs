@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use blst::*;
 
-use super::{CurvePoint, call_blst};
+use super::CurvePoint;
+#[cfg(target_arch = "x86_64")]
+use super::call_blst;
 use crate::bls::portable::Portable;
 
 const LINE_COUNT: usize = 68;

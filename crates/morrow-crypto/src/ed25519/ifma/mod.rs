@@ -5,23 +5,20 @@
 
 mod field;
 mod point;
+mod sha512;
 mod sum;
 #[cfg(test)]
 mod tests;
 
 use std::collections::HashMap;
 
-use commonware_cryptography::{Hasher as _, Sha512};
-use commonware_parallel::Sequential;
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use rand_chacha::{ChaCha20Rng, rand_core::Rng};
 
+use self::sha512::{PaddedMessage, count_blocks, hash_messages};
 use self::sum::{Term, check_sum};
 use super::SignedMessage;
-use crate::avx512::Ifma;
-
-/// How many challenges are copied and hashed together.
-const HASHED_CHUNK_LENGTH: usize = 64;
+use crate::avx512::{Ifma, LANE_COUNT};
 
 /// A sum of products of a weight and a scalar. Each is below 2^379, so 2^133 of them fit.
 #[derive(Clone, Copy, Default)]
@@ -56,27 +53,30 @@ fn split_signature<'a>(item: &'a SignedMessage) -> (&'a [u8; 32], &'a [u8; 32]) 
 }
 
 /// Returns SHA-512 of `R || A || message` for each item, as a scalar.
+#[target_feature(enable = "avx512f")]
 fn compute_challenges(items: &[SignedMessage]) -> Vec<Scalar> {
-    let mut challenges = Vec::with_capacity(items.len());
-    let mut inputs = vec![Vec::new(); items.len().min(HASHED_CHUNK_LENGTH)];
-    for chunk in items.chunks(HASHED_CHUNK_LENGTH) {
-        for (input, item) in inputs.iter_mut().zip(chunk) {
-            input.clear();
-            for part in [split_signature(item).0, &item.key.0, item.message] {
-                input.extend_from_slice(part);
-            }
+    // Messages of similar length share a vector, so that few lanes are idle.
+    let mut indexes = Vec::from_iter(0..items.len());
+    indexes.sort_by_key(|index| count_blocks(64 + items[*index].message.len()));
+    let mut challenges = vec![Scalar::ZERO; items.len()];
+    let mut messages: [PaddedMessage; LANE_COUNT] = Default::default();
+    for indexes in indexes.chunks(LANE_COUNT) {
+        for (message, index) in messages.iter_mut().zip(indexes) {
+            let item = &items[*index];
+            message.set_parts(&[split_signature(item).0, &item.key.0, item.message]);
         }
-        let digests = Sha512::hash_many(&inputs[..chunk.len()], &Sequential);
-        challenges.extend(
-            digests
-                .iter()
-                .map(|digest| Scalar::from_bytes_mod_order_wide(&digest.0)),
-        );
+        for (index, digest) in indexes
+            .iter()
+            .zip(hash_messages(&messages[..indexes.len()]))
+        {
+            challenges[*index] = Scalar::from_bytes_mod_order_wide(&digest);
+        }
     }
     challenges
 }
 
 /// Returns `None` if any `s` is not below the group order.
+#[target_feature(enable = "avx512f")]
 fn list_terms(items: &[SignedMessage], mut random: ChaCha20Rng) -> Option<Vec<Term>> {
     let max_response = (-Scalar::ONE).to_bytes();
     let mut terms = Vec::with_capacity(2 * items.len() + 1);
@@ -117,5 +117,5 @@ fn list_terms(items: &[SignedMessage], mut random: ChaCha20Rng) -> Option<Vec<Te
 #[allow(unsafe_code)]
 pub fn verify_batch(_: Ifma, items: &[SignedMessage], random: ChaCha20Rng) -> bool {
     // SAFETY: the `Ifma` value proves that the CPU has the features.
-    list_terms(items, random).is_some_and(|terms| unsafe { check_sum(&terms) })
+    unsafe { list_terms(items, random).is_some_and(|terms| check_sum(&terms)) }
 }

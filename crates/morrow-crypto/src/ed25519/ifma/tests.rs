@@ -1,13 +1,15 @@
-//! The field against big integers, and sums against `curve25519-dalek`. A CPU without IFMA skips them.
+//! The field against big integers, sums against `curve25519-dalek`, and SHA-512 against `sha2`.
 
 #![allow(unsafe_code)]
 
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
 use num_bigint::BigUint;
+use sha2::{Digest, Sha512};
 
 use super::{
     ProductSum,
     field::{LIMB_COUNT, Loose},
+    sha512::{PaddedMessage, hash_messages},
     split_words,
     sum::{Term, check_sum},
 };
@@ -17,10 +19,12 @@ use crate::{
 };
 
 fn run_with_ifma(test: unsafe fn()) {
-    if Ifma::detect().is_some() {
-        // SAFETY: the CPU has the features, which is all that `test` requires.
-        unsafe { test() }
-    }
+    assert!(
+        Ifma::detect().is_some(),
+        "this CPU lacks AVX-512 IFMA; build the tests on it"
+    );
+    // SAFETY: the CPU has the features, which is all that `test` requires.
+    unsafe { test() }
 }
 
 fn draw_bytes(index: usize) -> [u8; 32] {
@@ -69,6 +73,7 @@ fn list_edge_values() -> Vec<Loose> {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn field_operations_match_big_integers_at_the_limb_bounds() {
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
     fn compare_operations() {
@@ -107,6 +112,7 @@ fn list_encodings() -> impl Iterator<Item = [u8; 32]> {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn the_same_encodings_decode_as_in_the_library() {
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
     fn compare_decodings() {
@@ -136,6 +142,7 @@ fn create_scalar(index: usize) -> Scalar {
 }
 
 #[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
 fn sums_match_the_library_for_both_window_sizes() {
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
     fn compare_sums() {
@@ -175,4 +182,30 @@ fn product_sums_carry_into_the_upper_words() {
         sum.reduce(),
         Scalar::from(1000u16) * Scalar::from(weight) * scalar
     );
+}
+
+#[test]
+#[cfg_attr(not(host_has_ifma), ignore = "needs AVX-512 IFMA")]
+fn digests_match_the_library_for_every_length_in_every_lane() {
+    #[target_feature(enable = "avx512f")]
+    fn compare_digests() {
+        let bytes: Vec<u8> = (0..150).flat_map(draw_bytes).collect();
+        let mut messages: [PaddedMessage; LANE_COUNT] = Default::default();
+        for step in 0..4_500 {
+            let inputs: [_; LANE_COUNT] =
+                std::array::from_fn(|lane| &bytes[lane..][..(step + 577 * lane) % 4_500]);
+            for (message, input) in messages.iter_mut().zip(inputs) {
+                message.set_parts(&<[_; 2]>::from(input.split_at(input.len() / 3)));
+            }
+            let expected = inputs.map(|input| <[u8; 64]>::from(Sha512::digest(input)));
+            for count in [step % LANE_COUNT, LANE_COUNT] {
+                assert_eq!(
+                    hash_messages(&messages[..count])[..count],
+                    expected[..count],
+                    "step {step}"
+                );
+            }
+        }
+    }
+    run_with_ifma(compare_digests);
 }
