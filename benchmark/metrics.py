@@ -39,7 +39,7 @@ def fetch_metrics(port: int) -> dict[str, float]:
 
 
 def take_sample(port: int, process_id: int) -> dict[str, float]:
-    """The metrics have CPU time in whole seconds and no peak memory, so it adds Linux's values."""
+    """Adds Linux's CPU time and peak memory, which every version of the binary has."""
     process = Path(f"/proc/{process_id}")
     user_ticks, system_ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
     sample = {"time": time.monotonic(), **fetch_metrics(port)}

@@ -18,6 +18,7 @@ mod api;
 mod check;
 mod clock_monitor;
 mod config;
+mod cpu_time;
 mod descriptors;
 mod driver;
 mod fair_queue;

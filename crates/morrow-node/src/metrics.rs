@@ -29,6 +29,7 @@ macro_rules! define_metrics {
                 let registry = Registry::new();
                 #[cfg(target_os = "linux")]
                 registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
+                registry.register(Box::new(crate::cpu_time::CpuTimeCollector::new()?))?;
                 $(let $field: $type = $create($($argument),*)?;
                 registry.register(Box::new($field.clone()))?;)*
                 Ok(Self { registry, $($field,)* })

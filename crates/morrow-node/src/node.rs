@@ -314,6 +314,7 @@ fn log_start(setup: &Setup, opened: &Opened) {
         peer = %config.peer.listen,
         api = %config.api.listen,
         http = %config.http.listen,
+        arithmetic = morrow_crypto::Bls::get_arithmetic_name(),
         "validator started"
     );
     if setup.genesis.key_origin == KeyOrigin::Dealer {

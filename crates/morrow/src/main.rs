@@ -10,6 +10,8 @@ mod logging;
 mod network;
 mod output;
 mod output_file;
+#[cfg(target_os = "linux")]
+mod process_flags;
 
 use std::process::ExitCode;
 
@@ -72,6 +74,8 @@ struct CommandLine {
 fn main() -> ExitCode {
     let command_line = CommandLine::parse();
     logging::initialize(&command_line.logging);
+    #[cfg(target_os = "linux")]
+    process_flags::set_process_flags();
     match command_line.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output::report_error(&error),

@@ -22,6 +22,13 @@ pub struct NodeArguments {
     /// The validator's config.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Use the portable arithmetic even on a CPU with AVX-512 IFMA
+    ///
+    /// It replaces Morrow's own vector code with library code, at about eight times the CPU time for
+    /// each transfer signature. Use it if the vector code or the CPU is suspect.
+    // See journal/ed25519-back-end.md.
+    #[arg(long)]
+    portable_arithmetic: bool,
     /// Stop when standard input is closed, which happens when the parent process dies
     #[arg(long, hide = true)]
     stop_on_closed_input: bool,
@@ -29,6 +36,12 @@ pub struct NodeArguments {
 
 impl NodeArguments {
     pub fn load_setup(&self) -> Result<Arc<Setup>> {
+        if self.portable_arithmetic {
+            assert!(
+                morrow_crypto::select_portable_arithmetic(),
+                "no key is loaded yet"
+            );
+        }
         Setup::load(&self.config).map(Arc::new)
     }
 

@@ -64,3 +64,54 @@ fn resumed_validator_is_not_ready_until_it_has_caught_up() {
     network.wait_for_log(3, "the process was paused");
     assert!(network.get_metric(3, "morrow_pauses_total") >= 1.0);
 }
+
+/// Validator 3 is absent, so every block needs the votes of validator 0.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn validator_logs_and_uses_the_selected_arithmetic() {
+    let mut network = TestNetwork::initialize(&[]);
+    let mut command = network.create_validator_command(0);
+    command.arg("--portable-arithmetic");
+    network.spawn(0, command);
+    network.start_validators(1..3);
+    network.submit_transfers(100, 0).await;
+    for (index, name) in [
+        (0, "portable"),
+        (1, morrow_crypto::Bls::get_arithmetic_name()),
+    ] {
+        network.wait_for_log(index, &format!("arithmetic={name:?}"));
+    }
+}
+
+#[test]
+fn cpu_time_has_fractions_of_a_second() {
+    let network = TestNetwork::start(&[]);
+    let [first, second] = [(); 2].map(|()| network.get_metric(0, "morrow_cpu_seconds_total"));
+    assert!(
+        first < second && first.fract() + second.fract() > 0.0,
+        "{first}, {second}"
+    );
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn validator_uses_no_huge_pages_and_dumps_no_core() {
+    use std::os::unix::process::ExitStatusExt;
+
+    let mut network = TestNetwork::initialize(&[]);
+    let validator = network.create_validator_command(0);
+    let mut command = std::process::Command::new("sh");
+    command.args([
+        "-c",
+        r#"ulimit -c $(ulimit -Hc); echo $$ >pid; exec "$0" "$@""#,
+    ]);
+    command
+        .arg(validator.get_program())
+        .args(validator.get_args());
+    command.current_dir(&network.directory);
+    network.spawn(0, command);
+    network.wait_for_log(0, "validator started");
+    let process_id = String::from_utf8(network.read_file("pid")).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process_id.trim())).unwrap();
+    assert!(!status.contains("THP_enabled:\t1"), "{status}");
+    assert!(!network.stop_validator(0, Signal::ABORT).core_dumped());
+}
