@@ -27,7 +27,8 @@ pub async fn get_health(State(gateway): State<Arc<Gateway>>) -> Result<&'static 
         HANG_TIMEOUT,
         gateway.payer.get_record().count_paid_references(),
     );
-    query.await.context("the state file does not answer")??;
+    // This needs no token, so the cause, which names the file, is left to the log.
+    (query.await.ok().and_then(Result::ok)).context("the state file does not answer")?;
     Ok("ok\n")
 }
 

@@ -21,6 +21,8 @@ use crate::{Order, Record, Reference, ReferenceState, Refusal};
 
 /// The ids that one call gives an order before it reports an unknown result.
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// For fewer, waking a thread costs more processor time than the signatures.
+const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
 /// The settings of a [`Payer`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -410,7 +412,10 @@ impl Payer {
             let fields = orders[index].payment.to_fields(account.sender, id);
             Ok((index, fields.sign(&account.network, &key)?))
         };
-        tokio::task::spawn_blocking(move || attempts.into_par_iter().map(sign).collect()).await?
+        let attempts = attempts
+            .into_par_iter()
+            .with_min_len(MIN_SIGNATURES_PER_THREAD);
+        tokio::task::spawn_blocking(move || attempts.map(sign).collect()).await?
     }
 }
 

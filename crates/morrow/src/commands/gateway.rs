@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", requires = "server_certificate")]
     server_private_key: Option<PathBuf>,
     /// The most payments and lookups in progress. Further ones get 429
-    #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    #[arg(long, value_name = "COUNT", default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     max_pending: u32,
     /// How long a payment waits for the validators at each step before it gets 504 [default: 60, or
     /// more with slow blocks]

@@ -94,3 +94,41 @@ fn certificate_is_served_and_reloaded() {
     });
     assert_eq!(send_payment(&first), None);
 }
+
+#[test]
+fn idle_sockets_without_a_token_do_not_exclude_the_hub() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::spawn(&network, &account, 0, "");
+    gateway.stop(Signal::KILL);
+    let flags = format!("--listen {} --token-file token", gateway.client.address);
+    let script = format!(
+        "ulimit -n 128 && exec \"$0\" {}",
+        account.format_command("gateway", &flags)
+    );
+    let mut shell = std::process::Command::new("sh");
+    shell
+        .args(["-c", &script, env!("CARGO_BIN_EXE_morrow")])
+        .current_dir(&network.directory);
+    gateway.child = shell
+        .stderr(File::create(&gateway.log_path).unwrap())
+        .spawn()
+        .unwrap();
+    let client = &gateway.client;
+    client.wait_for_status("GET /readyz", 200);
+    let mut blocks = client.stream_blocks("from_height=1");
+    blocks.next().unwrap();
+
+    let mut sockets: Vec<_> = (0..150).map(|_| client.send_bytes("").unwrap()).collect();
+    assert_eq!(
+        client
+            .request_json("PUT /v1/payments/r1", &format_payment(1))
+            .0,
+        200
+    );
+    assert!(blocks.any(|block| block["transfers"][0]["amount"] == 1));
+    // The first was replaced, and the last runs into the timeout.
+    for index in [0, 149] {
+        assert_eq!(sockets[index].read(&mut [0]).unwrap(), 0);
+    }
+}
