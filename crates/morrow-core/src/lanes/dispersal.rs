@@ -13,8 +13,8 @@ use morrow_types::{
 use super::congestion::Transmission;
 use crate::io::Io;
 
-/// The upload that one directly broadcast batch may cost: 25 ms at 1 Gbit/s.
-const DIRECT_BURST_BYTES: usize = 3 << 20;
+/// The upload that one directly broadcast batch may cost: 50 ms at 1 Gbit/s.
+const DIRECT_BURST_BYTES: usize = 6 << 20;
 /// Below this size, the owner's upload with erasure coding is most of the direct one.
 const MIN_DISPERSAL_VALIDATORS: usize = 7;
 /// Room for a batch's fields beside its transfers, and for a message's framing.

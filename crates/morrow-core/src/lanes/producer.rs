@@ -60,6 +60,8 @@ pub(super) struct BatchProducer {
     /// When the queue last stopped being empty.
     queued_at: Duration,
     submitted: ByteRate,
+    /// When an own batch last became available or proposable.
+    progress_at: Duration,
     /// By number. Batches keep this order.
     jobs: BTreeMap<u64, AdmissionJob>,
     next_job_number: u64,
@@ -77,6 +79,7 @@ impl BatchProducer {
             queue: SubmissionQueue::default(),
             queued_at: io.now,
             submitted: ByteRate::default(),
+            progress_at: io.now,
             jobs: BTreeMap::new(),
             next_job_number: 0,
             sent: BTreeMap::new(),
@@ -250,6 +253,11 @@ impl BatchProducer {
         Some(hashed)
     }
 
+    /// A lane that moves has lost nothing yet, and repeating its batches would only slow it further.
+    pub fn record_progress(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+
     /// Repeats the batches that are not proposable, once a probe shows that they are in no queue.
     pub fn retransmit_batches(
         &mut self,
@@ -277,7 +285,9 @@ impl BatchProducer {
                 } else {
                     1
                 };
-            if lane.availability.is_proposable(&id) || io.now < sent.sent_at + timeout {
+            if lane.availability.is_proposable(&id)
+                || io.now < sent.sent_at.max(self.progress_at) + timeout
+            {
                 continue;
             }
             if !controller.is_drained(sent.sent_at + timeout / 2) {

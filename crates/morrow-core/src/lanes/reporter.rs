@@ -115,6 +115,10 @@ impl Reporter {
         if self.echoes.len() <= MAX_STATEMENT_COUNT {
             send_at = send_at.max(self.sent_at + get_report_gap(&io.network));
         }
+        // Statements cost no packet of their own beside a vote or a certificate.
+        if schedule.is_broadcasting && self.sent_at < io.now {
+            send_at = io.now;
+        }
         if self.echoes.is_empty() {
             send_at = send_at.max(self.report_budget.get_ready_time(burst));
         }

@@ -13,6 +13,8 @@ pub(crate) struct LaneSchedule<'a> {
     pub ticks: Ticks,
     pub timing: &'a Timing,
     pub is_block_due: bool,
+    /// Whether consensus has just broadcast a message.
+    pub is_broadcasting: bool,
 }
 
 impl LaneSchedule<'_> {

@@ -191,6 +191,7 @@ impl Lanes {
             (is_credited, BatchStage::Proposable),
         ] {
             if has_reached && id.lane == io.index {
+                self.producer.record_progress(io.now);
                 io.emit(Event::Batch { id, stage });
             }
         }

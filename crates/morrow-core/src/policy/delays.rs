@@ -75,11 +75,11 @@ pub fn get_inactivity_timeout(network: &Network) -> Duration {
     get_heartbeat_period(network) * 2 + network.get_delay(RESEND_PERIOD.0)
 }
 
-/// Returns the least time between two reports. `Timing::inclusion_age` allows for Δ / 5.
+/// Returns the least time between two reports. `Timing::inclusion_age` allows for 0.4Δ.
 pub fn get_report_gap(network: &Network) -> Duration {
     let parameters = &network.parameters;
-    (Duration::from_millis(parameters.delay_bound_ms) / 5)
-        .min(Duration::from_millis(parameters.block_interval_ms) / 8)
+    (Duration::from_millis(parameters.delay_bound_ms) * 2 / 5)
+        .min(Duration::from_millis(parameters.block_interval_ms) / 6)
 }
 
 /// Returns how long an owner waits before it sends a batch again.

@@ -61,7 +61,7 @@ impl Default for Timing {
             flush_lead: DeltaPercent(70),
             batch_wait: DeltaPercent(120),
             view_timeout: DeltaPercent(300),
-            inclusion_age: DeltaPercent(320),
+            inclusion_age: DeltaPercent(340),
             late_block_delay: DeltaPercent(350),
             short_interval: DeltaPercent(250),
             short_interval_factor: 256,

@@ -47,6 +47,7 @@ pub struct Validator {
     pub(super) signer: Arc<dyn Signer>,
     pub(super) started_at: Duration,
     maintenance_at: Duration,
+    consensus_broadcast_at: Duration,
 }
 
 impl Validator {
@@ -114,6 +115,7 @@ impl Validator {
             restart,
             started_at: now.monotonic,
             maintenance_at: now.monotonic,
+            consensus_broadcast_at: Duration::MAX,
         };
         validator.update_position();
         validator
@@ -164,6 +166,7 @@ impl Validator {
                 .get_ticks(&self.io, self.policy.get_mode(&self.io)),
             timing: &self.policy.timing,
             is_block_due: self.consensus.is_block_due(),
+            is_broadcasting: self.consensus_broadcast_at == self.io.now,
         };
         step(&mut self.lanes, &mut self.io, &schedule)
     }
@@ -185,7 +188,9 @@ impl Validator {
             .advance(&mut self.io, &self.policy, self.lanes.get_table());
         self.consensus.poll_fetchers(&mut self.io);
         self.update_position();
+        let mut has_broadcast = false;
         while let Some(message) = self.io.pop_synced_broadcast(FINALIZATION_HOLD) {
+            (has_broadcast, self.consensus_broadcast_at) = (true, self.io.now);
             if let Message::Vote(vote) = &message {
                 let own_index = self.io.index;
                 self.tally.add_vote(&mut self.io, own_index, vote.clone());
@@ -193,7 +198,8 @@ impl Validator {
             self.io.broadcast(message);
         }
         self.advance_health();
-        if self.consensus.is_block_due() && !was_block_due {
+        let has_new_schedule = has_broadcast || (self.consensus.is_block_due() && !was_block_due);
+        if has_new_schedule && self.step_lanes(Lanes::advance) {
             self.advance();
         }
     }
