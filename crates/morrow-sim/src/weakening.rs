@@ -64,9 +64,9 @@ impl Weakening {
                 (limits.unordered_count, limits.statement_count) = (1 << 20, 1 << 21);
                 (limits.base_window_bytes, limits.report_bytes_per_second) = (1 << 30, 1 << 30);
             }
-            Self::SharedLanePool => limits.max_total_bytes = Some(1 << 20),
+            Self::SharedLanePool => limits.has_memory = |_, _, total_bytes| total_bytes < 1 << 20,
             Self::SmallReceiverWindow if validator.0 == 0 => limits.base_window_bytes = 24 << 10,
-            Self::ParentLaneSeed => limits.uses_own_seed = false,
+            Self::ParentLaneSeed => limits.choose_lane_seed = |_, parent_seed| parent_seed,
             _ => {}
         }
         limits

@@ -3,8 +3,8 @@
 //! *It may hold* only available tips, and tips that order nothing new.
 //!
 //! *It must hold* every batch that the voter confirmed 3.4Δ before it could vote, unless an
-//! ancestor of the proposal orders it. An honest cut always does. The voter's quorum of echoes
-//! includes f + 1 honest ones, so within Δ the batch is available at every honest validator, within
+//! ancestor of the proposal orders it. An honest cut always does. The voter's 2f + 1 echoes
+//! include f + 1 honest ones, so within Δ the batch is available at every honest validator, within
 //! 1.4Δ each has echoed it, and within 2.4Δ the leader has confirmed it. A voter can vote within
 //! Δ of an honest proposal, so a cut that is older than that confirmation has had its vote by 3.4Δ.
 

@@ -148,6 +148,9 @@ impl Consensus {
         {
             self.fetch_proposal(io, view, proposal);
         }
+        if matches!(certificate.subject, Subject::Finalize { .. }) {
+            self.store.finalized_at.insert(view, io.now);
+        }
         // A later view's certificate can overtake this one, and a quorum may need this vote.
         if let Subject::Notarize { proposal, .. } = certificate.subject
             && view.plus(1) < self.current.view
@@ -158,6 +161,15 @@ impl Consensus {
             return;
         }
         self.leave_view(io, policy, view);
+        // A whole committee has failed, which hostile proposers cannot cause without wrong entries.
+        if self.is_guarded()
+            && certificate.subject
+                == (Subject::Nullify {
+                    view: self.current.view,
+                })
+        {
+            self.skip_list = SkipList::new(io.network.validator_count);
+        }
         self.current = CurrentView::new(io, &self.store);
         self.announce_view(io, policy);
         let view = self.current.view;

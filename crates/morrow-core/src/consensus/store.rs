@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 use morrow_types::{Certificate, LogRecord, Proposal, Subject, View};
@@ -22,6 +23,8 @@ pub(crate) struct ViewStore {
     /// The highest finalized view and its proposal.
     finalized: (View, Digest),
     initial_seed: ThresholdSignature,
+    /// When each finalization of this run arrived.
+    pub(super) finalized_at: BTreeMap<View, Duration>,
 }
 
 impl ViewStore {
@@ -32,6 +35,7 @@ impl ViewStore {
             ended: (View(0), io.network.initial_seed),
             finalized: (View(0), io.network.id),
             initial_seed: io.network.initial_seed,
+            finalized_at: BTreeMap::new(),
         };
         for record in log {
             match record {
@@ -91,6 +95,14 @@ impl ViewStore {
             }
             view = view.minus(1);
         }
+    }
+
+    /// Returns when this run learned that the block of `view` is final.
+    pub fn get_finality_time(&self, view: View) -> Option<Duration> {
+        self.finalized_at
+            .range(view..)
+            .next()
+            .map(|(_, time)| *time)
     }
 
     pub fn get_finalized_view(&self) -> View {
@@ -191,6 +203,7 @@ impl ViewStore {
 
     pub(super) fn prune(&mut self, floor: View) {
         self.certificates = self.certificates.split_off(&floor);
+        self.finalized_at = self.finalized_at.split_off(&floor);
         self.proposals = self.proposals.split_off(&(floor, Digest::ZERO));
     }
 }

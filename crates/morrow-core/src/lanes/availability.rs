@@ -4,7 +4,7 @@
 //!
 //! - A batch is *available* at a quorum of reports, or at f + 1 echoes. Either way, n - 2f honest
 //!   validators hold it and its unordered ancestors. A validator echoes it, and accepts it in a cut.
-//! - It is *confirmed* at a quorum of echoes. Within Δ it is then available at every honest
+//! - It is *confirmed* at 2f + 1 echoes. Within Δ it is then available at every honest
 //!   validator, so a leader may propose it. The same follows from the reports of all validators.
 
 use std::collections::BTreeMap;
@@ -37,6 +37,11 @@ pub(super) struct Availability {
     available: BTreeMap<BatchId, AvailableBatch>,
 }
 
+/// Returns 2f + 1. Only the f + 1 honest ones among them matter, so two such sets need not overlap.
+fn get_echo_quorum(io: &Io) -> usize {
+    2 * io.network.get_honest_threshold() - 1
+}
+
 impl Availability {
     pub fn new(limits: &LaneLimits) -> Self {
         Self {
@@ -67,7 +72,7 @@ impl Availability {
         id: BatchId,
     ) -> Option<Threshold> {
         match self.echoes.record_statement(sender, id)? {
-            count if count == io.network.quorum => Some(Threshold::EchoQuorum),
+            count if count == get_echo_quorum(io) => Some(Threshold::EchoQuorum),
             count if count == io.network.get_honest_threshold() => Some(Threshold::WeakEchoQuorum),
             _ => None,
         }
@@ -99,7 +104,7 @@ impl Availability {
     pub fn withdraw_statements(&mut self, io: &Io, sender: ValidatorIndex) {
         for (id, batch) in &mut self.available {
             self.reports.withdraw_statement(sender, id);
-            if self.echoes.withdraw_statement(sender, id) < io.network.quorum {
+            if self.echoes.withdraw_statement(sender, id) < get_echo_quorum(io) {
                 *batch = AvailableBatch::default();
             }
         }

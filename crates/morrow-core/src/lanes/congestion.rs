@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use morrow_types::{BatchId, Message, ValidatorIndex};
 
+use super::data_rate::DataRate;
 use super::rate::ByteRate;
 use super::upload_queue::UploadQueue;
 use crate::io::{Io, Timer, TokenBucket};
@@ -66,6 +67,7 @@ pub(super) struct CongestionController {
     /// In bytes per second.
     rate_limit: usize,
     budget: TokenBucket,
+    pub data_rate: DataRate,
     sent: ByteRate,
     unprobed_bytes: usize,
     links: Vec<Link>,
@@ -83,6 +85,7 @@ impl CongestionController {
             queue: UploadQueue::new(io.network.validator_count),
             rate_limit: DEFAULT_RATE,
             budget: TokenBucket::default(),
+            data_rate: DataRate::new(),
             sent: ByteRate::default(),
             unprobed_bytes: 0,
             links: vec![Link::default(); io.network.validator_count],

@@ -43,7 +43,8 @@ pub(super) fn get_max_shard_length(network: &Network) -> usize {
 pub(super) fn get_max_direct_bytes(network: &Network) -> usize {
     match network.validator_count {
         count if count < MIN_DISPERSAL_VALIDATORS => MAX_BATCH_BYTES,
-        count => DIRECT_BURST_BYTES / (count - 1),
+        // A busy lane's batches must stay above the limit, also while its window is small.
+        count => (DIRECT_BURST_BYTES / (count - 1)).min(MAX_BATCH_BYTES / 8),
     }
 }
 

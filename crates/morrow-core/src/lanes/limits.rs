@@ -3,6 +3,7 @@
 //! An owner keeps to tighter limits than its receivers, because they may be a message or a block
 //! behind it. So no receiver refuses a batch of an honest owner.
 
+use morrow_crypto::ThresholdSignature;
 use morrow_types::{MAX_CHUNK_BYTES, Network};
 
 /// The encoded size of a `BatchId`.
@@ -45,7 +46,7 @@ impl Role {
 ///
 /// A validator always uses [`LaneLimits::new`]. The simulator replaces single values to show what
 /// each one prevents.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct LaneLimits {
     /// The most unordered batches of one lane that an owner sends, and that a validator reports.
     pub unordered_count: usize,
@@ -57,10 +58,10 @@ pub struct LaneLimits {
     pub report_bytes_per_second: usize,
     /// The number of reports that make a batch available.
     pub availability_threshold: usize,
-    /// A limit on all lanes together, which one lane can use up. Morrow has none.
-    pub max_total_bytes: Option<usize>,
-    /// Whether the seed of a block's own view shuffles the lanes, rather than its parent's.
-    pub uses_own_seed: bool,
+    /// Decides whether a lane may grow, from its bytes, its share, and the bytes of all lanes.
+    pub has_memory: fn(usize, usize, usize) -> bool,
+    /// Picks what shuffles a block's lanes, from the seeds of its own view and of its parent's.
+    pub choose_lane_seed: fn(ThresholdSignature, ThresholdSignature) -> ThresholdSignature,
 }
 
 impl LaneLimits {
@@ -77,8 +78,8 @@ impl LaneLimits {
             base_window_bytes: ((40 << 20) / lane_count).min(1 << 20),
             report_bytes_per_second: 16 << 20,
             availability_threshold: network.quorum,
-            max_total_bytes: None,
-            uses_own_seed: true,
+            has_memory: |lane_bytes, share, _| lane_bytes < share,
+            choose_lane_seed: |own_seed, _| own_seed,
         }
     }
 }

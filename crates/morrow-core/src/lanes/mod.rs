@@ -12,6 +12,7 @@ mod admission;
 mod assembler;
 mod availability;
 mod congestion;
+mod data_rate;
 mod dispersal;
 mod erasure;
 mod inbound;

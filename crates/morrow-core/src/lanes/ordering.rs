@@ -25,11 +25,7 @@ impl Lanes {
         if !self.fetch_cut(io, &proposal.cut) {
             return None;
         }
-        let seed = if self.table.limits.uses_own_seed {
-            seed
-        } else {
-            &proposal.seed
-        };
+        let seed = &(self.table.limits.choose_lane_seed)(*seed, proposal.seed);
         let expansion = self.table.expand_cut(io, &proposal.cut, seed);
         self.skip_to(io, view, proposal.view, &expansion.lane_indexes);
         Some(expansion)

@@ -25,8 +25,8 @@ use crate::policy::delays::get_retransmission_timeout;
 
 /// The limit on running admission jobs.
 const MAX_JOB_COUNT: usize = 4;
-/// Above this upload rate for direct broadcast, a quarter of 1 Gbit/s, batches are erasure-coded.
-const DIRECT_BYTES_PER_SECOND: usize = 30 << 20;
+/// Batches are erasure-coded once direct broadcast would take over this fraction of the upload.
+const DIRECT_FRACTION: usize = 3;
 /// On a slow link a batch takes at most this fraction of a second's upload for each copy.
 const RATE_FRACTION: usize = 24;
 
@@ -139,7 +139,8 @@ impl BatchProducer {
             .submitted
             .get_bytes_per_second(io.now)
             .max(self.queue.get_byte_count());
-        let is_quiet = rate * (io.network.validator_count - 1) <= DIRECT_BYTES_PER_SECOND
+        let is_quiet = rate * (io.network.validator_count - 1)
+            <= controller.get_rate_limit() / DIRECT_FRACTION
             && store.count_unordered() < table.limits.unordered_count / 2;
         let limit = if is_quiet {
             get_max_direct_bytes(&io.network)
@@ -164,9 +165,12 @@ impl BatchProducer {
             && !controller.has_queued_batches(io.index)
         {
             let limit = self.get_batch_limit(io, table, controller);
-            let flush_at = schedule
-                .ticks
-                .get_next_flush(io, schedule.timing, self.queued_at);
+            let flush_at = schedule.ticks.get_next_flush(
+                io,
+                schedule.timing,
+                self.queued_at,
+                limit > get_max_direct_bytes(&io.network),
+            );
             if self.queue.get_byte_count() < limit && !io.poll_timer(Timer::Flush, flush_at) {
                 return;
             }

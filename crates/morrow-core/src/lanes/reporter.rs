@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use morrow_types::{BatchId, Message, Report, ValidatorIndex};
 
-use super::limits::{LaneLimits, STATEMENT_BYTES};
+use super::limits::{LaneLimits, MIN_BATCH_CHARGE, STATEMENT_BYTES};
 use super::schedule::LaneSchedule;
 use super::table::LaneTable;
 use crate::io::{FairQueue, Io, Timer, TokenBucket};
-use crate::policy::delays::{MAX_REPORT_DELAY, REPORT_BURST, RESEND_PERIOD, get_report_gap};
+use crate::policy::delays::{MAX_REPORT_DELAY, REPORT_BURST, RESEND_PERIOD};
 
 /// The most statements of each kind in one message, which fits the control channel's limit.
 const MAX_STATEMENT_COUNT: usize = 700;
@@ -46,12 +46,16 @@ impl Stream {
 }
 
 pub(super) struct Reporter {
-    /// Lanes take turns, so that one with many small batches delays only its own reports.
-    reports: FairQueue<BatchId>,
+    /// With each batch's size. A lane with many or large batches delays only its own reports, which
+    /// fills its window and so slows its owner.
+    reports: FairQueue<(BatchId, usize)>,
     /// Echoes are not limited, because an honest leader's cut depends on their promptness. Each
     /// needs the reports of most honest validators, so they are at most twice as frequent.
     echoes: Vec<BatchId>,
+    /// Limits the reports' own bytes.
     report_budget: TokenBucket,
+    /// Limits the bytes of the reported batches, and with them what blocks can hold.
+    data_budget: TokenBucket,
     /// The latest time at which the pending statements leave.
     due_at: Duration,
     sent_at: Duration,
@@ -66,6 +70,7 @@ impl Reporter {
             reports: FairQueue::new(io.network.validator_count),
             echoes: Vec::new(),
             report_budget: TokenBucket::default(),
+            data_budget: TokenBucket::default(),
             due_at: Duration::MAX,
             sent_at: Duration::ZERO,
             number: u64::from_le_bytes(io.draw_bytes()),
@@ -73,8 +78,10 @@ impl Reporter {
         }
     }
 
-    pub fn push_report(&mut self, io: &Io, id: BatchId) {
-        self.reports.push(id.lane.as_usize(), 1, id);
+    pub fn push_report(&mut self, io: &Io, id: BatchId, byte_count: usize) {
+        let cost = byte_count.max(MIN_BATCH_CHARGE) as u64;
+        self.reports
+            .push(id.lane.as_usize(), cost, (id, byte_count));
         self.due_at = self.due_at.min(io.now + io.get_delay(MAX_REPORT_DELAY));
     }
 
@@ -95,43 +102,57 @@ impl Reporter {
     }
 
     /// Drops the pending reports that `is_needed` rejects.
-    pub fn retain_reports(&mut self, is_needed: impl FnMut(&BatchId) -> bool) {
-        self.reports.retain(is_needed);
+    pub fn retain_reports(&mut self, is_needed: impl Fn(&BatchId) -> bool) {
+        self.reports.retain(|(id, _)| is_needed(id));
     }
 
-    /// Broadcasts the statements that are due, and returns them.
+    fn get_budget_time(&self, io: &Io, schedule: &LaneSchedule) -> Duration {
+        // All lanes flush together, so one short interval's data arrives at once.
+        let data_at = self
+            .data_budget
+            .get_ready_time(io.get_delay(schedule.timing.short_interval));
+        data_at.max(
+            self.report_budget
+                .get_ready_time(io.get_delay(REPORT_BURST)),
+        )
+    }
+
+    /// Broadcasts the statements that are due, and returns them. The reports cover at most
+    /// `data_rate` bytes of batches per second.
     pub fn poll(
         &mut self,
         io: &mut Io,
         limits: &LaneLimits,
+        data_rate: usize,
         schedule: &LaneSchedule,
     ) -> Option<Arc<Report>> {
         if self.reports.is_empty() && self.echoes.is_empty() {
             self.due_at = Duration::MAX;
             return None;
         }
-        let burst = io.get_delay(REPORT_BURST);
         let mut send_at = self.due_at.min(schedule.get_prompt_time(io));
         if self.echoes.len() <= MAX_STATEMENT_COUNT {
-            send_at = send_at.max(self.sent_at + get_report_gap(&io.network));
+            send_at =
+                send_at.max(self.sent_at + schedule.ticks.get_report_gap(io, schedule.timing));
         }
         // Statements cost no packet of their own beside a vote or a certificate.
         if schedule.is_broadcasting && self.sent_at < io.now {
             send_at = io.now;
         }
         if self.echoes.is_empty() {
-            send_at = send_at.max(self.report_budget.get_ready_time(burst));
+            send_at = send_at.max(self.get_budget_time(io, schedule));
         }
         if !io.poll_timer(Timer::Report, send_at) {
             return None;
         }
         let (mut held, cost) = (Vec::new(), STATEMENT_BYTES * io.network.validator_count);
         while held.len() < MAX_STATEMENT_COUNT
-            && self.report_budget.get_ready_time(burst) <= io.now
-            && let Some((_, id)) = self.reports.pop()
+            && self.get_budget_time(io, schedule) <= io.now
+            && let Some((_, (id, byte_count))) = self.reports.pop()
         {
             self.report_budget
                 .charge(io.now, cost, limits.report_bytes_per_second);
+            self.data_budget.charge(io.now, byte_count, data_rate);
             held.push(id);
         }
         let echo_count = self.echoes.len().min(MAX_STATEMENT_COUNT);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_types::{
     Batch, BatchId, Checkpoint, DataRecord, HashedBatch, Report, Transfer, ValidatorIndex, View,
@@ -84,6 +85,13 @@ impl Lanes {
         self.controller.get_rate_limit()
     }
 
+    /// Call when a block becomes durable, `delay` after this validator knew that it was final.
+    pub fn record_storage_delay(&mut self, io: &Io, byte_count: usize, delay: Duration) {
+        self.controller
+            .data_rate
+            .record_block(io, byte_count, delay);
+    }
+
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
     }
@@ -131,7 +139,8 @@ impl Lanes {
         let limits = self.table.limits;
         let store = &mut self.table.get_lane_mut(lane).store;
         while let Some(id) = store.take_reportable(&limits, io.get_data_counts().synced) {
-            self.reporter.push_report(io, id);
+            self.reporter
+                .push_report(io, id, store.get_slot_bytes(&id).unwrap_or(0));
             if store.is_window_filling(&limits) {
                 self.reporter.expedite();
             }
@@ -232,7 +241,12 @@ impl Lanes {
     pub fn advance(&mut self, io: &mut Io, schedule: &LaneSchedule) -> bool {
         let mut has_progress = false;
         // Own statements count once they are sent, because the inclusion rule's bound starts there.
-        while let Some(report) = self.reporter.poll(io, &self.table.limits, schedule) {
+        while let Some(report) = self.reporter.poll(
+            io,
+            &self.table.limits,
+            self.controller.data_rate.bytes_per_second,
+            schedule,
+        ) {
             has_progress |= self.count_statements(io, io.index, &report);
         }
         self.controller.poll(io);

@@ -187,10 +187,17 @@ impl BatchStore {
         self.recent_bytes -= self.recent_bytes.div_ceil(divisor);
     }
 
-    /// Returns whether a batch that was admitted during `times` is not yet proposable.
-    pub fn has_charged_slot(&self, times: &RangeInclusive<Duration>) -> bool {
-        let mut slots = self.iter_unordered();
-        slots.any(|(_, slot)| slot.window_bytes.is_some() && times.contains(&slot.admitted_at))
+    /// Returns the bytes that were admitted during `times` and are not yet proposable, and all
+    /// unordered bytes.
+    pub fn count_awaited_bytes(&self, times: &RangeInclusive<Duration>) -> (usize, usize) {
+        self.iter_unordered()
+            .fold((0, 0), |(awaited, all), (_, slot)| {
+                let is_awaited = slot.window_bytes.is_some() && times.contains(&slot.admitted_at);
+                (
+                    awaited + slot.byte_count * usize::from(is_awaited),
+                    all + slot.byte_count,
+                )
+            })
     }
 
     pub fn get_held(&self, id: &BatchId) -> Option<&HeldBatch> {

@@ -15,6 +15,9 @@ use crate::io::Io;
 use crate::log::Expansion;
 use crate::policy::delays::{ARRIVAL_MARGIN, CONFIRMATION_MARGIN, MAX_AWAITED_AGE};
 
+/// The leader does not wait for batches that hold less than this fraction of a block's bytes.
+const STRAGGLER_FRACTION: usize = 256;
+
 pub(super) struct Lane {
     pub store: BatchStore,
     pub availability: Availability,
@@ -103,12 +106,8 @@ impl LaneTable {
             .map(|lane| lane.store.get_byte_count())
             .sum();
         let free_bytes = role.get_pool_bytes().saturating_sub(total_bytes);
-        if level >= (4 * free_bytes).max(role.get_guaranteed_bytes(self.lanes.len()))
-            || self
-                .limits
-                .max_total_bytes
-                .is_some_and(|limit| total_bytes >= limit)
-        {
+        let share = (4 * free_bytes).max(role.get_guaranteed_bytes(self.lanes.len()));
+        if !(self.limits.has_memory)(level, share, total_bytes) {
             return None;
         }
         self.get_lane(lane)
@@ -141,8 +140,12 @@ impl LaneTable {
     /// leader's wait for it is bounded, so its owner's word is enough.
     pub fn is_awaiting_batches(&self, io: &Io, tick: Duration) -> bool {
         let times = tick.saturating_sub(io.get_delay(MAX_AWAITED_AGE))..=tick;
-        self.iter_lanes()
-            .any(|lane| lane.store.has_charged_slot(&times))
+        let counts = self
+            .iter_lanes()
+            .map(|lane| lane.store.count_awaited_bytes(&times));
+        let (awaited_bytes, block_bytes) =
+            counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1));
+        awaited_bytes > block_bytes / STRAGGLER_FRACTION
     }
 
     /// Returns the earliest times among the confirmed batches for which `is_selected` is true.

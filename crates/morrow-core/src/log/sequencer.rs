@@ -81,6 +81,8 @@ pub(super) struct SequencedBlock {
     pub placements: Vec<(BatchId, Vec<Placement>)>,
     /// The data log count at which the block's batches are synced.
     pub write_count: u64,
+    /// The bytes of the block's batches, duplicates included.
+    pub batch_bytes: usize,
     pub expected_at: Option<Duration>,
 }
 
@@ -103,6 +105,12 @@ impl SequenceTask {
                 })
             }
         };
+        let batch_bytes = self
+            .expansion
+            .batches
+            .iter()
+            .map(|hashed| hashed.batch.get_byte_count())
+            .sum();
         let input = BodyInput {
             version: proposal.version,
             timestamp_ms,
@@ -149,6 +157,7 @@ impl SequenceTask {
             finality: self.finality,
             placements,
             write_count,
+            batch_bytes,
             expected_at,
         };
         SequenceOutcome { block, window }

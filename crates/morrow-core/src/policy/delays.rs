@@ -37,6 +37,10 @@ pub const PROMPT_LEAD: DeltaPercent = DeltaPercent(150);
 pub const MAX_POOLING_DELAY: DeltaPercent = DeltaPercent(100);
 /// At other times, the longest wait of a statement for others.
 pub const MAX_REPORT_DELAY: DeltaPercent = DeltaPercent(250);
+/// The least time between reports when blocks are frequent. `Timing::inclusion_age` allows for it.
+pub const REPORT_GAP: DeltaPercent = DeltaPercent(40);
+/// How much earlier a lane flushes if its batches are erasure-coded, which takes one more delay.
+pub const CODED_FLUSH_ADVANCE: DeltaPercent = DeltaPercent(40);
 /// The size of the token bucket for reports.
 pub const REPORT_BURST: DeltaPercent = DeltaPercent(100);
 
@@ -46,6 +50,8 @@ pub const TRANSMISSION_BURST: DeltaPercent = DeltaPercent(25);
 pub const PROBE_PERIOD: DeltaPercent = DeltaPercent(400);
 /// What queues may add to a probe's round trip.
 pub const MAX_QUEUE_DELAY: DeltaPercent = DeltaPercent(200);
+/// A longer time from a block's finality to its durability shows that validators are overloaded.
+pub const MAX_STORAGE_DELAY: DeltaPercent = DeltaPercent(400);
 /// A longer round trip is taken for an outage, and says nothing about the links' rate.
 pub const OUTAGE_ROUND_TRIP: Duration = Duration::from_secs(5);
 
@@ -73,13 +79,6 @@ pub fn get_heartbeat_period(network: &Network) -> Duration {
 /// Returns the silence after which a validator has missed two heartbeats.
 pub fn get_inactivity_timeout(network: &Network) -> Duration {
     get_heartbeat_period(network) * 2 + network.get_delay(RESEND_PERIOD.0)
-}
-
-/// Returns the least time between two reports. `Timing::inclusion_age` allows for 0.4Δ.
-pub fn get_report_gap(network: &Network) -> Duration {
-    let parameters = &network.parameters;
-    (Duration::from_millis(parameters.delay_bound_ms) * 2 / 5)
-        .min(Duration::from_millis(parameters.block_interval_ms) / 6)
 }
 
 /// Returns how long an owner waits before it sends a batch again.

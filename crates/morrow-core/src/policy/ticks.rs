@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::delays::{CODED_FLUSH_ADVANCE, REPORT_GAP};
 use super::timing::Timing;
 use crate::io::Io;
 
@@ -66,14 +67,36 @@ impl Ticks {
         Duration::from_micros(time_us + tick_offset_us - offset_us)
     }
 
+    /// Returns whether the lanes' work for one block ends well before that for the next begins.
+    fn is_sparse(&self, io: &Io, timing: &Timing) -> bool {
+        io.get_delay(timing.early_flush_lead) * 2 < self.get_period()
+    }
+
     /// Returns the first flush at or after `time`. Most of a long interval's transfers leave at the
     /// early flush, so that the last batches are small and quick to verify.
-    pub fn get_next_flush(&self, io: &Io, timing: &Timing, time: Duration) -> Duration {
-        let get_flush = |lead| self.get_next_tick(time + lead) - lead;
-        let last_flush = get_flush(io.get_delay(timing.flush_lead));
-        match io.get_delay(timing.early_flush_lead) {
-            lead if lead * 2 < self.get_period() => last_flush.min(get_flush(lead)),
-            _ => last_flush,
+    pub fn get_next_flush(
+        &self,
+        io: &Io,
+        timing: &Timing,
+        time: Duration,
+        is_coded: bool,
+    ) -> Duration {
+        let get_flush = |lead| {
+            let lead = io.get_delay(lead) + io.get_delay(CODED_FLUSH_ADVANCE) * u32::from(is_coded);
+            self.get_next_tick(time + lead) - lead
+        };
+        match self.is_sparse(io, timing) {
+            true => get_flush(timing.flush_lead).min(get_flush(timing.early_flush_lead)),
+            false => get_flush(timing.flush_lead),
+        }
+    }
+
+    /// Returns the least time between two reports. Each costs a packet per peer, which is
+    /// affordable more often if they are prompt for only a small part of the time.
+    pub fn get_report_gap(&self, io: &Io, timing: &Timing) -> Duration {
+        match self.is_sparse(io, timing) {
+            true => io.get_delay(REPORT_GAP) / 3,
+            false => io.get_delay(REPORT_GAP).min(self.get_period() / 6),
         }
     }
 }

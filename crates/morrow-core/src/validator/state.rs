@@ -220,6 +220,13 @@ impl Validator {
             if let Some(expected_at) = commit.expected_at {
                 self.policy.record_block(io, expected_at);
             }
+            let final_at = self
+                .consensus
+                .store
+                .get_finality_time(block.certified.header.view);
+            if let (Some(byte_count), Some(final_at)) = (commit.batch_bytes, final_at) {
+                lanes.record_storage_delay(io, byte_count, io.now - final_at);
+            }
             let settlement = lanes.settle(io, &block.lane_indexes, &commit.placements);
             lanes.release(io, &commit.released_indexes);
             log.answer_clients(io, commit, settlement.receipts, settlement.lookups);
