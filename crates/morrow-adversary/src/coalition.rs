@@ -3,11 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use morrow_types::{Network, ValidatorIndex, ValidatorSet};
+use morrow_types::{Network, ValidatorIndex, ValidatorSet, View};
 
 use crate::Strategy;
 
-type Counts = BTreeMap<&'static str, u64>;
+/// By view and hostile action, the members that took it.
+pub type ActionLog = BTreeMap<View, BTreeMap<&'static str, ValidatorSet>>;
+
+#[derive(Default)]
+struct Actions {
+    counts: BTreeMap<&'static str, u64>,
+    log: Option<ActionLog>,
+}
 
 /// The colluding validators. The simulator has one for all of them, and a process has its own.
 pub struct Coalition {
@@ -17,7 +24,7 @@ pub struct Coalition {
     pub(crate) coordinator: ValidatorIndex,
     pub(crate) honest: ValidatorSet,
     pub(crate) everyone: ValidatorSet,
-    counts: Mutex<Counts>,
+    actions: Mutex<Actions>,
 }
 
 impl Coalition {
@@ -35,20 +42,35 @@ impl Coalition {
             coordinator: members.iter().copied().min().unwrap_or_default(),
             honest: select(false),
             everyone: network.iter_validators().collect(),
-            counts: Mutex::default(),
+            actions: Mutex::default(),
         }
     }
 
     /// Returns how often the members have taken each hostile action.
     pub fn get_action_counts(&self) -> BTreeMap<&'static str, u64> {
-        self.lock_counts().clone()
+        self.lock_actions().counts.clone()
     }
 
-    pub(crate) fn count_action(&self, action: &'static str) {
-        *self.lock_counts().entry(action).or_default() += 1;
+    /// Logs each further action. The log grows with every view.
+    pub fn start_action_log(&self) {
+        self.lock_actions().log = Some(ActionLog::new());
     }
 
-    fn lock_counts(&self) -> MutexGuard<'_, Counts> {
-        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Ends the log and returns it, if it was started.
+    pub fn take_action_log(&self) -> Option<ActionLog> {
+        self.lock_actions().log.take()
+    }
+
+    pub(crate) fn count_action(&self, member: ValidatorIndex, view: View, action: &'static str) {
+        let mut actions = self.lock_actions();
+        *actions.counts.entry(action).or_default() += 1;
+        if let Some(log) = &mut actions.log {
+            let members = log.entry(view).or_default().entry(action).or_default();
+            members.insert(member);
+        }
+    }
+
+    fn lock_actions(&self) -> MutexGuard<'_, Actions> {
+        self.actions.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

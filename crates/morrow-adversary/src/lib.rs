@@ -30,6 +30,6 @@ mod withholding;
 pub use account::SignMessage;
 pub use adversary::{MemberSetup, create_adversary};
 pub use behaviors::Behavior;
-pub use coalition::Coalition;
+pub use coalition::{ActionLog, Coalition};
 pub use parameter::Parameter;
 pub use strategy::{Phase, Strategy, StrategyError};

@@ -104,7 +104,7 @@ impl Member {
     }
 
     pub fn count_action(&self, action: &'static str) {
-        self.coalition.count_action(action);
+        self.coalition.count_action(self.index, self.view, action);
     }
 
     /// Returns `percent` of Δ.

@@ -47,6 +47,7 @@ pub use io::{
 };
 pub use lanes::{LaneLimits, encode_fragments, get_shard_threshold};
 pub use machine::Machine;
+pub use policy::delays::get_inactivity_timeout;
 pub use policy::{GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};
 pub use restart::VotingState;
 pub use status::{PeerStatus, Status};

@@ -12,7 +12,8 @@ use crate::restart::VotingState;
 pub struct PeerStatus {
     /// Time since its last message, or `None` if it has sent none.
     pub silent_ms: Option<u64>,
-    /// Whether a vote of it is held for the current view.
+    /// Whether a vote of it is held for the current view. Neither this nor `has_stored` counts the
+    /// vote of a validator that has sent an invalid one.
     pub has_voted: bool,
     /// Whether its stored vote is held for the lowest block that is sequenced and not durable.
     pub has_stored: bool,

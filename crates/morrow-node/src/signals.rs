@@ -199,7 +199,7 @@ impl Snapshot {
             .or_else(|| self.get_incomplete_reason())
     }
 
-    fn is_outdated(&self) -> bool {
+    pub fn is_outdated(&self) -> bool {
         self.created_at.elapsed() >= MIN_PAUSE
     }
 

@@ -54,7 +54,7 @@ impl Scenario {
 
 /// One coalition of all Byzantine validators.
 pub(crate) struct Adversary {
-    coalition: Arc<Coalition>,
+    pub coalition: Arc<Coalition>,
     timing: Timing,
 }
 

@@ -29,7 +29,7 @@ mod twin;
 mod weakening;
 mod workload;
 
-pub use html::render_html;
+pub use html::{render_comparison_html, render_html};
 pub use morrow_core::Timing;
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
 pub use report::{BankLatency, Counters, Distribution, Percentiles, Promise, Report, Violation};

@@ -42,8 +42,10 @@ impl Validator {
                 .peers
                 .get_silence(peer, now)
                 .map(|silence| silence.as_millis() as u64),
-            has_voted: voters.iter().any(|voters| voters.contains(peer)),
-            has_stored: stored_voters.is_some_and(|voters| voters.contains(peer)),
+            has_voted: !io.peers.is_suspect(peer)
+                && voters.iter().any(|voters| voters.contains(peer)),
+            has_stored: !io.peers.is_suspect(peer)
+                && stored_voters.is_some_and(|voters| voters.contains(peer)),
             is_healthy: is_network_height_known
                 && self
                     .get_peer_claim(peer)

@@ -4,7 +4,7 @@ mod problem_log;
 mod report;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -35,12 +35,16 @@ pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
     );
     let script = (
         [(CONTENT_TYPE, "text/javascript")],
-        include_str!("status.js"),
+        concat!(include_str!("diagnosis.js"), include_str!("status.js")),
     );
+    let started_at = Instant::now();
     let routes = Router::new()
         .route("/", get(page))
         .route("/status.js", get(script))
-        .route("/status.json", get(get_report))
+        .route(
+            "/status.json",
+            get(move |state| get_report(state, started_at)),
+        )
         .route("/healthz", get(get_health))
         .route("/readyz", get(get_readiness))
         .route("/safez", get(get_stop_safety))
@@ -64,8 +68,13 @@ pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
     ));
 }
 
-async fn get_report(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
-    Json(reporter.create_report())
+async fn get_report(
+    State(reporter): State<Arc<Reporter>>,
+    started_at: Instant,
+) -> impl IntoResponse {
+    let mut report = reporter.create_report();
+    report["uptime_ms"] = (started_at.elapsed().as_millis() as u64).into();
+    Json(report)
 }
 
 async fn get_health(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use morrow_core::Status;
+use morrow_core::{Status, get_inactivity_timeout};
 use morrow_types::{Genesis, Network};
 use prometheus::core::Metric;
 use prometheus::{Gauge, IntGaugeVec, Opts, TextEncoder};
@@ -65,6 +65,8 @@ impl Reporter {
             "abstention": snapshot.get_abstention_reason(),
             "incomplete_reason": snapshot.get_incomplete_reason(),
             "unsafe_reason": snapshot.get_unsafe_reason(),
+            "has_local_fault": has_local_fault(&snapshot),
+            "silence_timeout_ms": get_inactivity_timeout(&self.network).as_millis() as u64,
             "first_height": self.metrics.first_height.get(),
             "block_age_ms": snapshot.get_block_age().map(|age| age.as_millis() as u64),
             "transfer_count": self.metrics.transfers.get(),
@@ -145,6 +147,11 @@ impl Reporter {
             ("quorum", "The number of votes in a certificate.", self.network.quorum as f64),
         ]
     }
+}
+
+/// Returns whether the API, the disk or the consensus thread is the reason for not being ready.
+fn has_local_fault(snapshot: &Snapshot) -> bool {
+    snapshot.api_problem.is_some() || snapshot.is_disk_stalled() || snapshot.is_outdated()
 }
 
 /// One series per validator and offense, so that each new one raises an alert of its own.

@@ -1,19 +1,45 @@
-"use strict";
-// All values are inserted as text, because validator names come from other members.
+
+// Renders the page. All values are inserted as text, because validator names come from other members.
 
 const REFRESH_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
+const REQUEST_TIMEOUT_MS = 3000;
 const SAMPLE_WINDOW_MS = 30000;
+const MIN_RATE_WINDOW_MS = 2500;
+const NO_SAMPLES = "no samples";
+const MODE_DESCRIPTIONS = {
+  "normal": "one block per interval",
+  "short-interval": "more blocks, after a late one",
+  "overloaded": "this machine is short of CPU",
+};
 
 // Recent reports with their arrival times, oldest first. Rates are differences between them.
 let samples = [];
+let updatedAt = null;
 
-function createElement(tag, text, className = "") {
-  return Object.assign(document.createElement(tag), { textContent: text, className });
+function createElement(tag, content, className = "") {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...[content].flat());
+  return element;
 }
 
-function setChildren(id, children) {
-  document.getElementById(id).replaceChildren(...children);
+// Changes only the nodes that differ, because replacing a node clears a selection in it.
+function patchChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.isEqualNode(child)) return;
+    else if (current.nodeName !== child.nodeName) current.replaceWith(child);
+    else if (child instanceof Text) current.data = child.data;
+    else {
+      current.className = child.className;
+      patchChildren(current, [...child.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+function setContent(id, content) {
+  patchChildren(document.getElementById(id), [...createElement("div", content).childNodes]);
 }
 
 function formatNumber(value) {
@@ -22,7 +48,8 @@ function formatNumber(value) {
 
 function formatDuration(milliseconds) {
   if (milliseconds === null) return "never";
-  return milliseconds < 1000 ? `${milliseconds} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
+  if (milliseconds >= 120000) return `${formatNumber(milliseconds / 60000)} min`;
+  return milliseconds < 1000 ? `${Math.round(milliseconds)} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
 }
 
 function formatBytes(bytes) {
@@ -34,119 +61,138 @@ function formatBytes(bytes) {
 // Returns the upper bound of the histogram bucket that holds the quantile.
 function formatLatency(first, last, quantile) {
   const count = last.receipt_count - first.receipt_count;
-  if (count === 0) return "no receipts";
+  if (count === 0) return NO_SAMPLES;
   const bucket = last.receipt_buckets.find(
     ([, total], index) => total - first.receipt_buckets[index][1] >= quantile * count);
   if (!bucket) return `> ${last.receipt_buckets.at(-1)[0]} s`;
   return `≤ ${bucket[0]} s`;
 }
 
-function findIndexes(items, predicate) {
-  return items.flatMap((item, index) => (predicate(item, index) ? [index] : []));
+// Transfers arrive a block at a time, so the window runs from one block to another.
+function formatRate(first, last) {
+  const getBlockTime = ({ report, time }) => time - report.block_age_ms;
+  const windowMs = getBlockTime(last) - getBlockTime(first);
+  if (windowMs < MIN_RATE_WINDOW_MS) return NO_SAMPLES;
+  return formatNumber((1000 * (last.report.transfer_count - first.report.transfer_count)) / windowMs);
 }
 
-function getNotices(report) {
-  const { status } = report;
-  const twins = findIndexes(report.members, (member) => member.has_twin);
-  return [
-    report.unready_reason ? [`Not ready: ${report.unready_reason}.`, "bad"]
-      : report.unsafe_reason ? [`Ready, but do not stop any validator: ${report.unsafe_reason}.`, "warning"]
-      : ["Ready. It is safe to stop one validator.", "good"],
-    [report.stall && `Stalled: ${report.stall}.`, "bad"],
-    [status.has_twin && "Another process votes with this validator's key. Stop one of them.", "bad"],
-    [report.abstention && `Not voting: ${report.abstention}.`, "warning"],
-    [status.network_height > status.durable_height + 1 && `The network is at height ${formatNumber(status.network_height)}.`, "warning"],
-    [report.incomplete_reason && `Not whole: ${report.incomplete_reason}.`, "warning"],
-    [twins.length && `Indexes of the validators whose key two processes use: ${twins.join(", ")}.`, "warning"],
-    [status.offenders.length && `Indexes of the offenders: ${status.offenders.join(", ")}.`, "warning"],
-  ].filter(([text]) => text);
+function createFigures(entries) {
+  return entries.map(([label, value, note = ""]) => createElement("div", [
+    createElement("dt", label),
+    createElement("dd", value, value === NO_SAMPLES ? "muted" : ""),
+    createElement("dd", note, "note"),
+  ]));
 }
 
-function getFigures(report) {
+function renderBanner({ state, level, headline, advice }) {
+  document.body.dataset.state = state;
+  document.getElementById("banner").className = level;
+  setContent("headline", headline);
+  setContent("advice", advice);
+}
+
+function renderDiagnosis(report, diagnosis) {
+  const { margin, scope, calls } = diagnosis;
+  renderBanner(diagnosis);
+  setContent("summary", createFigures([
+    ["Further failures tolerated", margin === null ? "Unknown" : `${margin} of ${report.members.length - report.quorum}`],
+    ["Problem", scope],
+    ["Banks to call", calls.length || "None"],
+  ]));
+  setContent("calls", [...Map.groupBy(calls, (call) => call.reason)].map(([reason, group]) =>
+    createElement("li", [...group.map(({ name }) => createElement("bdi", name)), createElement("span", reason)])));
+  const notices = [
+    report.status.has_twin && "Another process votes with this validator's key. Stop one of them.",
+    report.unready_reason && `This validator is not ready: ${report.unready_reason}.`,
+    report.abstention && `This validator is not voting: ${report.abstention}.`,
+    !report.unready_reason && report.incomplete_reason && `This validator's history is incomplete; ${report.incomplete_reason}.`,
+  ];
+  setContent("notices", notices.filter(Boolean).map((text) => createElement("li", text)));
+}
+
+function renderFigures(report, validators) {
   const { status } = report;
   const [first, last] = [samples[0], samples.at(-1)];
-  const seconds = (last.time - first.time) / 1000;
-  const rate = seconds ? formatNumber((report.transfer_count - first.report.transfer_count) / seconds) : "…";
-  const connectedCount = report.members.filter((member) => member.is_connected).length;
-  return [
-    ["Durable height", formatNumber(status.durable_height)],
-    ["Finalized height", formatNumber(status.finalized_height)],
-    ["First stored height", formatNumber(report.first_height)],
-    ["Latest block age", formatDuration(report.block_age_ms)],
-    [status.is_guarded ? "View (guarded)" : "View", formatNumber(status.view)],
-    ["Leader", status.leader],
-    ["Mode", status.mode],
+  const skipped = validators.filter((validator) => validator.is_skipped).map((validator) => validator.name);
+  const leader = validators.find((validator) => validator.id === status.leader);
+  setContent("figures", createFigures([
+    ["Durable height", formatNumber(status.durable_height), `finalized: ${formatNumber(status.finalized_height)}`],
+    ["Latest block age", report.block_age_ms === null ? NO_SAMPLES : formatDuration(report.block_age_ms)],
+    [status.is_guarded ? "View (guarded)" : "View", formatNumber(status.view), leader && `leader: ${leader.name}`],
+    ["Mode", status.mode, MODE_DESCRIPTIONS[status.mode]],
+    ["Skipped proposers", skipped.length, skipped.length > 3 ? "marked in the table" : skipped.join(", ")],
     ["Timeout backoff", formatDuration(status.backoff_ms)],
-    ["Upload limit", `${formatBytes(status.upload_bytes_per_second)}/s`],
-    ["Skipped proposers", status.peers.filter((peer) => peer.is_skipped).length],
-    ["Connected peers", `${connectedCount} of ${report.members.length - 1}`],
-    ["Transfers per second", rate],
-    ["Receipt latency p50", formatLatency(first.report, report, 0.5)],
-    ["Receipt latency p99", formatLatency(first.report, report, 0.99)],
+    ["Transfers per second", formatRate(first, last), "whole network"],
+    ["Receipt latency p50", formatLatency(first.report, report, 0.5), "this validator's clients"],
+    ["Receipt latency p99", formatLatency(first.report, report, 0.99), "this validator's clients"],
     ["Pending submissions", formatNumber(status.pending_transfer_count)],
-    ["Offenders", status.offenders.length],
-    ["Free disk space", formatBytes(report.disk_free_bytes)],
-  ];
+    ["Upload limit", `${formatBytes(status.upload_bytes_per_second)}/s`],
+    ["Free disk space", formatBytes(report.disk_free_bytes), `first stored height: ${formatNumber(report.first_height)}`],
+  ]));
 }
 
-function createValidatorRow({ status, members, unready_reason }, index) {
-  const [peer, member] = [status.peers[index], members[index]];
-  const isSelf = index === status.index;
-  const isStoring = status.finalized_height > status.durable_height;
-  const formatVote = (hasVote) => (hasVote ? ["yes", "good"] : unready_reason ? ["missing", "bad"] : ["–", "muted"]);
+function createValidatorRow(validator, diagnosis) {
+  const { isSelf, isFailed, state } = validator;
+  const stateClass = isSelf || diagnosis.margin === null ? "muted" : isFailed ? "bad" : "good";
+  const absentVote = diagnosis.state === "stalled" ? [validator.hasInvalidVotes ? "invalid" : "missing", "bad"] : [""];
   const cells = [
-    [index],
-    [member.name + (index === status.leader ? " (leader)" : "") + (peer.is_skipped ? " (skipped as proposer)" : "")],
-    isSelf ? ["this validator", "muted"] : !member.is_connected ? ["disconnected", "bad"]
-      : member.is_in_service ? ["in service", "good"] : ["connected, out of service", "warning"],
-    isSelf ? ["–", "muted"] : [formatDuration(peer.silent_ms)],
-    formatVote(peer.has_voted),
-    isStoring ? formatVote(peer.has_stored) : ["–", "muted"],
-    [formatNumber(peer.lane_ordered_index)],
-    [formatBytes(peer.lane_pending_bytes)],
-    [peer.offenses.join(", "), "bad"],
+    [validator.id, "number"],
+    [createElement("bdi", validator.name), "name"],
+    [state, stateClass],
+    [validator.is_skipped ? "skipped" : "", "warning"],
+    validator.hasVote ? ["yes", "good"] : absentVote,
+    [isSelf ? "" : formatDuration(validator.silent_ms), "number"],
+    [formatBytes(validator.lane_pending_bytes), "number"],
+    [validator.offenses.join("; "), "bad offenses"],
   ];
-  const row = document.createElement("tr");
-  row.append(...cells.map(([text, className]) => createElement("td", text, className)));
-  return row;
+  const headings = document.querySelector("thead tr").cells;
+  return createElement("tr", cells.map(([content, className], index) => {
+    const cell = createElement("td", content, className);
+    cell.dataset.label = headings[index].textContent;
+    return cell;
+  }));
 }
 
 function renderReport(report) {
-  const { status, members } = report;
+  const validators = listValidators(report), diagnosis = diagnoseReport(report, validators);
+  const name = validators.find((validator) => validator.isSelf)?.name ?? `Validator ${report.status.index}`;
   const keys = report.key_origin === "dealer" ? " · development keys" : "";
-  document.title = `${members[status.index].name} · Morrow`;
-  setChildren("title", [document.title]);
-  setChildren("identity", [
-    `Validator ${status.index} of ${members.length} · quorum ${report.quorum} · version ${report.version}${keys} · network ${report.network_id}`,
-  ]);
-  setChildren("notices", getNotices(report).map(([text, className]) => createElement("p", text, className)));
-  setChildren("figures", getFigures(report).map(([label, value]) => {
-    const figure = document.createElement("div");
-    figure.append(createElement("dt", label), createElement("dd", value));
-    return figure;
-  }));
-  const hasProblem = (member, index) =>
-    (!member.is_in_service && index !== status.index) || status.peers[index].offenses.length > 0;
-  const problems = findIndexes(members, hasProblem);
-  setChildren("order", [problems.length ? "(those out of service and offenders first)" : ""]);
-  const indexes = new Set([...problems, ...members.keys()]);
-  setChildren("validators", [...indexes].map((index) => createValidatorRow(report, index)));
+  document.title = `${name} · Morrow`;
+  setContent("title", name);
+  setContent("identity", `Morrow ${report.version} · validator ${report.status.index}${keys} · network ${report.network_id}`);
+  renderDiagnosis(report, diagnosis);
+  renderFigures(report, validators);
+  const getPriority = (validator) => 4 * (validator.offenses.length > 0) + 2 * validator.isFailed + validator.is_skipped;
+  const sorted = validators.toSorted((a, b) => getPriority(b) - getPriority(a));
+  setContent("validators", sorted.map((validator) => createValidatorRow(validator, diagnosis)));
+}
+
+function renderStaleness(error) {
+  const age = updatedAt === null ? "No data has arrived." : `The data below is ${formatDuration(Date.now() - updatedAt)} old.`;
+  const advice = `${age} Check the process, and the route from this browser to it. The last error was: ${error.message}.`;
+  renderBanner({ state: "stale", level: "bad", headline: "This validator does not answer", advice });
+  ["summary", "calls", "notices"].forEach((id) => setContent(id, []));
+}
+
+// Counters start again at a restart, and include old blocks while the validator catches up.
+function recordSample(report) {
+  const time = performance.now();
+  const isComparable = (sample) => !report.unready_reason && !sample.report.unready_reason
+    && time - sample.time <= Math.min(SAMPLE_WINDOW_MS, report.uptime_ms);
+  samples = [...samples.filter(isComparable), { report, time }];
 }
 
 async function refreshPage() {
   try {
     const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    const sample = { report: await response.json(), time: performance.now() };
-    // Counters start again when the validator restarts.
-    const isUsable = ({ report, time }) =>
-      sample.time - time <= SAMPLE_WINDOW_MS && report.transfer_count <= sample.report.transfer_count;
-    samples = [...samples.filter(isUsable), sample];
-    renderReport(sample.report);
-    document.body.className = "";
+    const report = await response.json();
+    recordSample(report);
+    renderReport(report);
+    updatedAt = new Date();
+    setContent("updated", `Updated at ${updatedAt.toLocaleTimeString("en-GB")}`);
   } catch (error) {
     samples = [];
-    document.body.className = "stale";
-    setChildren("notices", [createElement("p", `The validator does not answer: ${error.message}`, "bad")]);
+    renderStaleness(error);
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }

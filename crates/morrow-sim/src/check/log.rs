@@ -26,6 +26,13 @@ struct HeaderRecord {
     is_durable: bool,
 }
 
+/// When the block of `view` first became durable at an honest validator.
+pub(crate) struct BlockRecord {
+    pub view: View,
+    pub durable_at: Micros,
+    pub transfer_count: u32,
+}
+
 pub(crate) struct LogChecker<'a> {
     pub(super) keys: &'a Keys,
     stabilization: Micros,
@@ -39,6 +46,8 @@ pub(crate) struct LogChecker<'a> {
     /// When `durable_height` last rose, or the stabilization time if that is later.
     pub last_block_time: Micros,
     pub max_block_gap: Micros,
+    /// Every durable block, if a timeline is kept.
+    pub timeline: Option<Vec<BlockRecord>>,
     pub has_fork: bool,
     /// Those that a later durable block can have.
     pub(super) honest_proposals: BTreeSet<(View, Digest)>,
@@ -58,6 +67,7 @@ impl<'a> LogChecker<'a> {
             durable_height: Height(0),
             last_block_time: stabilization,
             max_block_gap: 0,
+            timeline: None,
             has_fork: false,
             honest_proposals: BTreeSet::new(),
             hostile_block_count: 0,
@@ -120,6 +130,13 @@ impl<'a> LogChecker<'a> {
         match self.headers.get_mut(&header.height) {
             Some(record) if !record.is_durable => record.is_durable = true,
             _ => return false,
+        }
+        if let Some(timeline) = &mut self.timeline {
+            timeline.push(BlockRecord {
+                view: header.view,
+                durable_at: now,
+                transfer_count: header.transfer_count,
+            });
         }
         if header.height > self.durable_height && now >= self.stabilization {
             self.max_block_gap = self.max_block_gap.max(now - self.last_block_time);

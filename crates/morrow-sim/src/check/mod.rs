@@ -18,7 +18,7 @@ use morrow_types::{BatchId, Message, Subject, ValidatorIndex, ValidatorSet};
 
 pub(crate) use durability::{SyncedRecords, find_missing_part};
 pub(crate) use lanes::{BudgetChecker, HolderChecker, check_lane_order};
-pub(crate) use log::LogChecker;
+pub(crate) use log::{BlockRecord, LogChecker};
 pub(crate) use payments::PaymentChecker;
 pub(crate) use shares::ShareChecker;
 pub(crate) use signals::{Observation, SignalChecker, StoredBlocks};
@@ -141,6 +141,9 @@ impl<'a> Checkers<'a> {
                     let stable_view = self.views.get_stable_view();
                     let is_invalid = self.shares.observe_hostile_vote(sender, vote, stable_view);
                     counters.invalid_shares += u64::from(is_invalid);
+                    if is_invalid {
+                        self.views.observe_invalid_vote(sender, &vote.subject);
+                    }
                 }
             }
             _ => {}

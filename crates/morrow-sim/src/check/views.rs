@@ -39,6 +39,10 @@ pub(crate) struct ViewRecord {
     pub votes: Vec<(Subject, ValidatorSet)>,
     /// The validators that were blamed for the first time while this was the highest view.
     pub blamed: Vec<(ValidatorIndex, Offense)>,
+    /// The senders of a vote with an invalid share.
+    pub invalid_voters: ValidatorSet,
+    /// The proposers that an honest validator put on its skip list for their turn in this view.
+    pub listed: ValidatorSet,
 }
 
 impl ViewRecord {
@@ -124,6 +128,9 @@ impl<'a> ViewChecker<'a> {
         violations: &mut Violations,
     ) {
         let view = views.start;
+        if let Some(record) = self.get_record(view) {
+            record.listed.insert(proposer);
+        }
         let is_stable = self.first_stable_view.is_some_and(|first| view >= first);
         let may_vote = self.vote_floors[proposer.as_usize()].is_some_and(|floor| view > floor);
         if !is_stable || !may_vote || self.has_packet_loss {
@@ -155,6 +162,12 @@ impl<'a> ViewChecker<'a> {
     pub fn observe_honest_nullify(&mut self, view: View) {
         if let Some(record) = self.get_record(view) {
             record.has_honest_nullify = true;
+        }
+    }
+
+    pub fn observe_invalid_vote(&mut self, sender: ValidatorIndex, subject: &Subject) {
+        if let Some(record) = subject.get_view().and_then(|view| self.get_record(view)) {
+            record.invalid_voters.insert(sender);
         }
     }
 

@@ -1,31 +1,30 @@
 // Draws the timeline. Only the visible views are drawn, so the length of a run does not matter.
 
-const NOTARIZE = 1, FINALIZE = 2, NULLIFY = 4, CONFLICT = 8;
 const COLORS = {
   finalized: "#2b6cb0", notarized: "#9cc7ee", nullified: "#e8a13a", conflict: "#a435a8",
   absent: "#eef0f4", violation: "#c4262e", fault: "#6b7488", text: "#1c2330", faulty: "#c4262e",
+  invalid: "#e0564f", manipulated: "#6d1a36", stall: "#8a5a00",
 };
-const GUTTER_WIDTH = 96, LANE_HEIGHT = 18, AXIS_HEIGHT = 34;
+const LANE_HEIGHT = 18, AXIS_HEIGHT = 34, MIN_GUTTER_WIDTH = 96;
+const FONT = "11px system-ui, sans-serif";
 
 function getVoteColor(bits) {
+  if (bits & INVALID) return COLORS.invalid;
   if (bits & CONFLICT) return COLORS.conflict;
   if (bits & NULLIFY) return COLORS.nullified;
   if (bits & FINALIZE) return COLORS.finalized;
   return bits & NOTARIZE ? COLORS.notarized : COLORS.absent;
 }
 
-function getOutcome(view) {
-  if (view.certificates.includes("finalization")) return "finalized";
-  if (view.certificates.includes("nullification")) return "nullified";
-  return view.certificates.includes("notarization") ? "notarized" : "absent";
-}
-
 class Chart {
   constructor(canvas, data) {
     Object.assign(this, data, { canvas, context: canvas.getContext("2d") });
-    this.faultKinds = [...new Set(data.scenario.faults.map((fault) => fault.kind))];
-    this.rowHeight = Math.max(3, Math.min(22, Math.floor(750 / data.roles.length)));
-    this.viewsTop = AXIS_HEIGHT + this.faultKinds.length * LANE_HEIGHT;
+    const faultKinds = listDistinct(data.scenario.faults.map((fault) => fault.kind));
+    this.lanes = ["longest stall", ...faultKinds, ...Object.keys(data.report.counters.attacks)];
+    this.context.font = FONT;
+    this.gutterWidth = Math.max(MIN_GUTTER_WIDTH, ...this.lanes.map((label) => Math.ceil(this.context.measureText(label).width) + 14));
+    this.rowHeight = Math.max(3, Math.min(22, Math.floor(320 / data.roles.length)));
+    this.viewsTop = AXIS_HEIGHT + this.lanes.length * LANE_HEIGHT;
     this.rowsTop = this.viewsTop + 2 * LANE_HEIGHT + 8;
     this.height = this.rowsTop + data.roles.length * this.rowHeight + 6;
   }
@@ -38,14 +37,15 @@ class Chart {
     canvas.width = this.width * devicePixelRatio;
     canvas.height = this.height * devicePixelRatio;
     context.scale(devicePixelRatio, devicePixelRatio);
-    context.font = "11px system-ui, sans-serif";
+    context.font = FONT;
     context.textBaseline = "middle";
     this.drawGutter();
     context.beginPath();
-    context.rect(GUTTER_WIDTH, 0, this.width, this.height);
+    context.rect(this.gutterWidth, 0, this.width, this.height);
     context.clip();
     this.drawAxis();
-    this.scenario.faults.forEach((fault) => this.drawFault(fault));
+    this.scenario.faults.forEach((fault) => this.drawBar(fault.kind, `${COLORS.fault}99`, fault.at_ms, fault.at_ms + fault.duration_ms));
+    if (this.gap.isStall) this.drawBar("longest stall", COLORS.stall, this.gap.startMs, this.gap.endMs, formatSeconds(this.gap.durationMs));
     const visible = this.views.filter((v) => v.end_ms >= startMs && v.entered_ms <= startMs + spanMs);
     visible.forEach((view) => this.drawView(view));
     visible.forEach((view) => this.drawMarks(view, view === selected));
@@ -54,7 +54,7 @@ class Chart {
   }
 
   toX(timeMs) {
-    return GUTTER_WIDTH + ((timeMs - this.startMs) / this.spanMs) * (this.width - GUTTER_WIDTH);
+    return this.gutterWidth + ((timeMs - this.startMs) / this.spanMs) * (this.width - this.gutterWidth);
   }
 
   toY(validator) {
@@ -79,19 +79,19 @@ class Chart {
   }
 
   drawGutter() {
-    const drawLabel = (text, y, color = COLORS.text) => this.drawText(text, color, GUTTER_WIDTH - 12, y, "right");
-    [...this.faultKinds, "view", "leader"].forEach((text, lane) => drawLabel(text, AXIS_HEIGHT + (lane + 0.5) * LANE_HEIGHT));
+    const drawLabel = (text, y, color = COLORS.text) => this.drawText(text, color, this.gutterWidth - 12, y, "right");
+    [...this.lanes, "view", "leader"].forEach((text, lane) => drawLabel(text, AXIS_HEIGHT + (lane + 0.5) * LANE_HEIGHT));
     const labelStep = Math.ceil(14 / this.rowHeight);
     this.order.forEach((validator, row) => {
       const y = this.rowsTop + row * this.rowHeight, role = this.roles[validator];
       const color = role === "honest" ? COLORS.text : COLORS.faulty;
-      if (role !== "honest") this.fillRectangle(color, GUTTER_WIDTH - 8, y, 5, this.rowHeight);
+      if (role !== "honest") this.fillRectangle(color, this.gutterWidth - 8, y, 5, this.rowHeight);
       if (row % labelStep === 0) drawLabel(role === "honest" ? `${validator}` : `${role} ${validator}`, y + this.rowHeight / 2, color);
     });
   }
 
   drawAxis() {
-    const minStepMs = (this.spanMs * 70) / (this.width - GUTTER_WIDTH);
+    const minStepMs = (this.spanMs * 70) / (this.width - this.gutterWidth);
     const power = 10 ** Math.floor(Math.log10(minStepMs));
     const stepMs = power * [1, 2, 5, 10].find((factor) => power * factor >= minStepMs);
     for (let tick = Math.ceil(this.startMs / stepMs); tick * stepMs <= this.startMs + this.spanMs; tick++) {
@@ -101,10 +101,12 @@ class Chart {
     }
   }
 
-  drawFault(fault) {
-    const x = this.toX(fault.at_ms), width = Math.max(2, this.toX(fault.at_ms + fault.duration_ms) - x - 1);
-    const y = AXIS_HEIGHT + this.faultKinds.indexOf(fault.kind) * LANE_HEIGHT;
-    this.fillRectangle(`${COLORS.fault}99`, x, y + 2, width, LANE_HEIGHT - 4);
+  drawBar(lane, color, startMs, endMs, label = "") {
+    const x = Math.max(this.toX(startMs), this.gutterWidth - 2);
+    const width = Math.max(2, Math.min(this.toX(endMs), this.width) - x - 1);
+    const y = AXIS_HEIGHT + this.lanes.indexOf(lane) * LANE_HEIGHT;
+    this.fillRectangle(color, x, y + 2, width, LANE_HEIGHT - 4);
+    this.drawText(label, "#fff", x + width / 2, y + LANE_HEIGHT / 2, "center", width);
   }
 
   getColumn(view) {
@@ -115,15 +117,17 @@ class Chart {
   drawView(view) {
     const { x, width } = this.getColumn(view), outcome = getOutcome(view);
     const center = x + width / 2, top = this.viewsTop;
-    this.fillRectangle(COLORS[outcome], x, top, width, LANE_HEIGHT);
+    Object.keys(view.actions).forEach((name) => this.drawBar(name, `${COLORS.faulty}88`, view.entered_ms, view.end_ms));
+    const isManipulated = view.isManipulated && outcome === "finalized" && !view.is_guarded;
+    this.fillRectangle(isManipulated ? COLORS.manipulated : COLORS[outcome], x, top, width, LANE_HEIGHT);
     if (view.is_guarded) this.fillRectangle(COLORS.text, x, top + LANE_HEIGHT - 3, width, 3);
     this.drawText(`${view.view}`, outcome === "finalized" ? "#fff" : COLORS.text, center, top + LANE_HEIGHT / 2, "center", width);
     const leaderColor = this.roles[view.leader] === "honest" ? COLORS.text : COLORS.faulty;
     this.drawText(`${view.leader}`, leaderColor, center, top + 1.5 * LANE_HEIGHT, "center", width - 1);
     const cellHeight = this.rowHeight > 3 ? this.rowHeight - 1 : this.rowHeight;
     this.order.forEach((validator, row) => {
-      const color = getVoteColor(parseInt(view.votes[validator], 16));
-      this.fillRectangle(color, x, this.rowsTop + row * this.rowHeight, width, cellHeight);
+      const color = getVoteColor(getVoteBits(view, validator));
+      this.fillRectangle(isManipulated && color === COLORS.finalized ? COLORS.manipulated : color, x, this.rowsTop + row * this.rowHeight, width, cellHeight);
     });
   }
 

@@ -1,8 +1,12 @@
-//! A self-contained HTML timeline of one run.
+//! A self-contained HTML report of one run, or of a weakened and a defended run.
 
-use morrow_types::{Subject, ValidatorIndex};
+use std::collections::BTreeMap;
+
+use morrow_adversary::{ActionLog, Behavior};
+use morrow_types::{Subject, ValidatorIndex, get_quorum};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
+use strum::EnumMessage;
 
 use crate::check::ViewRecord;
 use crate::runtime::run_world;
@@ -10,7 +14,7 @@ use crate::time::to_milliseconds;
 use crate::trace::get_certificate_label;
 use crate::{Report, RunOptions, Scenario, ScenarioError};
 
-/// Keeps the page of 300 validators under 10 MB.
+/// Keeps the page of 300 validators near 15 MB per run.
 const MAX_VIEW_COUNT: u64 = 20_000;
 
 /// The bits of one validator's digit in [`ViewRow::votes`].
@@ -18,6 +22,7 @@ const NOTARIZE: u32 = 1;
 const FINALIZE: u32 = 2;
 const NULLIFY: u32 = 4;
 const CONFLICT: u32 = 8;
+const INVALID: u32 = 16;
 
 #[derive(Serialize)]
 struct ViewRow {
@@ -27,13 +32,48 @@ struct ViewRow {
     leader: Option<ValidatorIndex>,
     is_guarded: bool,
     certificates: Vec<&'static str>,
-    /// One hexadecimal digit per validator.
+    /// One base-32 digit per validator.
     votes: String,
     blamed: Vec<(ValidatorIndex, &'static str)>,
+    listed: Vec<ValidatorIndex>,
+    /// By hostile action, the number of validators that took it.
+    actions: BTreeMap<&'static str, usize>,
 }
 
 /// Runs `scenario`, and returns its report and its page.
 pub fn render_html(scenario: &Scenario) -> Result<(Report, String), ScenarioError> {
+    let (report, data) = collect_run(scenario)?;
+    Ok((report, create_page(&data)))
+}
+
+/// Runs `scenario` with and without its weakening. Returns the report of the weakened run, and a
+/// page that shows both.
+pub fn render_comparison_html(scenario: &Scenario) -> Result<(Report, String), ScenarioError> {
+    let (report, mut data) = collect_run(scenario)?;
+    let defended = Scenario {
+        weaken: None,
+        ..scenario.clone()
+    };
+    data["defended"] = collect_run(&defended)?.1;
+    Ok((report, create_page(&data)))
+}
+
+fn create_page(data: &Value) -> String {
+    let script = concat!(
+        include_str!("format.js"),
+        include_str!("story.js"),
+        include_str!("chart.js"),
+        include_str!("page.js")
+    );
+    // Without `<`, no text from a scenario file can close the script element.
+    let data = data.to_string().replace('<', "\\u003c");
+    include_str!("page.html")
+        .replace("/*STYLE*/", include_str!("page.css"))
+        .replace("/*SCRIPT*/", script)
+        .replace("/*DATA*/", &data)
+}
+
+fn collect_run(scenario: &Scenario) -> Result<(Report, Value), ScenarioError> {
     if scenario.views > MAX_VIEW_COUNT {
         let (name, range) = ("views in a report", 1..=MAX_VIEW_COUNT);
         return Err(ScenarioError::OutOfRange {
@@ -42,32 +82,37 @@ pub fn render_html(scenario: &Scenario) -> Result<(Report, String), ScenarioErro
             range,
         });
     }
-    let (report, records) = run_world(scenario, RunOptions::default(), true)?;
-    let views: Vec<_> = records
-        .iter()
-        .filter_map(|r| to_row(r, scenario.validators))
+    let (report, timeline) = run_world(scenario, RunOptions::default(), true)?;
+    let views: Vec<_> = (timeline.views.iter())
+        .filter_map(|record| to_row(record, &timeline.actions, scenario.validators))
         .collect();
+    let blocks = timeline.blocks.iter().map(|block| {
+        let durable_ms = to_milliseconds(block.durable_at);
+        json!({"view": block.view, "durable_ms": durable_ms, "transfer_count": block.transfer_count})
+    });
     let roles: Vec<_> = (0..scenario.validators as u16)
         .map(|i| scenario.get_role(i))
         .collect();
-    // A JavaScript number cannot hold every seed.
-    let seed = scenario.seed.to_string();
-    let data = json!({"seed": seed, "report": report, "scenario": scenario, "roles": roles, "views": views});
-    // Without `<`, no text from a scenario file can close the script element.
-    let data = data.to_string().replace('<', "\\u003c");
-    let page = include_str!("page.html")
-        .replace("/*STYLE*/", include_str!("page.css"))
-        .replace(
-            "/*SCRIPT*/",
-            concat!(include_str!("chart.js"), include_str!("page.js")),
-        )
-        .replace("/*DATA*/", &data);
-    Ok((report, page))
+    let behavior = (scenario.behavior.as_ref()).and_then(|name| name.parse().ok());
+    let data = json!({
+        // A JavaScript number cannot hold every seed.
+        "seed": scenario.seed.to_string(),
+        "report": report,
+        "scenario": scenario,
+        "behavior_description": behavior.map(Behavior::get_description),
+        "weakening_description": scenario.weaken.and_then(|weakening| weakening.get_documentation()),
+        "quorum": get_quorum(scenario.validators),
+        "roles": roles,
+        "views": views,
+        "blocks": blocks.collect::<Vec<_>>(),
+    });
+    Ok((report, data))
 }
 
-fn to_row(record: &ViewRecord, validator_count: usize) -> Option<ViewRow> {
+fn to_row(record: &ViewRecord, actions: &ActionLog, validator_count: usize) -> Option<ViewRow> {
     let validators = (0..validator_count as u16).map(ValidatorIndex);
     let certificates = record.certificates.iter();
+    let actions = actions.get(&record.view).into_iter().flatten();
     Some(ViewRow {
         view: record.view.0,
         entered_ms: to_milliseconds(record.entered?),
@@ -78,12 +123,16 @@ fn to_row(record: &ViewRecord, validator_count: usize) -> Option<ViewRow> {
             .map(|c| get_certificate_label(&c.subject))
             .collect(),
         votes: validators
-            .filter_map(|v| char::from_digit(encode_votes(record, v), 16))
+            .filter_map(|v| char::from_digit(encode_votes(record, v), 32))
             .collect(),
         blamed: record
             .blamed
             .iter()
             .map(|(index, offense)| (*index, offense.get_name()))
+            .collect(),
+        listed: record.listed.iter().collect(),
+        actions: actions
+            .map(|(name, members)| (*name, members.len()))
             .collect(),
     })
 }
@@ -104,8 +153,9 @@ fn encode_votes(record: &ViewRecord, validator: ValidatorIndex) -> u32 {
         };
         kind | if has_conflict { CONFLICT } else { 0 }
     };
+    let is_invalid = record.invalid_voters.contains(validator);
     subjects
         .clone()
         .map(encode_subject)
-        .fold(0, |bits, bit| bits | bit)
+        .fold(if is_invalid { INVALID } else { 0 }, |bits, bit| bits | bit)
 }

@@ -1,12 +1,7 @@
 
-// Fills the page. All text from the run is set through `textContent`.
+// Fills the page with one column per run. All text from a run is set through `textContent`.
 
-const data = JSON.parse(document.getElementById("data").textContent);
-const { report, scenario, roles, views } = data;
-const MIN_SPAN_MS = 1000, INITIAL_SPAN_MS = 60000;
-const getElement = (id) => document.getElementById(id);
-const formatSeconds = (timeMs) => `${(timeMs / 1000).toFixed(3)} s`;
-const formatMilliseconds = (timeMs) => `${Math.round(timeMs).toLocaleString("en")} ms`;
+const MIN_SPAN_MS = 1000, INITIAL_SPAN_MS = 20000;
 
 function appendElement(parent, tag, text = "") {
   return parent.appendChild(Object.assign(document.createElement(tag), { textContent: text }));
@@ -27,123 +22,148 @@ function fillTable(table, headings, rows) {
   }
 }
 
-// Prints runs of consecutive indexes as ranges.
-function formatIndexes(indexes) {
-  const ranges = [];
-  for (const index of indexes.toSorted((a, b) => a - b)) {
-    if (ranges.at(-1)?.[1] === index - 1) ranges.at(-1)[1] = index;
-    else ranges.push([index, index]);
-  }
-  return ranges.map(([first, last]) => (first === last ? first : `${first}–${last}`)).join(", ");
+function appendLines(parent, lines) {
+  lines.forEach((line) => appendElement(parent, "p", line));
 }
 
-function showSummary() {
-  const weakening = report.weaken ? `, weakened by ${report.weaken}` : "";
-  document.title = getElement("title").textContent = `${report.scenario}, seed ${data.seed}${weakening}`;
-  const faultyCount = roles.filter((role) => role !== "honest").length;
-  getElement("subtitle").textContent =
-    `${report.validators} validators, ${faultyCount} faulty; ${report.crypto} cryptography; trace hash ${report.trace_hash}`;
-  const verdict = getElement("verdict");
-  verdict.classList.toggle("failed", report.violations.length > 0);
-  if (report.violations.length === 0) appendElement(verdict, "p", "No promise was broken.");
-  for (const { promise, check, time_ms, message } of report.violations) {
-    const line = appendElement(verdict, "p");
-    appendElement(line, "strong", `${promise} ${check}`);
-    line.append(` at ${formatSeconds(time_ms)}: ${message}`);
-  }
-  appendDefinitions(getElement("figures"), [
-    ["Views", report.views],
-    ["Finalized height", report.finalized_height],
-    ["Most views to finalize", report.max_views_to_finalize],
-    ["Latency p50", formatMilliseconds(report.latency_ms.p50)],
-    ["Latency p99", formatMilliseconds(report.latency_ms.p99)],
-    ["View time p50", formatMilliseconds(report.view_ms.p50)],
-    ["Longest block gap", formatMilliseconds(report.max_block_gap_ms)],
+function showVerdict(root, run) {
+  const { violations, weaken } = run.report;
+  const broken = listDistinct(violations.map(({ promise }) => promise));
+  const verdict = root.querySelector(".verdict");
+  verdict.classList.add(broken.length ? "broken" : "held");
+  const isModified = run.scenario.timing || run.scenario.network.disabled_messages?.length;
+  const [design, description] = weaken ? ["Weakened", `${weaken}: ${run.weakening_description}.`]
+    : isModified ? ["Modified", "The scenario replaces protocol timings or disables messages."]
+    : ["Defended", "No defence is replaced by a naive design."];
+  appendElement(verdict, "h2", `${design}: ${broken.length ? `broke ${broken.sort().join(", ")}` : "no promise broke"}`);
+  appendElement(verdict, "p", description);
+}
+
+function showFigures(root, { report, blocks, gap }) {
+  const hasStableViews = Object.keys(report.views_to_finalize).length > 0;
+  const marker = report.stabilization_ms > 0 ? " *" : "";
+  appendDefinitions(root.querySelector(".figures"), [
+    ["Durable blocks", formatNumber(blocks.length)],
+    ["Latency p50", formatPercentile(report.latency_ms, "p50")],
+    ["Latency p99", formatPercentile(report.latency_ms, "p99")],
+    ["Latency samples", formatNumber(report.latency_ms.count)],
+    ["Longest block gap", formatMilliseconds(gap.durationMs)],
+    [`Max views to finalize${marker}`, hasStableViews ? report.max_views_to_finalize : "no samples"],
+    [`View time p50${marker}`, formatPercentile(report.view_ms, "p50")],
     ["Validators blamed", report.attributed.length],
   ]);
+  root.querySelector(".coverage").textContent = `The figures cover the whole run of ${formatSeconds(report.duration_ms)}.`
+    + (marker && ` Those marked * omit the ${formatSeconds(report.stabilization_ms)} before stabilization.`);
 }
 
-function showLegend() {
+function showStory(root, run) {
+  appendLines(root.querySelector(".attack"), describeAttack(run));
+  appendLines(root.querySelector(".stall"), describeGap(run));
+  appendLines(root.querySelector(".blame"), describeBlame(run));
+  for (const { promise, result, lines } of listPromises(run)) {
+    const item = appendElement(root.querySelector(".promises ul"), "li");
+    item.className = result;
+    appendElement(item, "mark", result);
+    appendElement(item, "strong", `${promise} ${PROMISE_NAMES[promise]}`);
+    appendLines(item, lines);
+  }
+}
+
+function showLegend(root) {
   const entries = [
-    [COLORS.finalized, "finalize"], [COLORS.notarized, "notarize only"], [COLORS.nullified, "nullify"],
-    [COLORS.conflict, "conflicting votes"], [COLORS.absent, "no vote"],
+    [COLORS.finalized, "finalize"], [COLORS.manipulated, "censoring or delayed block"], [COLORS.notarized, "notarize only"],
+    [COLORS.nullified, "nullify"], [COLORS.invalid, "invalid vote"], [COLORS.conflict, "conflicting votes"], [COLORS.absent, "no vote"],
     ["#000", "leader", "border-radius: 50%"], [COLORS.violation, "first blamed", "border-radius: 50%"],
     [COLORS.text, "guarded view", "height: 3px"],
   ];
   for (const [color, label, shape = ""] of entries) {
-    const entry = appendElement(getElement("legend"), "span");
+    const entry = appendElement(root.querySelector(".legend"), "span");
     appendElement(entry, "i").style.cssText = `background: ${color}; ${shape}`;
     entry.append(label);
   }
 }
 
-function showTables() {
-  const blameRows = views.flatMap((view) =>
-    [...Map.groupBy(view.blamed, ([, offense]) => offense)].map(([offense, entries]) =>
-      [view.view, offense, entries.length, formatIndexes(entries.map(([validator]) => validator))]));
-  fillTable(getElement("blame"), ["View", "First offense", "Count", "Validators"], blameRows);
+function showTables(root, { scenario, report }) {
   const faultRows = scenario.faults.map(({ at_ms, duration_ms, kind, validators, to, ...settings }) => {
     const texts = Object.entries(settings).filter(([, value]) => value).map(([name, value]) => `${name} ${[value].flat().join(" ")}`);
     if (to) texts.push(`to ${formatIndexes(to)}`);
     return [formatSeconds(at_ms), formatMilliseconds(duration_ms), kind, formatIndexes(validators), texts.join("; ")];
   });
-  fillTable(getElement("faults"), ["Start", "Duration", "Kind", "Validators", "Settings"], faultRows);
+  fillTable(root.querySelector(".faults"), ["Start", "Duration", "Kind", "Validators", "Settings"], faultRows);
+  const violationRows = report.violations.map(({ time_ms, promise, check, message }) => [formatSeconds(time_ms), `${promise} ${check}`, message]);
+  fillTable(root.querySelector(".violations"), ["Time", "Check", "Message"], violationRows);
+  root.querySelector(".trace").textContent = `Trace hash ${report.trace_hash}`;
 }
 
-function showDetails(view, validator) {
-  const details = getElement("details");
+function showDetails(details, run, view, validator) {
   details.replaceChildren();
   if (!view) return;
-  const kinds = [["notarize", NOTARIZE], ["finalize", FINALIZE], ["nullify", NULLIFY], ["conflicting", CONFLICT]];
-  const hasVote = (index, bit) => parseInt(view.votes[index], 16) & bit;
-  const countVotes = ([name, bit]) => `${roles.filter((_, index) => hasVote(index, bit)).length} ${name}`;
+  const kinds = [["notarize", NOTARIZE], ["finalize", FINALIZE], ["nullify", NULLIFY], ["conflicting", CONFLICT], ["invalid", INVALID]];
+  const counts = kinds.map(([name, bit]) => [listVoters(view, bit).length, name]).filter(([count]) => count);
   const entries = [
-    ["Leader", `${view.leader} (${roles[view.leader]})`],
+    ["Leader", `${view.leader} (${run.roles[view.leader]})`],
     ["Opened", `${formatSeconds(view.entered_ms)}, for ${formatMilliseconds(view.end_ms - view.entered_ms)}`],
-    ["Proposed", view.proposed_ms === null ? "never" : formatSeconds(view.proposed_ms)],
     ["Certificates", view.certificates.join(", ") || "none"],
-    ["Votes sent", kinds.map(countVotes).join(", ")],
+    ["Block", view.block ? formatCount(view.block.transfer_count, "transfer") : "none"],
+    ["Votes sent", counts.map((entry) => entry.join(" ")).join(", ") || "none"],
+    ["Hostile actions", describeActions(view) || "none"],
     ["First blamed", formatIndexes(view.blamed.map(([index]) => index)) || "nobody"],
   ];
   if (validator !== undefined) {
-    const votes = kinds.filter(([, bit]) => hasVote(validator, bit)).map(([name]) => name);
-    entries.push([`Validator ${validator} (${roles[validator]})`, votes.join(", ") || "no vote"]);
+    const votes = kinds.filter(([, bit]) => getVoteBits(view, validator) & bit).map(([name]) => name);
+    entries.push([`Validator ${validator} (${run.roles[validator]})`, votes.join(", ") || "no vote"]);
   }
-  appendElement(details, "h3", `View ${view.view}${view.is_guarded ? ", guarded" : ""}`);
+  appendElement(details, "h4", `View ${view.view}${view.is_guarded ? ", guarded" : ""}`);
+  appendElement(details, "p", `It ${describeViewOutcome(run, view)}.`);
   appendDefinitions(appendElement(details, "dl"), entries);
 }
 
-function showTimeline() {
-  views.forEach((view, index) => (view.end_ms = views[index + 1]?.entered_ms ?? report.duration_ms));
-  const canvas = getElement("chart"), chart = new Chart(canvas, data);
-  const [zoom, position, grouped] = ["zoom", "position", "grouped"].map(getElement);
+function showTimeline(root, run) {
+  const { report, roles, views, gap } = run;
+  const canvas = root.querySelector("canvas"), chart = new Chart(canvas, run);
+  const [zoom, position, grouped] = root.querySelectorAll(".controls input");
   const totalMs = Math.max(report.duration_ms, 2 * MIN_SPAN_MS), maxZoom = totalMs / MIN_SPAN_MS;
-  const focusMs = report.violations[0]?.time_ms ?? 0;
-  let selected = views.findLast((view) => view.entered_ms <= focusMs);
-  const redraw = () => {
-    const spanMs = totalMs / maxZoom ** zoom.valueAsNumber;
+  const focusMs = report.violations[0]?.time_ms ?? (gap.isStall ? gap.startMs + gap.durationMs / 2 : 0);
+  let selected = views.findLast((view) => view.entered_ms <= focusMs) ?? views[0];
+  const getSpanMs = () => totalMs / maxZoom ** zoom.valueAsNumber;
+  const getStartMs = () => position.valueAsNumber * (totalMs - getSpanMs());
+  const centerTime = (timeMs) => (position.value = (timeMs - getSpanMs() / 2) / Math.max(1, totalMs - getSpanMs()));
+  const drawChart = () => {
     const getRank = (index) => (grouped.checked && roles[index] === "honest" ? 1 : 0);
     const order = [...roles.keys()].sort((a, b) => getRank(a) - getRank(b));
-    chart.draw({ startMs: position.valueAsNumber * (totalMs - spanMs), spanMs, order, selected });
+    chart.draw({ startMs: getStartMs(), spanMs: getSpanMs(), order, selected });
   };
   const selectCell = ({ view, validator }) => {
     selected = view ?? selected;
-    showDetails(selected, validator);
-    redraw();
+    if (view && (view.end_ms < getStartMs() || view.entered_ms > getStartMs() + getSpanMs())) centerTime(view.entered_ms);
+    showDetails(root.querySelector(".details"), run, selected, validator);
+    drawChart();
   };
-  zoom.value = Math.log(totalMs / INITIAL_SPAN_MS) / Math.log(maxZoom);
-  position.value = focusMs / totalMs;
-  [zoom, position, grouped].forEach((input) => input.addEventListener("input", redraw));
-  addEventListener("resize", redraw);
-  canvas.addEventListener("pointermove", (event) => selectCell(chart.findCell(event.offsetX, event.offsetY)));
+  const moveSelection = (step) => selectCell({ view: views[views.indexOf(selected) + step] });
+  zoom.value = Math.log(totalMs / Math.max(INITIAL_SPAN_MS, 2 * gap.durationMs)) / Math.log(maxZoom);
+  centerTime(focusMs);
+  [zoom, position, grouped].forEach((input) => input.addEventListener("input", drawChart));
+  new ResizeObserver(drawChart).observe(canvas);
+  canvas.addEventListener("click", (event) => selectCell(chart.findCell(event.offsetX, event.offsetY)));
   canvas.addEventListener("keydown", (event) => {
     const step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
-    if (step) selectCell({ view: views[views.indexOf(selected) + step] });
+    if (step) moveSelection(step);
   });
+  root.querySelectorAll(".controls button").forEach((button) => button.addEventListener("click", () => moveSelection(Number(button.value))));
   selectCell({});
 }
 
-showSummary();
-showLegend();
-showTables();
-showTimeline();
+function showPage() {
+  const data = JSON.parse(document.getElementById("data").textContent);
+  const faultyCount = data.roles.filter((role) => role !== "honest").length;
+  document.title = document.getElementById("title").textContent = `${data.report.scenario}, seed ${data.seed}`;
+  document.getElementById("subtitle").textContent =
+    `Morrow simulation · ${data.roles.length} validators, ${faultyCount} faulty · quorum ${data.quorum} · ${data.report.crypto} cryptography`;
+  for (const run of [data, data.defended].filter(Boolean).map(analyzeRun)) {
+    const root = document.querySelector("template").content.firstElementChild.cloneNode(true);
+    document.querySelector("main").append(root);
+    [showVerdict, showFigures, showStory, showLegend, showTables, showTimeline].forEach((showSection) => showSection(root, run));
+  }
+}
+
+showPage();

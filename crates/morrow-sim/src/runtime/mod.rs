@@ -18,6 +18,7 @@ mod rolling_wipe;
 mod sampling;
 mod storage;
 mod temporary_disk;
+mod timeline;
 mod work;
 
 use std::collections::BTreeMap;
@@ -36,8 +37,9 @@ use self::network::Links;
 use self::process::Process;
 use self::progress::Phase;
 use self::queue::EventQueue;
+use self::timeline::Timeline;
 use crate::adversary::Adversary;
-use crate::check::{Checkers, ViewRecord};
+use crate::check::Checkers;
 use crate::keys::Keys;
 use crate::random::create_stream;
 use crate::report::{Counters, Report};
@@ -63,18 +65,21 @@ pub fn run_with_options(scenario: &Scenario, options: RunOptions) -> Result<Repo
     Ok(run_world(scenario, options, false)?.0)
 }
 
-/// Returns the report, and a record of every view if `keeps_timeline`.
+/// Returns the report, and a timeline that is empty unless `keeps_timeline`.
 pub(crate) fn run_world(
     scenario: &Scenario,
     options: RunOptions,
     keeps_timeline: bool,
-) -> Result<(Report, Vec<ViewRecord>), ScenarioError> {
+) -> Result<(Report, Timeline), ScenarioError> {
     scenario.validate()?;
     let keys = Keys::new(scenario);
     let mut world = World::new(scenario, &keys, options, keeps_timeline)?;
+    if keeps_timeline {
+        world.start_timeline();
+    }
     world.run_to_end();
-    let timeline = world.checkers.views.timeline.take();
-    Ok((world.into_report(), timeline.unwrap_or_default()))
+    let timeline = world.take_timeline();
+    Ok((world.into_report(), timeline))
 }
 
 /// Something that is due at a virtual time. It is eight bytes, because a view has 200,000.

@@ -1,0 +1,114 @@
+"use strict";
+// Derives from a report what is wrong, whether the cause is local, and which banks to call.
+
+// Peers appear absent for this long after a start, until they have reconnected and voted.
+const STARTUP_DURATION_MS = 10000;
+
+const OFFENSE_DESCRIPTIONS = {
+  "invalid-share": "sent a vote with an invalid share",
+  "invalid-identity": "sent a vote with an invalid identity signature",
+  "conflicting-votes": "sent conflicting votes",
+  "forged-certificate": "sent a forged certificate",
+  "invalid-batch": "sent an invalid batch",
+  "invalid-fragment": "sent an invalid fragment",
+  "invalid-block": "sent invalid block data",
+  "malformed-message": "sent a malformed message",
+};
+
+function getPeerState(report, validator) {
+  if (!validator.is_connected) return "disconnected";
+  if ((validator.silent_ms ?? Infinity) > report.silence_timeout_ms) return "silent";
+  if (validator.hasInvalidVotes) return "invalid votes";
+  // No validator is in service during a stall, so only the votes tell peers apart.
+  if (report.stall) return validator.hasVote ? "voting" : "not voting";
+  if (report.unready_reason) return "reachable";
+  return validator.is_in_service ? "in service" : "out of service";
+}
+
+function listValidators(report) {
+  const { status } = report;
+  return report.members.map((member, index) => {
+    const { id = index } = member, peer = status.peers[id];
+    const validator = {
+      ...member, ...peer, id,
+      isSelf: id === status.index,
+      hasVote: status.finalized_height > status.durable_height ? peer.has_stored : peer.has_voted,
+      hasInvalidVotes: peer.offenses.some((offense) => ["invalid-share", "invalid-identity"].includes(offense)),
+    };
+    const state = validator.isSelf ? "this validator" : getPeerState(report, validator);
+    const isFailed = !["this validator", "in service", "voting", "reachable"].includes(state);
+    const offenses = peer.offenses.map((offense) => OFFENSE_DESCRIPTIONS[offense] ?? offense);
+    if (member.has_twin) offenses.push("runs its key in two processes");
+    return { ...validator, state, isFailed, offenses };
+  });
+}
+
+// Returns a diagnosis if this validator's own state keeps it from judging its peers.
+function diagnoseLocalProblem(report, validators) {
+  const { status, unready_reason: reason } = report;
+  const createDiagnosis = (state, level, headline, advice, scope = "Local") =>
+    ({ state, level, headline, advice, scope, margin: null });
+  if (report.has_local_fault) {
+    return createDiagnosis("local-fault", "bad", "This validator has a fault", `Check this machine: ${reason}.`);
+  }
+  // No local fault makes a peer's votes invalid.
+  const failedCount = validators.filter(({ isFailed, state }) => isFailed && state !== "invalid votes").length;
+  if (report.uptime_ms < STARTUP_DURATION_MS && (reason || failedCount > 0)) {
+    return createDiagnosis("starting", "warning", "This validator is starting", "It is connecting to its peers and catching up.");
+  }
+  if (failedCount > validators.length / 2) {
+    return createDiagnosis("cut-off", "bad", "This validator appears to be cut off",
+      `${failedCount} of its ${validators.length - 1} peers appear to have failed at once. Check this machine's network and firewall first. `
+      + "If another bank's page shows the same, the outage is network-wide.", "Probably local");
+  }
+  const isBehind = status.network_height > status.finalized_height || (status.is_network_height_known && !report.stall);
+  if (reason && isBehind) {
+    return createDiagnosis("catching-up", "warning", "This validator is catching up",
+      `It is at height ${status.durable_height}, and the network is at ${status.network_height}.`);
+  }
+  if (!status.is_network_height_known && validators.length - failedCount >= report.quorum) {
+    return createDiagnosis("unanswered", "bad", "No quorum answers this validator",
+      "It still receives its peers' messages. If this lasts, check this machine's outgoing traffic.", "Probably local");
+  }
+  return null;
+}
+
+function diagnoseStall({ status, quorum }, validators) {
+  const round = status.finalized_height > status.durable_height ? `Block ${status.durable_height + 1}` : `View ${status.view}`;
+  const voteCount = validators.filter((validator) => validator.hasVote).length;
+  const votes = voteCount < quorum ? `${round} has ${voteCount} of ${quorum} required votes.`
+    : `${round} has votes from ${voteCount} validators, but no ${quorum} valid ones agree.`;
+  const missingCount = quorum - validators.filter((validator) => !validator.isFailed).length;
+  const advice = missingCount > 0 ? `${votes} At least ${missingCount} of the banks below must return.` : votes;
+  return { state: "stalled", level: "bad", headline: "The network has stalled", advice, scope: "Network-wide", margin: 0 };
+}
+
+function diagnoseMargin(report, validators) {
+  const serviceCount = validators.filter((validator) => validator.is_in_service && !validator.isFailed).length;
+  const margin = Math.max(0, serviceCount - report.quorum);
+  const isLocal = validators.some((validator) => validator.isSelf && !validator.is_in_service);
+  const isRemote = validators.some((validator) => validator.isFailed || validator.offenses.length > 0);
+  const scope = isLocal ? (isRemote ? "Local and remote" : "Local") : (isRemote ? "At other banks" : "None");
+  const counts = `${serviceCount} of ${validators.length} validators are in service, and a block needs ${report.quorum}.`;
+  const isSafeToStop = margin > 0 && !report.unsafe_reason;
+  const dependence = serviceCount < report.quorum ? " Blocks depend on validators that are out of service." : "";
+  const advice = `${counts}${dependence} ${isSafeToStop ? "It is safe to stop one validator." : "Do not stop any validator."}`;
+  if (margin === 0) {
+    return { state: "no-margin", level: "bad", headline: "One more failure would stop the network", advice, scope, margin };
+  }
+  const isDegraded = isLocal || 2 * margin <= validators.length - report.quorum;
+  const headline = `The network tolerates ${margin} more ${margin === 1 ? "failure" : "failures"}`;
+  return { state: isDegraded ? "degraded" : "healthy", level: isDegraded ? "warning" : "good", headline, advice, scope, margin };
+}
+
+// `margin` is the number of further failures that the network tolerates, or null if it is unknown.
+function diagnoseReport(report, validators) {
+  const diagnosis = diagnoseLocalProblem(report, validators)
+    ?? (report.unready_reason ? diagnoseStall(report, validators) : diagnoseMargin(report, validators));
+  // An offense is proven by its message, so it holds even while the problem is local.
+  const listReasons = ({ isFailed, state, offenses }) =>
+    (diagnosis.margin !== null && isFailed && state !== "invalid votes" ? [state, ...offenses] : offenses);
+  const calls = validators.filter((validator) => !validator.isSelf)
+    .map((validator) => ({ name: validator.name, reason: listReasons(validator).join("; ") }));
+  return { ...diagnosis, calls: calls.filter((call) => call.reason) };
+}

@@ -1,0 +1,197 @@
+"""The status page of validator 0, while real validators fail."""
+
+import json
+import random
+import re
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+from layout import MARKUP, check_layout
+from playwright.sync_api import Locator, Page, expect
+
+from fault_harness.environment_faults import blackhole_connections, install_proxy
+from fault_harness.processes import Processes, create_network
+
+NAMES = [
+    *("Alder Bank", "Birch Savings", "Cedar Trust", "Dogwood Credit"),
+    *("Elm Mutual", "Fir National", "Ginkgo Bank"),
+]
+LOAD_RATE = 200
+# Records every text of an element, so that a wrong one cannot pass between two assertions.
+RECORD_TEXTS = """element => {
+    window.recordedTexts = [];
+    new MutationObserver(() => recordedTexts.push(element.textContent))
+        .observe(element, {subtree: true, childList: true, characterData: true});
+}"""
+
+
+@contextmanager
+def install_proxy_in_thread(processes: Processes) -> Iterator[None]:
+    """Playwright's event loop occupies the main thread, and the proxy runs one of its own."""
+    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+        executor.submit(lambda: stack.enter_context(install_proxy(processes))).result()
+        try:
+            yield
+        finally:
+            executor.submit(stack.close).result()
+
+
+@contextmanager
+def start_network(
+    binary: Path,
+    directory: Path,
+    pages: list[Page],
+    names: list[str],
+    byzantine: frozenset[int] = frozenset(),
+) -> Iterator[Processes]:
+    with (
+        create_network(binary, directory, len(names), "--block-interval-ms", "250") as network,
+        Processes(network, directory, byzantine=byzantine, behavior="invalid-shares") as processes,
+        install_proxy_in_thread(processes),
+    ):
+        path = network.directory / "genesis.json"
+        genesis = json.loads(path.read_text())
+        for member, name in zip(genesis["validators"], names, strict=True):
+            member["name"] = name
+        path.write_text(json.dumps(genesis))
+        # The names are part of the network id, to which the initial vote logs are bound.
+        for index in network.list_validators():
+            shutil.rmtree(processes.get_data_directory(index))
+        processes.start_validators(network.list_validators(), "--accept-lost-votes")
+        network.wait_until_recovered(network.list_validators(byzantine))
+        connection = network.create_http_connection(0)
+        for page in pages:
+            page.goto(f"http://{connection.host}:{connection.port}/")
+        yield processes
+
+
+@pytest.fixture
+def processes(binary: Path, tmp_path: Path, pages: list[Page]) -> Iterator[Processes]:
+    with start_network(binary, tmp_path, pages, NAMES) as processes:
+        expect_state(pages, "no-sample", "The network tolerates 2 more failures", "None", [])
+        yield processes
+
+
+@contextmanager
+def run_load(processes: Processes) -> Iterator[None]:
+    network = processes.network
+    command = [str(network.binary), "bench", "load", "--directory", str(network.directory)]
+    flags = ["--rate", str(LOAD_RATE), "--duration", "600", "--busiest-validator", "0"]
+    with subprocess.Popen([*command, *flags]) as load:
+        try:
+            yield
+        finally:
+            load.kill()
+
+
+def find_figure(page: Page, label: str) -> Locator:
+    return page.locator(f"dt:text-is('{label}') + dd")
+
+
+def expect_state(
+    pages: list[Page], state: str, headline: str, scope: str, called_names: list[str]
+) -> None:
+    for page in pages:
+        expect(page.locator("#headline")).to_have_text(headline)
+        expect(find_figure(page, "Problem")).to_have_text(scope)
+        for name in called_names:
+            expect(page.locator("#calls")).to_contain_text(name)
+        expect(page.locator("#calls bdi")).to_have_count(len(called_names))
+        check_layout(page, f"status-{state}")
+
+
+def test_idle_network_has_no_samples_and_a_refresh_keeps_the_selection(
+    processes: Processes, pages: list[Page]
+) -> None:
+    for page in pages:
+        expect(find_figure(page, "Receipt latency p50")).to_have_text("no samples")
+        expect(find_figure(page, "Receipt latency p99")).to_have_text("no samples")
+        expect(find_figure(page, "Mode")).to_have_text(
+            re.compile("normal|short-interval|overloaded")
+        )
+        page.locator("#title").select_text()
+        height = find_figure(page, "Durable height")
+        expect(height).not_to_have_text(height.inner_text())
+        assert page.evaluate("getSelection().toString()") == NAMES[0]
+
+
+def test_silent_validators_lower_the_margin_until_the_network_stalls(
+    processes: Processes, pages: list[Page], tmp_path: Path
+) -> None:
+    attacker = Processes(processes.network, tmp_path, byzantine=frozenset({5}), behavior="silent")
+    with run_load(processes), attacker:
+        processes.kill_validators([6])
+        expect(find_figure(pages[0], "Transfers per second")).not_to_have_text("no samples")
+        for page in pages:
+            expect(page.locator("tr", has_text=NAMES[6])).to_contain_text("skipped")
+            expect(find_figure(page, "Skipped proposers")).not_to_have_text("0")
+        headline = "The network tolerates 1 more failure"
+        expect_state(pages, "degraded", headline, "At other banks", NAMES[6:])
+
+        processes.kill_validators([5])
+        attacker.start_validators([5])
+        for page in pages:
+            expect(page.locator("#calls li", has_text=NAMES[5])).to_contain_text("silent")
+        headline = "One more failure would stop the network"
+        expect_state(pages, "no-margin", headline, "At other banks", NAMES[5:])
+        expect(pages[0].locator("#banner")).to_have_class("bad")
+
+        processes.signal_validators([4], signal.SIGSTOP)
+        expect_state(pages, "stalled", "The network has stalled", "Network-wide", NAMES[4:])
+        expect(pages[0].locator("#advice")).to_contain_text("4 of 5 required votes")
+
+
+def test_cut_off_validator_blames_no_bank(processes: Processes, pages: list[Page]) -> None:
+    with blackhole_connections(processes, [0], random.Random()):
+        expect_state(pages, "cut-off", "This validator appears to be cut off", "Probably local", [])
+        for page in pages:
+            expect(find_figure(page, "Further failures tolerated")).to_have_text("Unknown")
+
+
+def test_stale_data_has_an_age_and_a_restart_inflates_no_rate(
+    processes: Processes, pages: list[Page]
+) -> None:
+    rate = find_figure(pages[0], "Transfers per second")
+    with run_load(processes):
+        expect(rate).to_have_text(re.compile(r"^[1-9]\d\d$"))
+        expect(find_figure(pages[0], "Receipt latency p50")).to_have_text(re.compile(r"\d"))
+        expect_state(pages, "healthy", "The network tolerates 2 more failures", "None", [])
+
+        processes.kill_validators([0])
+        for page in pages:
+            expect(page.locator("#headline")).to_have_text("This validator does not answer")
+            expect(page.locator("#advice")).to_contain_text(re.compile(r"is \d\d\.\d s old"))
+            expect(page.locator("#summary")).to_be_hidden()
+            check_layout(page, "status-stale")
+
+    # The load has ended, so only the blocks that the validator missed could yield a high rate.
+    peers = range(1, len(NAMES))
+    processes.signal_validators(peers, signal.SIGSTOP)
+    processes.start_validators([0])
+    expect_state(pages, "starting", "This validator is starting", "Local", [])
+    rate.evaluate(RECORD_TEXTS)
+    processes.signal_validators(peers, signal.SIGCONT)
+    expect(pages[0].locator("#headline")).to_have_text("The network tolerates 2 more failures")
+    expect(rate).not_to_have_text("no samples")
+    texts = pages[0].evaluate("recordedTexts")
+    assert max(int(text.replace(",", "")) for text in texts if text != "no samples") < LOAD_RATE
+
+
+def test_stall_counts_no_invalid_vote_and_names_the_offender_as_text(
+    binary: Path, tmp_path: Path, pages: list[Page]
+) -> None:
+    names = [*NAMES[:6], MARKUP + "W" * 100]
+    with start_network(binary, tmp_path, pages, names, frozenset({5, 6})) as processes:
+        offense = "sent a vote with an invalid share"
+        expect(pages[0].locator("#calls")).to_contain_text(offense)
+        processes.kill_validators([3, 4])
+        expect_state(pages, "offender", "The network has stalled", "Network-wide", names[3:])
+        for page in pages:
+            expect(page.locator("#advice")).to_contain_text("3 of 5 required votes")
+            expect(page.locator("#calls").get_by_text(offense)).to_be_in_viewport(ratio=1)
