@@ -45,8 +45,14 @@ fn assert_rule_is_needed(behavior: &str, validators: usize, remove_rule: impl Fn
     let seed = (0..SEED_COUNT)
         .find(is_broken)
         .expect("no guarded view fails without the rule");
-    let report = run_without_violation(&create_slow_network(behavior, seed, validators));
-    assert!(report.max_views_to_finalize <= GUARD_AGE);
+    let without_skip_lists = create_slow_network(behavior, seed, validators);
+    let complete = Scenario {
+        timing: None,
+        ..without_skip_lists.clone()
+    };
+    for scenario in [without_skip_lists, complete] {
+        assert!(run_without_violation(&scenario).max_views_to_finalize <= GUARD_AGE);
+    }
 }
 
 fn change_timing(change: impl Fn(&mut Timing)) -> impl Fn(&mut Scenario) {

@@ -244,6 +244,7 @@ fn measure_rotation(cluster: &mut Cluster, is_attacked: bool) -> Vec<u64> {
     let transfers = vec![cluster.create_large_transfer(); 240];
     let (mut pending, mut latencies_ms) = (Vec::new(), Vec::new());
     let mut delayed: Option<Arc<Batch>> = None;
+    let mut forced_indexes = BTreeSet::new();
     for time_ms in 0..23_000 {
         // Each batch reaches f validators first. The period moves its delivery through every phase.
         if is_attacked && time_ms % 2100 == 0 {
@@ -263,6 +264,10 @@ fn measure_rotation(cluster: &mut Cluster, is_attacked: bool) -> Vec<u64> {
                 time_ms,
             ));
         }
+        if time_ms % 50 == 0 {
+            forced_indexes
+                .extend((0..9).filter(|index| cluster.get_status(*index).mode != Mode::Normal));
+        }
         cluster.run_for(1);
         let is_answered = |(ticket, _): &mut (Ticket, u64)| {
             matches!(cluster.answers.get(ticket), Some(Answer::Receipt(_)))
@@ -271,6 +276,12 @@ fn measure_rotation(cluster: &mut Cluster, is_attacked: bool) -> Vec<u64> {
         latencies_ms.extend(answered.map(|(_, submitted_ms)| time_ms - submitted_ms));
     }
     assert_eq!(pending, []);
+    // The attack must take effect, and only at the validators that got a batch first.
+    assert_eq!(forced_indexes.is_empty(), !is_attacked);
+    assert!(
+        forced_indexes.iter().all(|index| *index < 4),
+        "forced_indexes={forced_indexes:?}"
+    );
     if let Some(batch) = delayed {
         let peer = &cluster.get_status(0).peers[batch.id.lane.as_usize()];
         assert_eq!(peer.lane_ordered_index, batch.id.index);
@@ -292,8 +303,9 @@ fn short_interval_that_rotating_lanes_force_raises_no_latency_and_ends() {
             "attacked_ms={attacked_ms} baseline_ms={baseline_ms}"
         );
     }
+    // At most one for each delayed batch.
     assert!(
-        extra_block_count <= 3 * 23,
+        extra_block_count <= 10,
         "extra_block_count={extra_block_count}"
     );
     // No block was a whole interval late.
