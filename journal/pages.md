@@ -21,6 +21,9 @@ The first version counted senders of invalid votes toward that half, so two atta
 does not count if its sender has ever sent an invalid one. Tracking validity per round would be exact for a repaired validator, but it would put
 state into the tally for the sake of a page.
 
+A run on two cores found that a killed validator is not always on the skip list: if its first turn comes after two missed heartbeats, it is skipped
+as inactive instead. The page marks both kinds.
+
 ## The rate
 
 The counter of transfers includes blocks that are fetched to catch up. Leaving them out would change a metric's meaning, so the page compares only

@@ -148,6 +148,7 @@ fn bad_usage_exits_with_2_and_names_the_cause() {
             "run --scenario honest --committee-size 0",
             "guard_committee_size is 0",
         ),
+        ("report --scenario honest --compare", "needs --weaken"),
         ("sweep --validators 4,301", "validators is 301"),
     ] {
         let error = String::from_utf8(run_sim(Path::new("."), arguments, 2).stderr).unwrap();

@@ -17,7 +17,7 @@ const OFFENSE_DESCRIPTIONS = {
 
 function getPeerState(report, validator) {
   if (!validator.is_connected) return "disconnected";
-  if ((validator.silent_ms ?? Infinity) > report.silence_timeout_ms) return "silent";
+  if (validator.isSilent) return "silent";
   if (validator.hasInvalidVotes) return "invalid votes";
   // No validator is in service during a stall, so only the votes tell peers apart.
   if (report.stall) return validator.hasVote ? "voting" : "not voting";
@@ -29,8 +29,11 @@ function listValidators(report) {
   const { status } = report;
   return report.members.map((member, index) => {
     const { id = index } = member, peer = status.peers[id];
+    const isSilent = id !== status.index && (peer.silent_ms ?? Infinity) > report.silence_timeout_ms;
     const validator = {
-      ...member, ...peer, id,
+      ...member, ...peer, id, isSilent,
+      // A silent proposer's turns are skipped even if it is not on the skip list.
+      isSkipped: peer.is_skipped || isSilent,
       isSelf: id === status.index,
       hasVote: status.finalized_height > status.durable_height ? peer.has_stored : peer.has_voted,
       hasInvalidVotes: peer.offenses.some((offense) => ["invalid-share", "invalid-identity"].includes(offense)),

@@ -113,7 +113,7 @@ function renderDiagnosis(report, diagnosis) {
 function renderFigures(report, validators) {
   const { status } = report;
   const [first, last] = [samples[0], samples.at(-1)];
-  const skipped = validators.filter((validator) => validator.is_skipped).map((validator) => validator.name);
+  const skipped = validators.filter((validator) => validator.isSkipped).map((validator) => validator.name);
   const leader = validators.find((validator) => validator.id === status.leader);
   setContent("figures", createFigures([
     ["Durable height", formatNumber(status.durable_height), `finalized: ${formatNumber(status.finalized_height)}`],
@@ -139,7 +139,7 @@ function createValidatorRow(validator, diagnosis) {
     [validator.id, "number"],
     [createElement("bdi", validator.name), "name"],
     [state, stateClass],
-    [validator.is_skipped ? "skipped" : "", "warning"],
+    [validator.isSkipped ? "skipped" : "", "warning"],
     validator.hasVote ? ["yes", "good"] : absentVote,
     [isSelf ? "" : formatDuration(validator.silent_ms), "number"],
     [formatBytes(validator.lane_pending_bytes), "number"],
@@ -162,7 +162,7 @@ function renderReport(report) {
   setContent("identity", `Morrow ${report.version} · validator ${report.status.index}${keys} · network ${report.network_id}`);
   renderDiagnosis(report, diagnosis);
   renderFigures(report, validators);
-  const getPriority = (validator) => 4 * (validator.offenses.length > 0) + 2 * validator.isFailed + validator.is_skipped;
+  const getPriority = (validator) => 4 * (validator.offenses.length > 0) + 2 * validator.isFailed + validator.isSkipped;
   const sorted = validators.toSorted((a, b) => getPriority(b) - getPriority(a));
   setContent("validators", sorted.map((validator) => createValidatorRow(validator, diagnosis)));
 }

@@ -106,7 +106,6 @@ function showDetails(details, run, view, validator) {
     ["Certificates", view.certificates.join(", ") || "none"],
     ["Block", view.block ? formatCount(view.block.transfer_count, "transfer") : "none"],
     ["Votes sent", counts.map((entry) => entry.join(" ")).join(", ") || "none"],
-    ["Hostile actions", describeActions(view) || "none"],
     ["First blamed", formatIndexes(view.blamed.map(([index]) => index)) || "nobody"],
   ];
   if (validator !== undefined) {
@@ -114,7 +113,7 @@ function showDetails(details, run, view, validator) {
     entries.push([`Validator ${validator} (${run.roles[validator]})`, votes.join(", ") || "no vote"]);
   }
   appendElement(details, "h4", `View ${view.view}${view.is_guarded ? ", guarded" : ""}`);
-  appendElement(details, "p", `It ${describeViewOutcome(run, view)}.`);
+  appendElement(details, "p", `It ${describeViewOutcome(run, view)}. Hostile actions: ${describeActions(view) || "none"}.`);
   appendDefinitions(appendElement(details, "dl"), entries);
 }
 

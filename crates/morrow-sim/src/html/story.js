@@ -3,7 +3,7 @@
 const NOTARIZE = 1, FINALIZE = 2, NULLIFY = 4, CONFLICT = 8, INVALID = 16;
 const MAX_DESCRIBED_VIEWS = 6;
 // A longer gap between blocks, in block intervals, is a stall even if no view failed.
-const STALL_INTERVALS = 1.5;
+const STALL_INTERVALS = 1.25;
 // Matches the hostile actions that censor, delay or split a proposal.
 const PROPOSAL_ACTION = /cut|censor|proposal|stale/;
 // Matches the validators' states at the end of a message. The table of violations keeps them.
@@ -29,9 +29,11 @@ function findLongestGap({ blocks, report, scenario, views }) {
   const points = [{ view: 0, durable_ms: 0 }, ...blocks, { view: Infinity, durable_ms: report.duration_ms }];
   const gaps = points.slice(1).map((last, index) => ({ first: points[index], last, durationMs: last.durable_ms - points[index].durable_ms }));
   const { first, last, durationMs } = gaps.reduce((longest, gap) => (gap.durationMs > longest.durationMs ? gap : longest));
-  const gapViews = views.filter((view) => view.view > first.view && view.view <= last.view);
+  // A block without a finalization of its own waits for a later view's.
+  const lastView = views.find((view) => view.view >= last.view && getOutcome(view) === "finalized")?.view ?? Infinity;
+  const gapViews = views.filter((view) => view.view > first.view && view.view <= lastView);
   const isStall = durationMs > STALL_INTERVALS * scenario.protocol.block_interval_ms
-    || gapViews.some((view) => getOutcome(view) === "nullified" || view.isManipulated);
+    || gapViews.some((view) => getOutcome(view) === "nullified");
   return { startMs: first.durable_ms, endMs: last.durable_ms, durationMs, views: gapViews, isStall, isOpen: last.view === Infinity };
 }
 
