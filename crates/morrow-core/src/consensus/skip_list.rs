@@ -8,7 +8,7 @@ use std::time::Duration;
 use morrow_types::{ValidatorIndex, View};
 
 use crate::io::{Event, Io, Timer};
-use crate::policy::Timing;
+use crate::policy::{GUARD_AGE, Timing};
 
 /// A proposer's turn, which succeeds if its view or a later one is finalized by `deadline`.
 #[derive(Clone, Copy)]
@@ -16,6 +16,16 @@ pub(super) struct Turn {
     pub view: View,
     pub proposer: ValidatorIndex,
     pub deadline: Duration,
+    pub is_guarded: bool,
+}
+
+impl Turn {
+    /// A finalization that ends the guard excuses its committee, even if it arrives after the view.
+    /// Validators that had it earlier may have voted nullify.
+    fn is_settled(&self, finalized_view: View) -> bool {
+        self.view <= finalized_view
+            || (self.is_guarded && self.view < finalized_view.plus(GUARD_AGE))
+    }
 }
 
 /// A proposer's latest failure. Terms are in views, so that all validators end them together.
@@ -71,7 +81,7 @@ impl SkipList {
 
     /// Lists the proposers whose deadline has passed.
     pub fn update(&mut self, io: &mut Io, timing: &Timing, finalized_view: View) {
-        self.turns.retain(|turn| turn.view > finalized_view);
+        self.turns.retain(|turn| !turn.is_settled(finalized_view));
         while let Some(index) = self
             .turns
             .iter()

@@ -113,6 +113,7 @@ impl Consensus {
                 view: self.current.view,
                 proposer,
                 deadline: deadline + policy.get_backoff(io),
+                is_guarded: self.is_guarded(),
             });
         }
     }
