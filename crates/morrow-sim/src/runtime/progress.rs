@@ -81,6 +81,7 @@ impl World<'_, '_> {
             MIN_STABLE_VIEW_COUNT
         };
         views.highest_view.0 >= self.scenario.views
+            && self.now / MILLISECOND / 1000 >= self.scenario.duration_seconds
             && views
                 .first_stable_view
                 .is_some_and(|v| views.highest_view >= v.plus(stable_count))

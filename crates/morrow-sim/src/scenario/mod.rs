@@ -75,6 +75,8 @@ pub struct Scenario {
     pub validators: usize,
     /// Clients stop once this view is reached and the network has been stable for some views.
     pub views: u64,
+    /// Clients also go on for at least this much virtual time.
+    pub duration_seconds: u64,
     /// The curve.
     pub crypto: Crypto,
     /// The default is `Blocks` if the data logs would grow fast, and otherwise `Jobs`.
@@ -201,6 +203,7 @@ impl Default for Scenario {
             seed: 0,
             validators: DEFAULT_VALIDATOR_COUNT,
             views: DEFAULT_VIEW_COUNT,
+            duration_seconds: 0,
             crypto: Crypto::default(),
             sharing: None,
             weaken: None,

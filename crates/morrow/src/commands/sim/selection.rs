@@ -34,6 +34,9 @@ pub struct Overrides {
     /// The least number of views [default: 30]
     #[arg(long, value_name = "V")]
     views: Option<u64>,
+    /// The least virtual time, in seconds [default: 0]
+    #[arg(long, value_name = "S")]
+    duration: Option<u64>,
     /// The curve [default: model]
     #[arg(long, value_parser = parse_variant::<Crypto>())]
     crypto: Option<Crypto>,
@@ -121,6 +124,7 @@ impl Source {
 
 impl Overrides {
     fn apply(&self, scenario: &mut Scenario) {
+        scenario.duration_seconds = self.duration.unwrap_or(scenario.duration_seconds);
         scenario.crypto = self.crypto.unwrap_or(scenario.crypto);
         scenario.weaken = self.weaken.or(scenario.weaken);
         scenario.load.rate = self.rate.unwrap_or(scenario.load.rate);
@@ -139,6 +143,7 @@ impl Overrides {
         }
         [
             format_flag("views", self.views),
+            format_flag("duration", self.duration),
             format_flag("crypto", self.crypto),
             format_flag("weaken", self.weaken),
             format_flag("rate", self.rate),
