@@ -72,7 +72,11 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    let command_line = CommandLine::parse();
+    let command_line = match CommandLine::try_parse() {
+        Ok(command_line) => command_line,
+        Err(error) if error.use_stderr() => return output::report_parse_error(&error),
+        Err(help) => help.exit(),
+    };
     logging::initialize(&command_line.logging);
     #[cfg(target_os = "linux")]
     process_flags::set_process_flags();

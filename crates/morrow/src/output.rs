@@ -80,3 +80,13 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     }
     ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
 }
+
+/// Prints an error of the argument parser, which quotes an invalid value without escaping it.
+pub fn report_parse_error(error: &clap::Error) -> ExitCode {
+    let _ = write!(
+        io::stderr(),
+        "{}",
+        escape_controls(&error.to_string(), &['\n'])
+    );
+    ExitCode::from(2)
+}

@@ -28,6 +28,11 @@ impl Row<'_> {
         self.get_cell(column, 1)
     }
 
+    /// Returns the first cell as written.
+    pub fn get_first_text(&self) -> &str {
+        &self.record[0]
+    }
+
     fn get_cell(&self, column: &str, offset: usize) -> &str {
         let position = self.columns.iter().position(|name| name == column);
         position

@@ -37,7 +37,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         state_path.display()
     );
     create_key_file(&arguments.output, &key)?;
-    Record::create(&state_path, &key.public_key())?;
+    // Nobody has seen the public key yet, and a key file alone would block a second attempt.
+    Record::create(&state_path, &key.public_key())
+        .inspect_err(|_| drop(std::fs::remove_file(&arguments.output)))?;
     if arguments.json {
         return print_json(&serde_json::json!({ "public_key": key.public_key() }));
     }

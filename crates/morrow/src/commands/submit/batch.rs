@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_crypto::PublicKey;
 use morrow_payments::{Order, Payer, PaymentStatus};
@@ -36,6 +36,8 @@ struct Report {
     acknowledged_count: usize,
     recorded_count: usize,
     first_failure: Option<String>,
+    /// An error is deferred, so that a reader such as `head` cannot leave a file partly paid.
+    output_result: Result<()>,
     progress_at: Instant,
 }
 
@@ -53,6 +55,7 @@ pub async fn pay_chunks(
         acknowledged_count: 0,
         recorded_count: 0,
         first_failure: None,
+        output_result: Ok(()),
         progress_at: Instant::now() + PROGRESS_INTERVAL,
     };
     let (mut paid_chunks, mut open_chunks) = (Vec::new(), Vec::new());
@@ -65,14 +68,14 @@ pub async fn pay_chunks(
         }
     }
     for (orders, statuses) in paid_chunks {
-        report.add_rows(&orders, &statuses)?;
+        report.add_rows(&orders, &statuses);
     }
     let pay_chunk =
         |orders: Arc<[Order]>| async { (payer.pay_orders(orders.clone()).await, orders) };
     let mut unstarted = open_chunks.into_iter().map(pay_chunk);
     let mut pending: FuturesUnordered<_> = unstarted.by_ref().take(MAX_PENDING_CHUNKS).collect();
     while let Some((statuses, orders)) = pending.next().await {
-        report.add_rows(&orders, &statuses?)?;
+        report.add_rows(&orders, &statuses?);
         // An outage then costs one timeout, and not one for each chunk.
         if report.first_failure.is_none() {
             pending.extend(unstarted.next());
@@ -94,7 +97,7 @@ async fn check_chunk(payer: &Payer, orders: &Arc<[Order]>) -> Result<Option<Vec<
 }
 
 impl Report {
-    fn add_rows(&mut self, orders: &[Order], statuses: &[PaymentStatus]) -> Result<()> {
+    fn add_rows(&mut self, orders: &[Order], statuses: &[PaymentStatus]) {
         let mut lines = Vec::new();
         for (order, status) in orders.iter().zip(statuses) {
             let (id, settlement, is_recorded) = match *status {
@@ -111,15 +114,18 @@ impl Report {
                 self.first_failure = describe_failure(&order.reference, status);
             }
             if self.is_json {
-                lines.push(serde_json::to_string(&RowResult {
-                    reference: order.reference.as_str(),
-                    status: get_status_name(status),
-                    sender: self.sender,
-                    id,
-                    height: settlement.map(|settlement| settlement.height),
-                    sequence: settlement.map(|settlement| settlement.sequence),
-                    is_recorded,
-                })?);
+                lines.push(
+                    serde_json::to_string(&RowResult {
+                        reference: order.reference.as_str(),
+                        status: get_status_name(status),
+                        sender: self.sender,
+                        id,
+                        height: settlement.map(|settlement| settlement.height),
+                        sequence: settlement.map(|settlement| settlement.sequence),
+                        is_recorded,
+                    })
+                    .expect("a row serializes"),
+                );
             }
         }
         if Instant::now() >= self.progress_at {
@@ -130,13 +136,12 @@ impl Report {
                 self.row_count
             );
         }
-        if self.is_json {
-            print_line(lines.join("\n"))?;
+        if self.is_json && self.output_result.is_ok() {
+            self.output_result = print_line(lines.join("\n"));
         }
-        Ok(())
     }
 
-    fn finish(self) -> Result<()> {
+    fn finish(mut self) -> Result<()> {
         let Self {
             acknowledged_count,
             row_count,
@@ -144,16 +149,16 @@ impl Report {
             ..
         } = self;
         if !self.is_json {
-            print_line(format_args!(
+            self.output_result = print_line(format_args!(
                 "{acknowledged_count} of {row_count} transfers are acknowledged, {recorded_count} of them in an earlier run"
-            ))?;
+            ));
         }
         match self.first_failure {
             Some(failure) => bail!(
                 "{} transfers remain: {failure}",
                 row_count - acknowledged_count
             ),
-            None => Ok(()),
+            None => self.output_result.context("every transfer is acknowledged"),
         }
     }
 }

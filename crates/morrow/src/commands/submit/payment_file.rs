@@ -112,10 +112,13 @@ fn parse_payment(row: &Row) -> Result<Payment> {
 }
 
 fn check_comment_marker(row: &Row) -> Result<()> {
+    // The source starts with a semicolon too if that delimits an empty first cell.
+    let has_marker = |text: &str| {
+        let mut markers = ["#", "//", "/*", "--", ";"].iter();
+        markers.any(|marker| text.trim_start().starts_with(marker))
+    };
     ensure!(
-        !["#", "//"]
-            .iter()
-            .any(|marker| row.source.trim_start().starts_with(marker)),
+        !(has_marker(row.source) && has_marker(row.get_first_text())),
         "the row starts with a comment marker, but CSV has no comments; delete the row, or put its first value in double quotes to pay it"
     );
     Ok(())
@@ -124,23 +127,40 @@ fn check_comment_marker(row: &Row) -> Result<()> {
 /// An unquoted comma, as in 1,250 or 12,50, moves the rest of the amount into the next cell. The row
 /// then has a cell too many, unless its writer left out the memo at its end.
 fn check_split_amount(row: &Row) -> Result<()> {
-    let (amount, next) = (row.get_text("amount"), row.get_next_text("amount"));
-    let rest = next
-        .trim()
-        .trim_start_matches(|character: char| character.is_ascii_digit());
-    let digit_count = next.trim().len() - rest.len();
-    let unit = rest.trim_matches(|character: char| !character.is_alphabetic());
-    let is_fraction = (1..=MAX_FRACTION_DIGITS).contains(&digit_count)
-        && !rest.starts_with(['/', '-', ':'])
-        && (unit.is_empty() || unit.eq_ignore_ascii_case(row.get_text("currency").trim()));
-    let may_be_split = (row.has_extra_cells() && digit_count > 0)
-        || (row.is_last_column("memo") && (is_fraction || next == "-"));
+    let (amount, next) = (
+        row.get_text("amount"),
+        row.get_next_text("amount").trim_end(),
+    );
+    let may_be_split = (row.has_extra_cells() && next.trim_start().starts_with(char::is_numeric))
+        || (row.is_last_column("memo") && may_continue_amount(next.trim_start()));
     if may_be_split {
         let joined = format!("{amount},{next}");
         ensure!(
             !row.source.contains(&joined),
-            "{joined:?} may be one amount with a comma. Write amounts in minor units without separators; if {next:?} is a value of its own, put it in double quotes"
+            "{joined:?} may be one amount with a comma. Write amounts in minor units without separators; if {next:?} is a value of its own, put it in double quotes, or put the currency column directly after the amount"
         );
     }
     Ok(())
+}
+
+/// Any unit can follow the digits, as in `12,50 zł` or `1,5k`, so only a date or a time is exempt.
+fn may_continue_amount(text: &str) -> bool {
+    let digit_count = text
+        .chars()
+        .take_while(|character| character.is_numeric())
+        .count();
+    if digit_count == 0 {
+        // Dashes stand for zero cents, as in `12,-`.
+        let rest = text.trim_start_matches(['-', '–', '—']);
+        return rest.len() < text.len() && !rest.starts_with(char::is_alphanumeric);
+    }
+    let rest = text.trim_start_matches(char::is_numeric);
+    let is_date = rest
+        .strip_prefix(['/', '-', ':', '.'])
+        .is_some_and(|field| {
+            field.starts_with(char::is_numeric)
+                && (!rest.starts_with('.')
+                    || field.trim_start_matches(char::is_numeric).starts_with('.'))
+        });
+    digit_count <= MAX_FRACTION_DIGITS && !is_date
 }

@@ -110,8 +110,8 @@ impl TransferArguments {
             reference: reference.as_str().to_owned(),
             is_recorded,
         });
-        result.print(is_json)?;
-        describe_failure(&reference, &status).map_or(Ok(()), |failure| bail!(failure))
+        let output_result = result.print(is_json);
+        describe_failure(&reference, &status).map_or(output_result, |failure| bail!(failure))
     }
 
     pub async fn submit_with_id(
@@ -134,9 +134,9 @@ impl TransferArguments {
             }
             _ => TransferResult::new(outcome.get_name(), sender, Some(id)),
         };
-        result.print(is_json)?;
+        let output_result = result.print(is_json);
         match outcome {
-            Outcome::Acknowledged(_) => Ok(()),
+            Outcome::Acknowledged(_) => output_result,
             Outcome::Unknown(cause) => {
                 bail!("the result is unknown: {cause}. Run the same command again")
             }

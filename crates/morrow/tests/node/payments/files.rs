@@ -17,6 +17,15 @@ fn amount_with_a_comma_is_refused() {
         "12,50 €",
         "1,250 EUR",
         "1,2500,",
+        "12,-",
+        "12,--",
+        "1,250 Euro",
+        "12,50 zł",
+        "1,5k",
+        "1,250/-",
+        "1,250-",
+        "1,250 rent",
+        "1,٢٥٠",
     ];
     let mut files = ends
         .map(|end| format!("{header}\nINV-1,KEY,EUR,{end}\r\n"))
@@ -27,11 +36,13 @@ fn amount_with_a_comma_is_refused() {
         assert_failure(&output, 1, "may be one amount with a comma");
     }
     let rows =
-        "a,KEY,EUR,1,\"250\"\nb,KEY,EUR,2,20270105\nc,KEY,EUR,3,1/5/2027\nd,KEY,EUR,4,2 chairs";
+        "a,KEY,EUR,1,\"250\"\nb,KEY,EUR,2,20270105\nc,KEY,EUR,3,1/5/2027\nd,KEY,EUR,4,5.1.2027";
     network.run_json(&account.write_csv(&network, &format!("{header}\n{rows}")));
     let text = format!("{header}\ne,KEY,EUR,5,250").replace(',', ";");
     network.run_json(&account.write_csv(&network, &text));
-    account.assert_paid(&network, 1..=5);
+    let text = "memo;reference;receiver;currency;amount\n;f;KEY;EUR;6";
+    network.run_json(&account.write_csv(&network, text));
+    account.assert_paid(&network, 1..=6);
 }
 
 #[test]
@@ -101,6 +112,8 @@ fn error_values_comments_and_stray_quotes_are_refused() {
             "\n# INV-1,KEY,1,EUR,",
             "line 3: the row starts with a comment marker",
         ),
+        ("-- INV-1,KEY,1,EUR,", "starts with a comment marker"),
+        ("; INV-1,KEY,1,EUR,", "starts with a comment marker"),
         ("a,KEY,1,EUR,\"Big\" order", "text after its closing quote"),
         (
             "a,KEY,1,EUR,\"Big\" \"order\"",
@@ -123,4 +136,21 @@ fn error_values_comments_and_stray_quotes_are_refused() {
         .map(|transfer| transfer["memo"].clone())
         .collect();
     assert_eq!(memos, ["\"Big\" order", "5\" disk"].map(hex::encode));
+}
+
+#[test]
+fn closed_output_neither_stops_a_file_nor_hides_a_refusal() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let run_with_closed_output = |line: String| {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = network.create_client_command(&format!("{line} --json"));
+        command.stdout(writer).output().unwrap()
+    };
+    // The results of a whole paid chunk are printed before any further row is sent.
+    network.run_json(&account.write_rows(&network, 1..=4096));
+    run_with_closed_output(account.write_rows(&network, 1..=4100));
+    account.assert_paid(&network, 1..=4100);
+    let output = run_with_closed_output(account.format_single("r1", 2));
+    assert_failure(&output, 1, "other contents");
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use morrow_client::get_unix_ms;
 
@@ -103,4 +104,33 @@ fn payment_files_are_private_and_a_receipt_shows_its_block_time() {
         timestamp_ms % 1000
     );
     assert!(text.contains(&seconds), "{text}");
+}
+
+#[test]
+fn usage_error_escapes_an_invalid_value() {
+    let network = TestNetwork::initialize(&[]);
+    let mut command = network.create_client_command("submit --reference \u{1b}[2J\u{9b}8m");
+    let output = command
+        .env_remove("NO_COLOR")
+        .env("CLICOLOR_FORCE", "1")
+        .output()
+        .unwrap();
+    assert_failure(&output, 2, "it has a control character");
+    let text = String::from_utf8(output.stderr).unwrap();
+    assert!(!text.contains(['\u{1b}', '\u{9b}']), "{text:?}");
+}
+
+#[test]
+fn keygen_can_be_repeated_after_a_write_error() {
+    let network = TestNetwork::initialize(&[]);
+    // The file size limit admits the key file, and not the state file.
+    let script = "trap '' XFSZ; ulimit -f 1; exec \"$0\" keygen --output bank.key";
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_morrow")]);
+    let output = command
+        .current_dir(network.directory.path())
+        .output()
+        .unwrap();
+    assert_failure(&output, 1, "cannot create state file");
+    Account::generate(&network, "bank");
 }
