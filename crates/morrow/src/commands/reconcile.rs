@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use morrow_client::ClientConfig;
 use morrow_crypto::GroupVerifier;
 use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Record, Reference};
@@ -83,9 +84,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 tracing::warn!("{} is for no unpaid reference", path.display());
             }
         }
-        for reference in assume_unpaid {
-            record.forget_attempt(reference.clone()).await?;
-        }
+        // Concurrent calls share a commit, and an interrupted file can leave 81,920 attempts.
+        let removals = assume_unpaid
+            .iter()
+            .map(|reference| record.forget_attempt(reference.clone()));
+        join_all(removals)
+            .await
+            .into_iter()
+            .collect::<Result<()>>()?;
         print_summary(&record, arguments.json).await
     })
 }
