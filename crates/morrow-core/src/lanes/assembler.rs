@@ -59,10 +59,12 @@ impl Assembler {
         }
     }
 
-    /// Returns whether a forwarded fragment is worth checking.
-    pub fn needs_fragment(&self, fragment: &Fragment) -> bool {
+    /// Returns whether a forwarded fragment is worth checking. A validator that `is_behind` refuses
+    /// most batches, so it keeps no fragment of one that has no slot yet.
+    pub fn needs_fragment(&self, fragment: &Fragment, is_behind: bool) -> bool {
         let sender_limit = UNADMITTED_POOL_BYTES / self.unadmitted_bytes.len();
-        let has_room = self.unadmitted_bytes[fragment.index.as_usize()] < sender_limit;
+        let has_room =
+            !is_behind && self.unadmitted_bytes[fragment.index.as_usize()] < sender_limit;
         self.assemblies
             .get(&AssemblyKey::new(fragment))
             .map_or(has_room, |assembly| {
@@ -72,8 +74,8 @@ impl Assembler {
             })
     }
 
-    /// Adds a checked fragment, and starts decoding at the threshold. That many shards include an
-    /// honest validator's, so they come from the owner even if this validator's own is missing.
+    /// Adds a checked fragment, and starts decoding at the threshold. That waits for this validator's
+    /// own shard, because only a slot bounds the jobs that a lane can cause.
     pub fn insert(&mut self, io: &mut Io, fragment: Arc<Fragment>) {
         let key = AssemblyKey::new(&fragment);
         if fragment.index == io.index {
@@ -105,8 +107,9 @@ impl Assembler {
             self.unadmitted_bytes[fragment.index.as_usize()] += get_charge(&fragment);
         }
         assembly.fragments.push(fragment);
-        if assembly.fragments.len() >= get_shard_threshold(&io.network) {
-            assembly.refund_senders(&mut self.unadmitted_bytes);
+        if matches!(assembly.charge, Charge::Lane)
+            && assembly.fragments.len() >= get_shard_threshold(&io.network)
+        {
             assembly.is_decoded = true;
             let fragments = std::mem::take(&mut assembly.fragments);
             io.start_job(Priority::Block, move |worker| {
@@ -128,7 +131,10 @@ impl Assembler {
 }
 
 fn decode_fragments(worker: &mut Worker, fragments: &[Arc<Fragment>]) -> Option<Batch> {
-    let shard_count = worker.network.validator_count;
+    let (shard_count, threshold) = (
+        worker.network.validator_count,
+        get_shard_threshold(worker.network),
+    );
     worker.work.hashed_bytes += fragments
         .iter()
         .map(|fragment| fragment.data.len())
@@ -137,7 +143,7 @@ fn decode_fragments(worker: &mut Worker, fragments: &[Arc<Fragment>]) -> Option<
         let shards = fragments
             .iter()
             .map(|fragment| (fragment.index.as_usize(), fragment.data.as_slice()));
-        let bytes = decode_shards(fragments.len(), shard_count, &shards.collect())?;
+        let bytes = decode_shards(threshold, shard_count, &shards.collect())?;
         borsh::BorshDeserialize::deserialize(&mut bytes.as_slice()).ok()
     })
 }

@@ -100,7 +100,7 @@ impl Lanes {
             false => {
                 id.lane != io.index
                     && self.table.needs_batch(&id)
-                    && self.assembler.needs_fragment(&fragment)
+                    && self.assembler.needs_fragment(&fragment, self.is_behind)
             }
         };
         if !is_needed {
