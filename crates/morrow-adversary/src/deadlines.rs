@@ -12,6 +12,8 @@ pub(crate) struct Deadlines {
     pub finalization_wait: u32,
     /// How long a batch can be confirmed before a cut must order it.
     pub overdue_age: u32,
+    /// From a tick to the last moment at which its durable block is not late.
+    pub late_block_delay: u32,
     /// The least time between ticks while blocks are late.
     pub short_interval: u32,
     /// From entering a rank to the last vote for its candidate.
@@ -25,6 +27,7 @@ impl Deadlines {
         Self {
             view_timeout: timing.view_timeout.0,
             finalization: timing.view_timeout.0.saturating_add(100),
+            late_block_delay: timing.late_block_delay.0,
             short_interval: timing.short_interval.0,
             finalization_wait: 200,
             overdue_age: timing.inclusion_age.0,

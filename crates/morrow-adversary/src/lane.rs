@@ -96,9 +96,14 @@ impl HostileLane {
 
 /// Returns the lane whose new data `message` disperses.
 pub(crate) fn get_data_lane(message: &Message) -> Option<ValidatorIndex> {
+    get_data_id(message).map(|id| id.lane)
+}
+
+/// Returns the batch whose new data `message` disperses.
+pub(crate) fn get_data_id(message: &Message) -> Option<BatchId> {
     match message {
-        Message::Batch(batch) => Some(batch.id.lane),
-        Message::Fragment(fragment) => Some(fragment.batch.lane),
+        Message::Batch(batch) => Some(batch.id),
+        Message::Fragment(fragment) => Some(fragment.batch),
         _ => None,
     }
 }

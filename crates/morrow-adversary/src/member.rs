@@ -170,13 +170,24 @@ impl Member {
 
     /// Returns the monotonic time that is `lead` before the next tick.
     pub fn get_time_before_tick(&self, lead: Parameter) -> Duration {
+        self.get_next_tick().saturating_sub(self.get_duration(lead))
+    }
+
+    /// Returns the monotonic time of the next tick of the wrapped validator's interval.
+    pub fn get_next_tick(&self) -> Duration {
         let mut period_ms = self.network.parameters.block_interval_ms;
         if self.has_short_interval {
             let short_ms = self.get_delay(self.deadlines.short_interval).as_millis() as u64;
             period_ms /= (period_ms / short_ms.max(1)).max(1);
         }
-        let wait = Duration::from_millis(period_ms - self.now.unix_ms % period_ms);
-        (self.now.monotonic + wait).saturating_sub(self.get_duration(lead))
+        self.now.monotonic + Duration::from_millis(period_ms - self.now.unix_ms % period_ms)
+    }
+
+    /// Returns the monotonic time of the nearest tick of the whole interval, past or future.
+    pub fn get_nearest_tick(&self) -> Duration {
+        let period_ms = self.network.parameters.block_interval_ms;
+        let elapsed = Duration::from_millis((self.now.unix_ms + period_ms / 2) % period_ms);
+        (self.now.monotonic + Duration::from_millis(period_ms / 2)).saturating_sub(elapsed)
     }
 
     /// Makes the wrapped validator propose now, if it leads the current view.

@@ -62,8 +62,10 @@ pub enum Parameter {
     ChainLead,
     /// How long a leader waits for the false reports of the tips that it proposes.
     ReportWait,
-    /// The number of honest validators to whom the members report and echo the forks.
+    /// The number of honest validators to whom the members report the forks.
     ForkTargetCount,
+    /// The number of those to whom they echo the forks, in percent of that count.
+    ForkEchoPercent,
     /// The number of honest validators that each get their own forks. 0 uses minimal quorums.
     ForkHolderCount,
     /// The number of forks of a lane in each round.
@@ -90,6 +92,16 @@ pub enum Parameter {
     FramingTargetPercent,
     /// How long before the tick the batch that frames a leader is sent.
     FramingLead,
+    /// A leader omits the batches that reached it less than this long before the tick.
+    OmissionLead,
+    /// How long before it would be late such a leader's block is durable at the members.
+    DurabilityMargin,
+    /// From the tick to the members' nullify votes for their own leader.
+    NullifyDelay,
+    /// The time between a member's messages of false statements.
+    StatementPeriod,
+    /// The number of honest validators that get them.
+    StatementTargetCount,
 }
 
 struct Definition {
@@ -185,6 +197,7 @@ impl Parameter {
             ),
             Self::ReportWait => (10, 0..=300, SCARCE_TIPS),
             Self::ForkTargetCount => (1, 1..=200, &[ForkReports]),
+            Self::ForkEchoPercent => (100, 0..=1_000, &[ForkReports]),
             Self::ForkHolderCount => (0, 0..=32, &[ForkReports]),
             Self::ForkCount => (64, 1..=64, &[ForkReports]),
             Self::ForkPeriod => (5_000, 500..=60_000, &[ForkReports]),
@@ -197,6 +210,11 @@ impl Parameter {
             // More than a link of 1 Gbit/s carries in the second that a receipt takes.
             Self::SaturationWindowKib => (128 << 10, 1..=256 << 10, &[SaturateLanes]),
             Self::SaturationMemoBytes => (MAX_MEMO, 0..=MAX_MEMO, &[SaturateLanes]),
+            Self::OmissionLead => (100, 0..=300, &[CensorLastFlush]),
+            Self::DurabilityMargin => (70, 0..=200, &[CensorLastFlush]),
+            Self::NullifyDelay => (30, 0..=200, &[ExcusedNullify]),
+            Self::StatementPeriod => (100, 10..=1_000, &[FloodStatements]),
+            Self::StatementTargetCount => (1, 1..=200, &[FloodStatements]),
             Self::FramingLead => (450, 0..=1_000, &[FrameLeaders]),
             Self::FramingTargetPercent => (100, 0..=100, &[FrameLeaders]),
         };

@@ -5,14 +5,18 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_types::{BatchId, Message, Report, ValidatorIndex, ValidatorSet};
 
-use crate::member::Member;
+use crate::member::{Member, subtract_set};
 
 /// With one more entry per validator, a report still fits in a control message.
-const MAX_REPORTED_IDS: usize = 400;
+pub(crate) const MAX_REPORTED_IDS: usize = 400;
 
-/// Reports and echoes `ids`. A repeated number is no gap, so recipients can get different reports.
-pub(crate) fn create_report(ids: impl IntoIterator<Item = BatchId>) -> Message {
-    Message::Report(create_statements(0, ids))
+/// A repeated number is no gap, so recipients can get different reports.
+fn create_report([held, available]: [Vec<BatchId>; 2]) -> Message {
+    Message::Report(Arc::new(Report {
+        number: 0,
+        held,
+        available,
+    }))
 }
 
 pub(crate) fn create_statements(
@@ -44,42 +48,58 @@ pub(crate) fn read_echoes(message: &Message) -> &[BatchId] {
 }
 
 /// Has every member report and echo `ids` to `recipients`, whether or not it holds those batches.
+pub(crate) fn report_jointly(member: &mut Member, ids: &[BatchId], recipients: ValidatorSet) {
+    send_joint_statements(member, ids, [recipients; 2]);
+}
+
+/// Has every member report `ids` to the first set of `recipients`, and echo them to the second.
 ///
 /// Separate processes share only the peer protocol, so the request to the colluders is a report too.
-/// Its leading entries have index 0, which no batch has, and their lanes are the recipients.
-pub(crate) fn report_jointly(member: &mut Member, ids: &[BatchId], recipients: ValidatorSet) {
-    for ids in ids
-        .chunks(MAX_REPORTED_IDS)
-        .filter(|_| !recipients.is_empty())
-    {
-        let header = recipients.iter().map(|lane| BatchId {
+/// Each list's leading entries have index 0, which no batch has, and their lanes are the recipients.
+pub(crate) fn send_joint_statements(
+    member: &mut Member,
+    ids: &[BatchId],
+    recipients: [ValidatorSet; 2],
+) {
+    if recipients.iter().all(ValidatorSet::is_empty) {
+        return;
+    }
+    for ids in ids.chunks(MAX_REPORTED_IDS) {
+        let to_entry = |lane| BatchId {
             lane,
             index: 0,
             digest: Digest::ZERO,
-        });
-        let request = create_report(header.chain(ids.iter().copied()));
-        member.send(member.coalition.members, request);
-        member.send(recipients, create_report(ids.iter().copied()));
+        };
+        let lists = recipients.map(|set| set.iter().map(to_entry).chain(ids.to_vec()).collect());
+        member.send(member.coalition.members, create_report(lists));
+        send_statements(member, ids, recipients);
     }
 }
 
-/// Returns whether `message` is a colluder's request from [`report_jointly`], and if so obeys it.
+fn send_statements(member: &mut Member, ids: &[BatchId], [reported, echoed]: [ValidatorSet; 2]) {
+    let only_reported = subtract_set(reported, echoed);
+    for (recipients, lists) in [
+        (subtract_set(reported, only_reported), [ids, ids]),
+        (only_reported, [ids, &[]]),
+        (subtract_set(echoed, reported), [&[], ids]),
+    ] {
+        member.send(recipients, create_report(lists.map(Vec::from)));
+    }
+}
+
+/// Returns whether `message` is a request from [`send_joint_statements`], and if so obeys it.
 pub(crate) fn relay_report(member: &mut Member, from: ValidatorIndex, message: &Message) -> bool {
-    let Some(entries) = read_report(message).filter(|_| member.is_colluder(from)) else {
+    let Some(held) = read_report(message).filter(|_| member.is_colluder(from)) else {
         return false;
     };
-    let (header, ids) = entries.split_at(
-        entries
-            .iter()
-            .take_while(|id| id.index == 0 && id.digest == Digest::ZERO)
-            .count(),
-    );
-    let lanes = header.iter().map(|id| id.lane);
-    let recipients: ValidatorSet = lanes
-        .filter(|lane| member.network.contains(*lane))
-        .collect();
-    if !recipients.is_empty() {
-        member.send(recipients, create_report(ids.iter().copied()));
-    }
-    !recipients.is_empty()
+    let is_header = |id: &&BatchId| id.index == 0 && id.digest == Digest::ZERO;
+    let recipients: [ValidatorSet; 2] = [held, read_echoes(message)].map(|entries| {
+        let lanes = entries.iter().take_while(is_header).map(|id| id.lane);
+        lanes
+            .filter(|lane| member.network.contains(*lane))
+            .collect()
+    });
+    let ids: Vec<_> = held.iter().skip_while(is_header).copied().collect();
+    send_statements(member, &ids, recipients);
+    !recipients.iter().all(ValidatorSet::is_empty)
 }

@@ -69,7 +69,7 @@ impl From<Behavior> for Strategy {
     fn from(behavior: Behavior) -> Self {
         let (leaders, lanes) = match behavior {
             // Withheld votes make every quorum need the overloaded validator.
-            Behavior::ForkReports | Behavior::EchoAmplification => {
+            Behavior::ForkReports | Behavior::EchoAmplification | Behavior::FloodStatements => {
                 (vec![Behavior::WithholdVotes], vec![behavior])
             }
             Behavior::SaturateLanes => (Vec::new(), vec![behavior]),

@@ -40,6 +40,8 @@ impl Withholding {
             | Message::GetProposal { .. }
             | Message::GetBatch { .. }
             | Message::GetBlock { .. }
+            // A peer serves one answer, and no more until its probe is acknowledged.
+            | Message::ProbeAcknowledgement(_)
             | Message::RestartQuery { .. } => return member.send(self.exclude_muted(to), message),
             _ if to.len() == 1 => return member.send_privately(to, message),
             Message::Vote(_) => member.count_action("withheld-vote"),

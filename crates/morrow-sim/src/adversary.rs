@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use morrow_adversary::{
-    Behavior, Coalition, MemberSetup, Parameter, Phase, Strategy, create_adversary,
-};
+use morrow_adversary::{Behavior, Coalition, MemberSetup, Parameter, Strategy, create_adversary};
 use morrow_core::{Config, Machine, Now, Timing};
 use morrow_types::{Restored, ValidatorIndex};
 
@@ -18,26 +16,18 @@ pub(crate) fn list_behaviors() -> Vec<(&'static str, &'static str)> {
     Behavior::ALL.iter().map(describe).collect()
 }
 
-/// The number of views for which a simulated `saturate-lanes` sends, and for which it then pauses.
-const SATURATION_VIEW_COUNTS: (u32, u32) = (3, 61);
-const SATURATION_START_VIEW: u64 = 4;
-/// 49 members then have the whole default window.
-const SATURATION_KIB_PER_LANE: u32 = 2_688;
+/// This many members have the whole default window of `saturate-lanes`.
+const SATURATING_MEMBER_COUNT: u32 = 49;
 
-/// Returns the strategy of `behavior` for `member_count` members. Each simulated validator hashes
-/// every shard, so `saturate-lanes` runs in bursts, with a window proportional to `member_count`.
+/// Returns the strategy of `behavior` for `member_count` members. Sweeps run many small networks,
+/// so the window of `saturate-lanes` is proportional to the square of `member_count`.
 pub(crate) fn create_strategy(behavior: Behavior, member_count: usize) -> Strategy {
     let mut strategy = Strategy::from(behavior);
     if behavior == Behavior::SaturateLanes {
-        let mut pause = Phase::default();
-        (strategy.phases[0].view_count, pause.view_count) = SATURATION_VIEW_COUNTS;
-        strategy.phases.push(pause);
-        strategy.start_view = SATURATION_START_VIEW;
         let window = Parameter::SaturationWindowKib;
-        let kib = SATURATION_KIB_PER_LANE * member_count as u32;
-        strategy
-            .parameters
-            .insert(window, kib.min(window.get_default()));
+        let count = (member_count as u32).clamp(1, SATURATING_MEMBER_COUNT);
+        let kib = window.get_default() * count.pow(2) / SATURATING_MEMBER_COUNT.pow(2);
+        strategy.parameters.insert(window, kib);
     }
     strategy
 }

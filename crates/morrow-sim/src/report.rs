@@ -39,6 +39,8 @@ pub struct Report {
     pub latency_ms: Distribution,
     /// The bank with the highest p99 latency.
     pub worst_bank: Option<BankLatency>,
+    /// The part of `latency_ms` of the banks whose mean traffic is within an n-th of the slowest link.
+    pub within_share_latency_ms: Distribution,
     /// The part of `latency_ms` that was submitted in the first two minutes.
     pub startup_latency_ms: Distribution,
     /// The part of `latency_ms` that was submitted later.

@@ -3,6 +3,7 @@
 mod common;
 
 use common::{generate, run_without_violation, sweep_without_violation};
+use morrow_adversary::Parameter;
 use morrow_sim::{Timing, Weakening, run};
 
 const ACTIONS: &[(&str, &[&str])] = &[
@@ -84,6 +85,9 @@ const ACTIONS: &[(&str, &[&str])] = &[
             "false-restart-answer",
         ],
     ),
+    ("censor-last-flush", &["omitted-flush"]),
+    ("excused-nullify", &["excused-nullify"]),
+    ("flood-statements", &["false-statements"]),
     ("mixed", &["changed-behavior"]),
     ("withhold-votes", &["withheld-vote", "withheld-report"]),
     ("fork-reports", &["empty-fork", "reported-forks"]),
@@ -148,15 +152,28 @@ fn shifted_seeds_give_the_coalition_most_views_if_certificates_are_summed() {
     );
 }
 
+/// 48 batches are the longest chain that a validator reports.
 #[test]
 fn chain_with_the_fewest_honest_holders_delays_receipts_by_less_than_a_block() {
-    let report = run_without_violation(&generate("withhold-scarce", 0, 16, 60));
-    assert!(report.counters.attacks["scarce-chain"] > 10);
-    assert!(
-        report.max_block_gap_ms < 2_000.0,
-        "{}",
-        report.max_block_gap_ms
-    );
+    for chain_length in [16, 48] {
+        let mut scenario = generate("withhold-scarce", 0, 16, 60);
+        let mut strategy = scenario.get_strategy().unwrap();
+        strategy
+            .parameters
+            .insert(Parameter::ChainLength, chain_length);
+        (scenario.behavior, scenario.strategy) = (None, Some(strategy));
+        let report = run_without_violation(&scenario);
+        assert!(report.counters.attacks["scarce-chain"] > 10);
+        assert!(
+            report.hostile_block_percent > 0.0,
+            "no chain of {chain_length} was ordered"
+        );
+        assert!(
+            report.max_block_gap_ms < 2_000.0,
+            "{}",
+            report.max_block_gap_ms
+        );
+    }
 }
 
 #[test]

@@ -149,6 +149,22 @@ fn small_receiver_window_refuses_honest_batches() {
 }
 
 #[test]
+fn small_receiver_window_refuses_honest_shards() {
+    let mut scenario =
+        Scenario::from_toml(include_str!("../scenarios/large-batches.toml")).unwrap();
+    (
+        scenario.validators,
+        scenario.load.rate,
+        scenario.load.burst_size,
+    ) = (31, 400, 400);
+    assert_caught(
+        &scenario,
+        Weakening::SmallReceiverWindow,
+        "honest-shard-refused",
+    );
+}
+
+#[test]
 fn parent_lane_seed_makes_the_lane_order_predictable() {
     assert_caught(
         &generate("honest", 1, 7, 30),

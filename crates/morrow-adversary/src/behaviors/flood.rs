@@ -66,8 +66,8 @@ impl Flood {
             },
             9 => Message::GetBatch(draw_tip(member)),
             10 => Message::RestartQuery { nonce: [rank; 16] },
-            11 => Message::Report(draw_statements(member)),
-            17 => Message::ReportSnapshot(draw_statements(member)),
+            11 => Message::Report(draw_statements(member, TIPS_PER_REPORT)),
+            17 => Message::ReportSnapshot(draw_statements(member, TIPS_PER_REPORT)),
             18 => Message::GetReports,
             12 => {
                 let lane = draw_lane(member);
@@ -105,11 +105,11 @@ fn draw_lane(member: &mut Member) -> ValidatorIndex {
 }
 
 /// The batches do not exist, and half of them have a current lease. The random number makes a gap.
-fn draw_statements(member: &mut Member) -> Arc<Report> {
+pub(super) fn draw_statements(member: &mut Member, count: usize) -> Arc<Report> {
     let (number, index) = (member.random.u64(..), get_first_index(member.view.plus(1)));
     create_statements(
         number,
-        (0..TIPS_PER_REPORT).map(|position| match draw_tip(member) {
+        (0..count).map(|position| match draw_tip(member) {
             tip if position % 2 == 0 => BatchId { index, ..tip },
             tip => tip,
         }),

@@ -12,7 +12,7 @@ use super::Attack;
 use crate::Parameter;
 use crate::lane::HostileLane;
 use crate::member::{Member, subtract_set};
-use crate::reports::report_jointly;
+use crate::reports::send_joint_statements;
 
 /// Selects the targets. It differs from the draw of the muted validators.
 const TARGET_DRAW: u64 = u64::MAX;
@@ -66,6 +66,8 @@ impl Attack for ForkReports {
             member.send(holders, Message::Batch(fork));
         }
         member.count_action("reported-forks");
-        report_jointly(member, &ids, targets);
+        let echo_count = targets.len() * member.get_count(Parameter::ForkEchoPercent) / 100;
+        let echo_targets = member.draw_honest(TARGET_DRAW, echo_count);
+        send_joint_statements(member, &ids, [targets, echo_targets]);
     }
 }

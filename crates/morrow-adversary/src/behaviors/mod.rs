@@ -2,9 +2,12 @@
 
 mod censor;
 mod censor_deadline;
+mod censor_last_flush;
 mod echo_amplification;
 mod equivocate;
+mod excused_nullify;
 mod flood;
+mod flood_statements;
 mod forge_certificate;
 mod fork_reports;
 mod frame_leaders;
@@ -98,6 +101,9 @@ pub enum Behavior {
     WithholdFinalization,
     DeadlineCut,
     FrameLeaders,
+    CensorLastFlush,
+    ExcusedNullify,
+    FloodStatements,
 }
 
 impl Behavior {
@@ -150,6 +156,11 @@ impl Behavior {
             Self::CensorIntermittent => {
                 "censor-deadline: unnoticed, until three leaders in a row stall"
             }
+            Self::CensorLastFlush => {
+                "f validators omit the last flush, in blocks that are never late"
+            }
+            Self::ExcusedNullify => "hostile views fail just early enough to list nobody",
+            Self::FloodStatements => "f validators send false reports and snapshots",
             Self::WithholdVotes => "f validators propose blocks, and send no vote or report",
             Self::ForkReports => "f lanes fill their windows with forks that are never ordered",
             Self::ScarceAllLanes => {
@@ -181,6 +192,7 @@ impl Behavior {
                 | Equivocate
                 | ReplayTransfers
                 | Flood
+                | FloodStatements
                 | ForkReports
                 | EchoAmplification
                 | SaturateLanes
@@ -205,6 +217,9 @@ impl Behavior {
                 late_certificates::Tactic::DeadlineCut,
             )),
             Self::FrameLeaders => Box::<frame_leaders::FrameLeaders>::default(),
+            Self::CensorLastFlush => Box::<censor_last_flush::CensorLastFlush>::default(),
+            Self::ExcusedNullify => Box::<excused_nullify::ExcusedNullify>::default(),
+            Self::FloodStatements => Box::<flood_statements::FloodStatements>::default(),
             Self::InvalidShares => Box::new(invalid_shares::InvalidShares),
             Self::OffsetShares => Box::new(offset_shares::OffsetShares),
             Self::OffsetSeed => Box::<offset_seed::OffsetSeed>::default(),

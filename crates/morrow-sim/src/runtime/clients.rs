@@ -125,6 +125,16 @@ impl<'a> Clients<'a> {
             })
     }
 
+    /// Returns the latency over the banks that have at most `max_count` samples.
+    pub fn merge_small_banks(&self, max_count: u64) -> Distribution {
+        let mut total = Distribution::default();
+        let latencies = self.banks.iter().flatten().map(|bank| &bank.latency);
+        latencies
+            .filter(|latency| latency.get_percentiles().count <= max_count)
+            .for_each(|latency| total.merge(latency));
+        total
+    }
+
     /// Returns the latency over all banks, and the bank with the highest p99.
     pub fn summarize_latency(&self) -> (Distribution, Option<BankLatency>) {
         let banks = (0..)

@@ -122,15 +122,19 @@ impl World<'_, '_> {
         for receiver in self.list_receivers(to) {
             let validator = self.running[usize::from(receiver)];
             if validator.is_some_and(|v| v != from && to.is_none_or(|to| to == v)) {
+                let action = match self.scenario.network.ingress_mbit_s {
+                    Some(_) => Action::Arrive {
+                        process: receiver,
+                        packet,
+                    },
+                    None => Action::Deliver {
+                        process: receiver,
+                        packet,
+                    },
+                };
                 self.links
                     .route_copy(&transmission, receiver, &mut self.counters, |arrival| {
-                        self.queue.push(
-                            arrival,
-                            Action::Deliver {
-                                process: receiver,
-                                packet,
-                            },
-                        );
+                        self.queue.push(arrival, action);
                         copy_count += 1;
                     });
             }
@@ -141,6 +145,7 @@ impl World<'_, '_> {
                 message,
                 from,
                 copy_count,
+                byte_count: byte_count as u32,
                 hash,
             });
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_core::Input;
-use morrow_types::{Batch, Message, Proposal, ValidatorIndex};
+use morrow_types::{Batch, BatchId, Fragment, Message, Proposal, ValidatorIndex};
 
 use super::World;
 use crate::report::Promise;
@@ -54,13 +54,40 @@ impl World<'_, '_> {
         }
     }
 
-    /// Delivers `batch`. A status is linear in n, so each batch is checked at about four receivers.
+    /// A status is linear in n, so each batch is checked at about four receivers.
+    fn is_admission_checked(&self, process: u16, id: &BatchId) -> bool {
+        let draw = usize::from(process) + usize::from(id.digest.0[0]);
+        draw.is_multiple_of(self.scenario.validators / 4)
+            && self.processes[usize::from(process)].role == Role::Honest
+            && self.checkers.stable_batches.contains(id)
+    }
+
+    /// Delivers the shard that `process` must forward. Checks invariant 4.
+    pub(super) fn deliver_own_shard(
+        &mut self,
+        process: u16,
+        from: ValidatorIndex,
+        fragment: Arc<Fragment>,
+    ) {
+        let message = Message::Fragment(fragment.clone());
+        self.handle_input(process, Input::Message { from, message });
+        if from == fragment.batch.lane
+            && self.is_admission_checked(process, &fragment.batch)
+            && let Some(status) = self.get_status(process)
+        {
+            let checkers = &mut self.checkers;
+            checkers.budgets[usize::from(process)].check_shard_admission(
+                self.now,
+                &fragment,
+                &status,
+                &mut checkers.violations,
+            );
+        }
+    }
+
+    /// Delivers `batch`. Checks invariant 4.
     pub(super) fn deliver_batch(&mut self, process: u16, from: ValidatorIndex, batch: Arc<Batch>) {
-        let is_honest = |process: u16| self.processes[usize::from(process)].role == Role::Honest;
-        let draw = usize::from(process) + usize::from(batch.id.digest.0[0]);
-        let is_checked = draw.is_multiple_of(self.scenario.validators / 4)
-            && is_honest(process)
-            && self.checkers.stable_batches.contains(&batch.id);
+        let is_checked = self.is_admission_checked(process, &batch.id);
         let before = is_checked.then(|| self.get_status(process)).flatten();
         let message = Message::Batch(batch.clone());
         self.handle_input(process, Input::Message { from, message });

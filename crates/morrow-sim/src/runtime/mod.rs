@@ -6,6 +6,7 @@ mod cost;
 mod driver;
 mod faults;
 mod hardware;
+mod ingress;
 mod job_cache;
 mod lanes;
 mod lifecycle;
@@ -85,6 +86,11 @@ pub(crate) fn run_world(
 /// Something that is due at a virtual time. It is eight bytes, because a view has 200,000.
 #[derive(Clone, Copy)]
 enum Action {
+    /// A packet reaches a machine whose ingress may be limited.
+    Arrive {
+        process: u16,
+        packet: u32,
+    },
     Deliver {
         process: u16,
         packet: u32,
@@ -134,6 +140,7 @@ struct Packet {
     message: Message,
     from: ValidatorIndex,
     copy_count: u32,
+    byte_count: u32,
     hash: u64,
 }
 
@@ -243,6 +250,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             {
                 self.get_process(process).deferred.push(action);
             }
+            Action::Arrive { process, packet } => self.enqueue_packet(process, packet),
             Action::Deliver { process, packet } => self.deliver_packet(process, packet as usize),
             Action::Timer { process } => self.fire_timer(process),
             Action::FinishJob { process, job } => self.finish_job(process, job as usize),
@@ -266,6 +274,19 @@ impl<'a, 'sink> World<'a, 'sink> {
         }
     }
 
+    fn enqueue_packet(&mut self, process: u16, packet: u32) {
+        let Packet {
+            message,
+            byte_count,
+            ..
+        } = &self.packets[packet as usize];
+        let ingress = self.processes[usize::from(process)].ingress.as_mut();
+        let time = ingress.map_or(self.now, |ingress| {
+            ingress.enqueue_message(self.now, message.get_channel(), (*byte_count).into())
+        });
+        self.queue.push(time, Action::Deliver { process, packet });
+    }
+
     #[inline]
     fn deliver_packet(&mut self, process: u16, key: usize) {
         let packet = &mut self.packets[key];
@@ -284,6 +305,9 @@ impl<'a, 'sink> World<'a, 'sink> {
             .record(self.now, Some(process), Entry::Receive, hash, describe);
         match message {
             Message::Batch(batch) => self.deliver_batch(process, from, batch),
+            Message::Fragment(fragment) if fragment.index.0 == process => {
+                self.deliver_own_shard(process, from, fragment);
+            }
             _ => self.handle_input(process, Input::Message { from, message }),
         }
     }

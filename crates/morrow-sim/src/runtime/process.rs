@@ -11,6 +11,7 @@ use morrow_types::{ValidatorIndex, View};
 use super::Action;
 use super::block_store::SharedBlocks;
 use super::hardware::Hardware;
+use super::ingress::Ingress;
 use super::storage::Storage;
 use crate::check::SyncedRecords;
 use crate::scenario::{Role, Scenario};
@@ -56,6 +57,7 @@ pub(super) struct Process {
     /// Holds the blocks in place of `disk`, which then has only the vote log.
     pub shared_blocks: Option<Rc<SharedBlocks>>,
     pub hardware: Hardware,
+    pub ingress: Option<Ingress>,
     pub synced: SyncedRecords,
     /// Whether the disk lost synced data, after which its attestations prove nothing.
     pub has_lost_state: bool,
@@ -79,6 +81,7 @@ impl Process {
         shared_blocks: Option<Rc<SharedBlocks>>,
     ) -> Self {
         let role = scenario.get_role(process);
+        let hardware = Hardware::new(scenario, process);
         Self {
             validator: ValidatorIndex(scenario.get_validator(process)),
             role,
@@ -94,7 +97,8 @@ impl Process {
             armed_cut: None,
             disk: MemoryDisk::new(),
             shared_blocks: shared_blocks.filter(|_| !scenario.may_restart(process)),
-            hardware: Hardware::new(scenario, process),
+            ingress: Ingress::new(&scenario.network, &hardware).filter(|_| role == Role::Honest),
+            hardware,
             synced: SyncedRecords::default(),
             has_lost_state: false,
             has_undeclared_loss: false,

@@ -177,6 +177,8 @@ impl World<'_, '_> {
             self.counters.attacks = adversary.get_action_counts();
         }
         let (latency_ms, worst_bank) = self.clients.summarize_latency();
+        let share_count = scenario.get_equal_share() * to_milliseconds(self.now) / 1_000.0;
+        let within_share_latency_ms = self.clients.merge_small_banks(share_count as u64);
         let [startup_latency_ms, steady_latency_ms] = self.clients.phase_latencies;
         for index in scenario.list_honest().into_iter().map(usize::from) {
             self.resources.record_totals(
@@ -204,6 +206,7 @@ impl World<'_, '_> {
                 .collect(),
             latency_ms,
             worst_bank,
+            within_share_latency_ms,
             startup_latency_ms,
             steady_latency_ms,
             max_block_gap_ms: to_milliseconds(checkers.log.max_block_gap),

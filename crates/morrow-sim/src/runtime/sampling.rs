@@ -17,6 +17,14 @@ impl World<'_, '_> {
             let (state, budget) = (&mut self.processes[index], &mut checkers.budgets[index]);
             state.has_lost_state &= state.has_undeclared_loss || !status.is_whole;
             budget.check_costs(self.now, status, &mut checkers.violations);
+            let [control_bytes, _] = self.links.sent_bytes[index];
+            budget.check_control_rate(
+                self.now,
+                status,
+                control_bytes,
+                interval,
+                &mut checkers.violations,
+            );
             if checkers.views.first_stable_view.is_some() {
                 let (oldest_ticket, pending_bytes) = self.clients.measure_backlog(index);
                 budget.check_share(
@@ -79,6 +87,23 @@ mod tests {
             .iter()
             .map(|violation| violation.check)
             .collect()
+    }
+
+    #[test]
+    fn control_traffic_above_the_bound_is_a_violation() {
+        let scenario = Scenario::generate("honest", 1, 4, 3).unwrap();
+        let keys = Keys::new(&scenario);
+        let mut world = World::new(&scenario, &keys, RunOptions::default(), false).unwrap();
+        world.run_to_end();
+        for (mebibytes, expected) in [(60, vec![]), (80, vec!["control-over-budget"])] {
+            world.links.sent_bytes[0][0] += mebibytes << 20;
+            world.sample_validators(SECOND);
+            let violations = world.checkers.violations.list.iter();
+            assert_eq!(
+                Vec::from_iter(violations.map(|violation| violation.check)),
+                expected
+            );
+        }
     }
 
     #[test]

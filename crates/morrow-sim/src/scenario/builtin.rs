@@ -23,6 +23,8 @@ pub struct BuiltinScenario {
 /// fetched in several chunks.
 const BURST_UPLOAD_BYTES: usize = 36 << 20;
 const BURST_PERIOD_SECONDS: u64 = 12;
+/// A machine of half the nominal speed then receives 45 MB/s, as the slowest of 150 real ones did.
+const REFERENCE_INGRESS_MBIT_S: u64 = 720;
 
 type Generator = fn(&mut ScheduleBuilder);
 
@@ -116,8 +118,9 @@ impl Scenario {
                 builder.scenario.network.is_adversary_everywhere =
                     name.parse().is_ok_and(Behavior::is_timed);
                 builder.scenario.byzantine = builder.draw_honest(get_fault_count(validators));
-                // Its data would fill the memory with one data log per validator.
                 if name.parse() == Ok(Behavior::SaturateLanes) {
+                    builder.scenario.network.ingress_mbit_s = Some(REFERENCE_INGRESS_MBIT_S);
+                    // Its data would fill the memory with one data log per validator.
                     builder.scenario.sharing = Some(Sharing::Blocks);
                 }
             }

@@ -8,7 +8,7 @@ mod validate;
 
 use morrow_adversary::Strategy;
 use morrow_core::Timing;
-use morrow_types::{Parameters, get_fault_count, get_quorum};
+use morrow_types::{MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Parameters, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
 pub use builtin::{BuiltinScenario, list_scenarios};
@@ -147,6 +147,11 @@ pub struct NetworkSettings {
     pub packet_bytes: u64,
     /// Each validator's egress rate, per channel.
     pub bandwidth_mbit_s: u64,
+    /// The rate at which an honest machine of nominal speed receives bulk data, if it is limited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ingress_mbit_s: Option<u64>,
+    /// The longest wait of a control message behind the receiver's backlog of bulk data.
+    pub max_ingress_control_delay_ms: u64,
     /// Gives the Byzantine validators a presence at every site: their links have no delay.
     pub is_adversary_everywhere: bool,
     /// The message kinds that no honest validator ever sends, to show that each one is needed.
@@ -246,6 +251,8 @@ impl Default for NetworkSettings {
             poll_interval_us: None,
             packet_bytes: 1_448,
             bandwidth_mbit_s: 1_000,
+            ingress_mbit_s: None,
+            max_ingress_control_delay_ms: 45,
             is_adversary_everywhere: false,
             disabled_messages: Vec::new(),
         }
@@ -352,6 +359,17 @@ impl Scenario {
             self.validators >= MIN_SHARING_VALIDATOR_COUNT || self.load.rate >= MIN_SHARING_RATE;
         self.sharing
             .map_or(is_large, |sharing| sharing == Sharing::Blocks)
+    }
+
+    /// Returns an n-th of the transfers per second that the slowest link carries with erasure coding.
+    pub(crate) fn get_equal_share(&self) -> f64 {
+        let ingress_mbit_s = (self.network.ingress_mbit_s).map_or(u64::MAX, |rate| {
+            rate * 100 / self.machine.max_cpu_time_percent
+        });
+        let link_bytes = ingress_mbit_s.min(self.network.bandwidth_mbit_s) as f64 * 125_000.0;
+        let transfer_bytes = MAX_TRANSFER_BYTES - MAX_MEMO_BYTES + self.load.memo_bytes;
+        let expansion = self.validators as f64 / get_quorum(self.validators) as f64;
+        link_bytes / expansion / (self.validators * transfer_bytes) as f64
     }
 
     pub(crate) fn get_quorum(&self) -> usize {

@@ -140,6 +140,16 @@ impl Scenario {
             network.delay_spike_ppm.into(),
             0..=1_000_000,
         )?;
+        check_range(
+            "ingress_mbit_s",
+            network.ingress_mbit_s.unwrap_or(1),
+            1..=1_000_000,
+        )?;
+        check_range(
+            "max_ingress_control_delay_ms",
+            network.max_ingress_control_delay_ms,
+            0..=10_000,
+        )?;
         check_range("max_delay_spike_ms", network.max_delay_spike_ms, 0..=10_000)?;
         check_range(
             "packet_loss_ppm",

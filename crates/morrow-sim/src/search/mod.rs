@@ -80,19 +80,12 @@ fn compute_fitness(run: &Report, latency_ms: &Distribution) -> (bool, u64) {
     (!run.violations.is_empty(), p99_micros as u64)
 }
 
-/// Returns the behaviors that aim at latency and that a strategy can combine.
+/// Returns the behaviors that a strategy can combine and that are quick to simulate.
 pub fn list_search_behaviors() -> Vec<Behavior> {
-    let aims_at_latency = |behavior: Behavior| {
-        behavior.is_timed()
-            || matches!(
-                behavior,
-                Behavior::ForkReports | Behavior::EchoAmplification
-            )
-    };
     let behaviors = Behavior::ALL.iter().copied();
     behaviors
-        .filter(|&behavior| {
-            aims_at_latency(behavior) && behavior.is_drawable() && behavior != Behavior::Mixed
+        .filter(|behavior| {
+            behavior.is_drawable() && !matches!(behavior, Behavior::Mixed | Behavior::Silent)
         })
         .collect()
 }
@@ -134,6 +127,9 @@ pub fn search_strategies(
     // survivors and each later winner remain parents, and enter the final selection.
     let mut archive = Vec::new();
     for generation in 0..=options.generation_count {
+        if generation == 1 {
+            add_combinations(&mut population, &options.behaviors);
+        }
         if generation > 0 {
             add_offspring(&mut population, &archive, population_size, &mut mutator);
         }
@@ -177,6 +173,20 @@ fn select_survivors(ranking: Vec<Evaluation>, count: usize) -> Vec<Strategy> {
     strategies.filter(is_admitted).take(count).collect()
 }
 
+/// Adds the best strategy with each of `behaviors` beside it. Few of them help, so random mutations
+/// would take many generations to find one.
+fn add_combinations(population: &mut Vec<Strategy>, behaviors: &[Behavior]) {
+    for behavior in behaviors {
+        let mut strategy = population[0].clone();
+        for phase in &mut strategy.phases {
+            phase.lanes.push(*behavior);
+        }
+        if strategy.validate().is_ok() {
+            insert_distinct(population, strategy);
+        }
+    }
+}
+
 fn add_offspring(
     population: &mut Vec<Strategy>,
     archive: &[Strategy],
@@ -186,7 +196,7 @@ fn add_offspring(
     let mut parents = population.clone();
     extend_distinct(&mut parents, archive);
     for _ in 0..size * MAX_ATTEMPT_COUNT {
-        if population.len() == size {
+        if population.len() >= size {
             return;
         }
         let child = mutator.create_offspring(&parents);

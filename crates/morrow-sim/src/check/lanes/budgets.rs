@@ -1,18 +1,24 @@
-//! Invariants 2 to 4, at one honest validator: each lane's cost is bounded and ends, and neither
+//! Invariants 2 to 5, at one honest validator: each lane's cost is bounded and ends, and neither
 //! another lane nor a limit takes an honest lane's share.
 
-use morrow_core::{LaneLimits, Status, Ticket};
-use morrow_types::{Batch, BatchId, Height, Network, View};
+use std::collections::BTreeMap;
+
+use morrow_core::{LaneLimits, Status, Ticket, get_shard_threshold};
+use morrow_types::{Batch, BatchId, Fragment, Height, Network, View};
 
 use crate::check::Violations;
 use crate::report::Promise;
-use crate::time::{MILLISECOND, Micros, to_milliseconds};
+use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds};
 
 /// The batch bytes that still leave a validator within 512 MiB, beside a full duplicate window.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A transfer is starved once it has missed this many blocks and waited this many Δ.
 const STARVATION_BLOCK_COUNT: u64 = 10;
 const STARVATION_DELAY_BOUNDS: u64 = 100;
+/// The most that a batch's other fields add to its transfers before erasure coding.
+const MAX_BATCH_OVERHEAD_BYTES: usize = 128;
+/// The limit on control traffic, in units of the rate of reports: reports, twice as many echoes, and the rest.
+const CONTROL_RATE_FACTOR: u64 = 4;
 
 /// The oldest unanswered submission, and the time and the durable height since which it has been so.
 #[derive(Clone, Copy)]
@@ -30,6 +36,10 @@ pub(crate) struct BudgetChecker<'a> {
     /// The view of its latest durable block.
     pub durable_view: View,
     wait: Option<Wait>,
+    /// The unordered batches whose shard was checked, each with a lower bound on its size.
+    shard_claims: BTreeMap<BatchId, usize>,
+    /// The control bytes that it had sent at the previous sample.
+    control_bytes: u64,
 }
 
 impl<'a> BudgetChecker<'a> {
@@ -39,6 +49,8 @@ impl<'a> BudgetChecker<'a> {
             charged_ids: Vec::new(),
             durable_view: View(0),
             wait: None,
+            shard_claims: BTreeMap::new(),
+            control_bytes: 0,
         }
     }
 
@@ -124,6 +136,59 @@ impl<'a> BudgetChecker<'a> {
                 status.durable_height
             );
             violations.add(now, Promise::P4, "lane-starved", message);
+        }
+    }
+
+    /// Checks invariant 5. `sent_bytes` is the total of control messages, `interval` after the last call.
+    pub fn check_control_rate(
+        &mut self,
+        now: Micros,
+        status: &Status,
+        sent_bytes: u64,
+        interval: Micros,
+        violations: &mut Violations,
+    ) {
+        let byte_count = sent_bytes - std::mem::replace(&mut self.control_bytes, sent_bytes);
+        let rate =
+            CONTROL_RATE_FACTOR * LaneLimits::new(self.network).report_bytes_per_second as u64;
+        let burst = self.network.parameters.delay_bound_ms * MILLISECOND;
+        let max_bytes = rate * (interval + burst) / SECOND;
+        if byte_count > max_bytes {
+            let message = format!(
+                "validator {} sent {byte_count} control bytes in {} ms, expected at most {max_bytes}",
+                status.index,
+                to_milliseconds(interval)
+            );
+            violations.add(now, Promise::P4, "control-over-budget", message);
+        }
+    }
+
+    /// Checks invariant 4 on a stable network, with the status after an honest owner's `fragment`.
+    /// Forwarded shards may have given the batch its slot earlier, so the lane's total is compared.
+    pub fn check_shard_admission(
+        &mut self,
+        now: Micros,
+        fragment: &Fragment,
+        status: &Status,
+        violations: &mut Violations,
+    ) {
+        if !status.is_caught_up {
+            return;
+        }
+        // Padding adds less than two bytes to each shard.
+        let min_bytes = (fragment.data.len().saturating_sub(2) * get_shard_threshold(self.network))
+            .saturating_sub(MAX_BATCH_OVERHEAD_BYTES);
+        let BatchId { lane, index, .. } = fragment.batch;
+        self.shard_claims.insert(fragment.batch, min_bytes);
+        self.shard_claims
+            .retain(|id, _| id.index > status.peers[id.lane.as_usize()].lane_ordered_index);
+        let claims = self.shard_claims.iter().filter(|(id, _)| id.lane == lane);
+        if status.peers[lane.as_usize()].lane_pending_bytes < claims.map(|(_, bytes)| bytes).sum() {
+            let message = format!(
+                "validator {} refused its shard of batch {lane}:{index} of an honest owner",
+                status.index
+            );
+            violations.add(now, Promise::P4, "honest-shard-refused", message);
         }
     }
 

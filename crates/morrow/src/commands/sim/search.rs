@@ -33,7 +33,7 @@ pub struct Arguments {
     validators: Option<usize>,
     #[command(flatten)]
     overrides: Overrides,
-    /// The behaviors to combine, separated by commas [default: those that aim at latency]
+    /// The behaviors to combine, separated by commas [default: all but silent, mixed and saturate-lanes]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = create_behavior_parser(), hide_possible_values = true)]
     behaviors: Option<Vec<Behavior>>,
     /// The number of generations after the first, which runs each behavior alone

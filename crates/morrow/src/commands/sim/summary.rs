@@ -47,6 +47,10 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
         print_row("first two minutes", &report.startup_latency_ms)?;
         print_row("after two minutes", &report.steady_latency_ms)?;
     }
+    let within_share = &report.within_share_latency_ms;
+    if within_share.get_percentiles().count < report.latency_ms.get_percentiles().count {
+        print_row("within their share", within_share)?;
+    }
     if let Some(bank) = &report.worst_bank {
         print_row(
             &format!("worst bank ({})", bank.validator),
