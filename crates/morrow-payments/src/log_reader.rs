@@ -277,6 +277,26 @@ impl LogReader {
         (age < self.get_max_block_gap()).then_some((header, age.as_millis() as u64))
     }
 
+    /// Waits until a result of [`Self::get_followed_header`] satisfies `is_usable`.
+    pub async fn wait_for_followed_header(
+        &self,
+        is_usable: impl Fn(&LogHeader, u64) -> bool,
+    ) -> LogHeader {
+        let mut changes = self.followed.subscribe();
+        loop {
+            match self.get_followed_header() {
+                Some((header, age_ms)) if is_usable(&header, age_ms) => return header,
+                _ => changes.changed().await.expect("self holds the sender"),
+            }
+        }
+    }
+
+    pub async fn wait_until_not_following(&self) {
+        while let Some((_, age_ms)) = self.get_followed_header() {
+            sleep(self.get_max_block_gap() - Duration::from_millis(age_ms)).await;
+        }
+    }
+
     pub async fn wait_for_followed_block(&self) -> Result<()> {
         let max_gap = self.get_max_block_gap();
         let change = timeout(max_gap, self.followed.subscribe().changed()).await;

@@ -239,28 +239,34 @@ impl Payer {
         let margin_ms = (2 * (parameters.block_interval_ms + parameters.delay_bound_ms))
             .min(parameters.transfer_lifetime_ms);
         let is_usable = |header: &LogHeader, age_ms: u64| {
+            // The margin already allows for an age of one block interval.
+            let overdue_ms = age_ms.saturating_sub(parameters.block_interval_ms);
             let block_ms = header.timestamp_ms;
             block_ms >= min_block_ms
-                && get_slot(block_ms) == get_slot(block_ms + age_ms + margin_ms)
+                && get_slot(block_ms) == get_slot(block_ms + overdue_ms + margin_ms)
         };
-        // The record holds every block up to a followed one, so no earlier slot is unread.
-        if let Some((header, age_ms)) = self.log.get_followed_header()
-            && is_usable(&header, age_ms)
-        {
-            return Ok(header);
-        }
-        let mut checked_slot = None;
-        loop {
-            let latest = self
-                .log
-                .wait_for_header(|header| is_usable(header, 0))
-                .await?;
-            // The check can take longer than a slot.
-            if checked_slot == Some(get_slot(latest.timestamp_ms)) {
-                return Ok(latest);
+        let poll_validators = async {
+            // Thousands of waiting payments would queue for one lock, long after a block is usable.
+            self.log.wait_until_not_following().await;
+            let mut checked_slot = None;
+            loop {
+                let latest = self
+                    .log
+                    .wait_for_header(|header| is_usable(header, 0))
+                    .await?;
+                // The check can take longer than a slot.
+                if checked_slot == Some(get_slot(latest.timestamp_ms)) {
+                    return Ok(latest);
+                }
+                self.log.find_earlier_payments(tags, latest).await?;
+                checked_slot = Some(get_slot(latest.timestamp_ms));
             }
-            self.log.find_earlier_payments(tags, latest).await?;
-            checked_slot = Some(get_slot(latest.timestamp_ms));
+        };
+        tokio::select! {
+            biased;
+            // The record holds every block up to a followed one, so no earlier slot is unread.
+            header = self.log.wait_for_followed_header(is_usable) => Ok(header),
+            result = poll_validators => result,
         }
     }
 
