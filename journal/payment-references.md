@@ -73,3 +73,18 @@ copies of a sample file, none was misread.
 
 One test kills the command before each write, sync, unlink and send in turn. Another draws kills, edits, backups, restores, deletions and
 concurrent copies from a seed, across the end of a slot. With the check of earlier slots removed, its first seed paid seven references twice.
+
+## What a second check found
+
+Another model repeated the original failures with real processes, and none recurred. Its variations found these:
+
+| Input | Result | Change |
+|---|---|---|
+| `12,-` before a CRLF, `1,250 Euro`, `12,50 zł`, `1,5k` | The first digits were paid | No list of units is complete, so any short number after the amount is refused unless it is a date. The memo `2 chairs` now needs quotes there. `1,2500` is still 1 with a memo, because four-digit invoice numbers are common. |
+| `INV–1` with an en dash, `O’B` | Paid again | Folded before the id is derived |
+| A restore, and then `2027-01-05` as `1/5/2027` | Paid again | The likely originals are looked up too, including in the current slot |
+| 100,000 rows with `--json \| head -1` | 18,080 rows unsent, with no message | An output error no longer stops the run |
+
+A key that paid every few seconds was refused once retention passed its cursor, because lookups do not advance it. The listing
+that "Checking earlier slots" proposes costs more than I assumed there: an index key hashes the sender with the id, so a validator
+would have to read every transfer of that second, about 3.4 MB for each slot at 20,000 transfers a second. It needs an index by sender.

@@ -61,6 +61,8 @@ pub enum Decision {
     New {
         tag: Tag,
         similarity_key: Option<String>,
+        /// The tags of the references that this one may be a rewriting of.
+        similar_tags: Vec<Tag>,
     },
     /// The record has an attempt without a receipt.
     Attempted {
@@ -100,6 +102,9 @@ impl<'a> Decider<'a> {
                 None => Decision::New {
                     tag,
                     similarity_key: similarity.stored_key,
+                    similar_tags: (similarity.rewritings.iter())
+                        .map(|rewriting| tables.account.tag_key.derive_tag(rewriting))
+                        .collect(),
                 },
             });
         };
@@ -127,6 +132,7 @@ impl<'a> Decider<'a> {
             Decision::New {
                 tag,
                 similarity_key,
+                ..
             } => (tag, similarity_key),
             Decision::Attempted { tag, entry }
                 if self.tables.is_expired(&entry, schedule.get_start_ms(slot)) =>

@@ -1,6 +1,7 @@
 //! Brings the record up to date with the log.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CURRENT_DURATION: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const REPLACED_MESSAGE: &str = "the state file was replaced while it was in use";
-const PRUNED_ADVICE: &str = "Another copy of the state file may have paid in the unread blocks. If they are pruned, run `morrow reconcile` with --archive, or with --skip-pruned if no other copy was used then";
+const PRUNED_ADVICE: &str = "Another copy of the state file may have paid in the unread blocks. If they are pruned, run `morrow reconcile` with --archive, or, if this file was not restored and no other copy was used, with --skip-pruned (reads all retained blocks) or --skip-unread (reads none)";
 
 pub struct LogReader {
     pub client: Client,
@@ -180,7 +181,7 @@ impl LogReader {
         let Some(tags) = tags.filter(|tags| tags.len() <= MAX_LOOKUP_TAG_COUNT) else {
             return scan.await;
         };
-        let mut lookups = self.look_up_tags(tags, slot);
+        let mut lookups = self.look_up_tags(tags, 0..slot, latest);
         tokio::select! {
             result = &mut scan => match result {
                 Ok(()) => Ok(()),
@@ -193,19 +194,43 @@ impl LogReader {
         }
     }
 
-    /// Looks up the ids of `tags` in the slots before `end_slot`, down to the cursor.
-    fn look_up_tags<'a>(&'a self, tags: &'a [Tag], end_slot: u64) -> BoxFuture<'a, Result<()>> {
+    /// Records every id with one of `tags` that is already ordered in the slot of `latest`. The
+    /// network removes a duplicate there, but not a rewritten reference, which has another id.
+    pub async fn find_recent_payments(&self, tags: &[Tag], latest: LogHeader) -> Result<()> {
+        let slot = self.record.account.schedule.get_slot(latest.timestamp_ms);
+        if tags.len() <= MAX_LOOKUP_TAG_COUNT
+            && self
+                .look_up_tags(tags, slot..slot + 1, latest)
+                .await
+                .is_ok()
+        {
+            return Ok(());
+        }
+        self.read_blocks(latest.timestamp_ms + 1, latest).await
+    }
+
+    /// Looks up the ids of `tags` in `slots`, down to the cursor.
+    fn look_up_tags<'a>(
+        &'a self,
+        tags: &'a [Tag],
+        slots: Range<u64>,
+        latest: LogHeader,
+    ) -> BoxFuture<'a, Result<()>> {
         let (sender, schedule) = (self.record.account.sender, self.record.account.schedule);
         let is_unread =
             move |slot: &u64| *slot >= schedule.get_slot(self.read_ms.load(Ordering::Relaxed));
-        let slots = (0..end_slot).rev().take_while(is_unread);
+        let slots = slots.rev().take_while(is_unread);
         let ids =
             slots.flat_map(move |slot| tags.iter().map(move |tag| schedule.derive_id(slot, tag)));
+        let current_slot = schedule.get_slot(latest.timestamp_ms);
         let look_up = move |id| async move {
             let _permit = self.lookup_permits.acquire().await?;
             match self.client.get_receipt(sender, id).await? {
                 Lookup::Found(receipt) => self.record.add_receipt(receipt).await.map(drop),
                 Lookup::Expired => Ok(()),
+                Lookup::NotYetKnown if schedule.get_slot(id.get_created_ms()) == current_slot => {
+                    Ok(())
+                }
                 Lookup::NotYetKnown | Lookup::Unknown(_) => {
                     bail!("the result of id {id} is unknown")
                 }
@@ -242,7 +267,7 @@ impl LogReader {
             if Instant::now() >= progress_at {
                 progress_at += PROGRESS_INTERVAL;
                 tracing::info!(
-                    "checking the log for earlier payments: block {} of {}",
+                    "checking the log for earlier payments: block {} of {}; if the state file was not restored and no other copy was used, `morrow reconcile --skip-unread` omits this",
                     header.height,
                     latest.height
                 );

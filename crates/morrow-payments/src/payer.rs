@@ -70,6 +70,8 @@ struct Run {
     attempts: HashMap<usize, (TransferId, Option<i64>)>,
     /// Block time is known to be at least this, because an id has expired.
     min_block_ms: u64,
+    /// The unchecked tags of the references that new orders may be rewritings of.
+    similar_tags: Vec<Tag>,
     /// By the index of the order. It is empty unless the caller asks for receipts.
     receipts: Vec<Option<Receipt>>,
 }
@@ -137,7 +139,14 @@ impl Payer {
             if tags.as_ref().is_some_and(Vec::is_empty) {
                 break;
             }
-            let latest = match self.prepare_slot(tags.as_deref(), run.min_block_ms).await {
+            let (similar_tags, min_block_ms) =
+                (std::mem::take(&mut run.similar_tags), run.min_block_ms);
+            let check_log = async {
+                let latest = self.prepare_slot(tags.as_deref(), min_block_ms).await?;
+                self.log.find_recent_payments(&similar_tags, latest).await?;
+                anyhow::Ok(latest)
+            };
+            let latest = match check_log.await {
                 Ok(latest) => latest,
                 Err(error) => {
                     self.decide_orders(run, None).await?;
@@ -319,7 +328,13 @@ impl Payer {
                 Decision::Refused(refusal) => {
                     run.statuses[index] = Some(PaymentStatus::Refused(refusal))
                 }
-                Decision::New { tag, .. } => tags.push(tag),
+                Decision::New {
+                    tag, similar_tags, ..
+                } => {
+                    tags.push(tag);
+                    tags.extend(&similar_tags);
+                    run.similar_tags.extend(similar_tags);
+                }
                 Decision::Attempted { tag, entry } => {
                     tags.push(tag);
                     run.attempts.insert(index, (entry.id, entry.row_id));
@@ -432,6 +447,7 @@ impl Run {
             orders,
             attempts: HashMap::new(),
             min_block_ms: 0,
+            similar_tags: Vec::new(),
             receipts: Vec::new(),
         }
     }

@@ -38,7 +38,8 @@ impl Reference {
     }
 
     /// Returns the form that all spellings of one reference share. It ignores letter case, Unicode
-    /// normalization, invisible characters, repeated spaces and an integer's leading zeros.
+    /// normalization, typographic punctuation, invisible characters, repeated spaces and an
+    /// integer's leading zeros.
     ///
     /// Ids are derived from it, so a change of this function can pay a reference again.
     pub fn normalize(&self) -> String {
@@ -51,7 +52,8 @@ pub(crate) fn normalize_text(text: &str) -> String {
         text.to_ascii_lowercase()
     } else {
         let visible = get_regex!(r"\p{Default_Ignorable_Code_Point}").replace_all(text, "");
-        visible.nfkd().default_case_fold().nfkc().collect()
+        let folded = visible.nfkd().default_case_fold().nfkc();
+        folded.map(fold_punctuation).collect()
     };
     if text.contains(char::is_whitespace) {
         text = text.split_whitespace().collect::<Vec<_>>().join(" ");
@@ -61,6 +63,16 @@ pub(crate) fn normalize_text(text: &str) -> String {
         text.drain(..text.len() - digit_count);
     }
     text
+}
+
+/// Reverses the typographic dashes and quotation marks that word processors substitute.
+fn fold_punctuation(character: char) -> char {
+    match character {
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
+        '\u{2018}'..='\u{201b}' | '\u{2bc}' => '\'',
+        '\u{201c}'..='\u{201f}' => '"',
+        _ => character,
+    }
 }
 
 impl FromStr for Reference {
@@ -81,7 +93,9 @@ impl FromStr for Reference {
         if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$").is_match(&normalized) {
             return Err(ReferenceError::RoundedNumber);
         }
-        let placeholder = get_regex!(r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a|nan|none|null|undefined)$");
+        let placeholder = get_regex!(
+            r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a|nan|none|null|undefined|<na>|<nil>|\(null\)|\\n)$"
+        );
         if placeholder.is_match(&normalized) {
             return Err(ReferenceError::Placeholder);
         }
@@ -108,6 +122,7 @@ mod tests {
                 "müller 1",
                 ["Mu\u{308}ller 1", "MÜLLER  1", "Müller\u{a0}1"],
             ),
+            ("o'b-1", ["O\u{2019}B-1", "O'B\u{2013}1", "O'B\u{2011}1"]),
             ("7", ["007", "\u{feff}07", "7"]),
             ("0", ["000", "00", "0"]),
         ] {
@@ -127,6 +142,8 @@ mod tests {
             "####",
             "Err:502",
             "NULL",
+            "<NA>",
+            "\\N",
             "2.1E+26",
             "\u{200b}",
             "a\u{1b}b",

@@ -3,6 +3,7 @@
 //! Equal contents cannot decide that, because a recurring payment has them too, and because the
 //! spreadsheet rewrites the memo as well.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use encoding_rs::WINDOWS_1252;
@@ -32,6 +33,7 @@ const MONTH_PREFIXES: [&[&str]; 12] = [
 /// How to find the references that resemble one reference, and how they find it.
 pub struct Similarity {
     /// The normalized references that a spreadsheet may turn this one into, or made it from.
+    /// Their tags find a payment that is known only from the log, and so has no stored key.
     pub rewritings: Vec<String>,
     /// The key under which the record indexes this reference.
     pub stored_key: Option<String>,
@@ -49,6 +51,7 @@ impl Similarity {
             let fields = &date.fields[..];
             stored_key.get_or_insert_with(|| format_date_key(fields));
             search_keys.push(format_date_key(fields));
+            rewritings.extend(date.list_spellings().filter(|spelling| *spelling != text));
             // A spreadsheet completes a date of two fields with a day or a year.
             if let [first, second, third] = *fields {
                 let pairs = [[first, second], [second, third], [first, third]];
@@ -60,6 +63,9 @@ impl Similarity {
             let is_masked = text.contains('?');
             stored_key.get_or_insert_with(|| format!("MASKED {is_masked} {masked}"));
             search_keys.push(format!("MASKED {} {masked}", !is_masked));
+        }
+        if text.contains(['.', ',']) && get_regex!(r"^[0-9]+[.,][0-9]*[1-9]$").is_match(&text) {
+            rewritings.extend(["0", "00"].map(|zeros| format!("{text}{zeros}")));
         }
         // 1.250 is stored under 1.25, but becomes 1250 in other locales.
         if let Ok(number @ 1000..1_000_000) = text.parse::<u32>() {
@@ -79,9 +85,9 @@ impl Similarity {
 /// dates in one format do not.
 pub fn confirm_match(earlier: &Reference, new: &Reference) -> bool {
     let [first, second] = [earlier, new].map(|reference| Date::parse(&reference.normalize()));
-    let are_distinct_dates = first.zip(second).is_some_and(|(first, second)| {
-        first.format == second.format && first.written_fields != second.written_fields
-    });
+    let are_distinct_dates = first
+        .zip(second)
+        .is_some_and(|(first, second)| first.is_distinct(&second));
     !are_distinct_dates
         || Similarity::new(earlier)
             .rewritings
@@ -107,14 +113,18 @@ fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
             let rounded_up = kept.parse::<u64>().ok().filter(|_| lost >= "5");
             rewritings.extend(rounded_up.map(|kept| format!("{}{zeros}", kept + 1)));
         }
-    } else if get_regex!(r"^-?[0-9][0-9.,]*(e-?[0-9]{1,2})?$").is_match(normalized) {
-        if let Ok(number) = normalized.replace(',', ".").parse::<f64>() {
-            let separator = if normalized.contains(',') { "," } else { "." };
-            rewritings.push(number.to_string().replace('.', separator));
-        }
-        if get_regex!(r"^[0-9]{1,3}([.,][0-9]{3})+$").is_match(normalized) {
-            rewritings.push(normalize_text(&normalized.replace(['.', ','], "")));
-        }
+    } else if get_regex!(r"^-?[0-9][0-9.,]*(e-?[0-9]{1,2})?$").is_match(normalized)
+        && let Ok(number) = normalized.replace(',', ".").parse::<f64>()
+    {
+        let separator = if normalized.contains(',') { "," } else { "." };
+        rewritings.push(number.to_string().replace('.', separator));
+    }
+    if let Some(grouped) =
+        get_regex!(r"^([0-9]{1,3}([.,' ][0-9]{3})+)([.,]00)?$").captures(normalized)
+    {
+        rewritings.push(normalize_text(
+            &grouped[1].replace(['.', ',', '\'', ' '], ""),
+        ));
     }
     rewritings
 }
@@ -132,6 +142,42 @@ struct Date {
 impl Date {
     fn parse(text: &str) -> Option<Self> {
         Self::from_fields(text).or_else(|| Self::from_serial_number(text))
+    }
+
+    /// Lists each reading of the date in the common formats, except other dates in its own format.
+    fn list_spellings(&self) -> impl Iterator<Item = String> {
+        let mut spellings = BTreeSet::new();
+        let is_year_first = self.format.starts_with('Y');
+        match *self.fields {
+            [first, second, third] => {
+                let readings: &[_] = match is_year_first {
+                    true => &[(first, second, third)],
+                    false => &[(third, first, second), (third, second, first)],
+                };
+                for (year, month, day) in readings
+                    .iter()
+                    .filter(|(_, month, day)| *month <= 12 && *day <= 31)
+                {
+                    spellings.extend([
+                        format!("20{year:02}-{month:02}-{day:02}"),
+                        format!("{month}/{day}/20{year:02}"),
+                        format!("{month:02}/{day:02}/20{year:02}"),
+                        format!("{day:02}/{month:02}/20{year:02}"),
+                        format!("{day:02}.{month:02}.20{year:02}"),
+                    ]);
+                }
+            }
+            [month, year] if self.format.starts_with('M') => {
+                spellings.insert(format!("20{year:02}-{month:02}"));
+            }
+            _ => {}
+        }
+        (spellings.into_iter())
+            .filter(|spelling| Self::parse(spelling).is_some_and(|other| !self.is_distinct(&other)))
+    }
+
+    fn is_distinct(&self, other: &Self) -> bool {
+        self.format == other.format && self.written_fields != other.written_fields
     }
 
     /// Reads the number that a spreadsheet shows for a date from 2009 to 2064 in a plain cell.
@@ -229,6 +275,9 @@ mod tests {
             ("MAR1", "1-Mar"),
             ("2027.10", "2027.1"),
             ("1.10", "1.1"),
+            ("1234567", "1 234 567"),
+            ("1234567", "1'234'567"),
+            ("1234567", "1,234,567.00"),
             ("12E3", "12000"),
             ("1234567890123456789", "1234567890123450000"),
             ("+4930123", "4930123"),

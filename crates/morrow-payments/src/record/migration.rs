@@ -128,7 +128,7 @@ fn copy_entries(file: &File, mut tables: Tables) -> Result<(Header, u64)> {
             ),
         }
     }
-    Ok((last_header.context("it is not a state file")?, written_ms))
+    Ok((last_header.context("it is not a state file. Name the right one with --state, restore a backup, or pass --adopt-state with a --state path that does not exist")?, written_ms))
 }
 
 fn parse_line(bytes: &[u8]) -> serde_json::Result<Line> {

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 
-use super::{Account, SHORT_LIFETIME, wait_for_time};
+use super::{Account, HEADER, SHORT_LIFETIME, wait_for_time};
 use crate::support::{TestNetwork, assert_failure};
 
 #[test]
@@ -94,4 +94,27 @@ fn reference_is_not_paid_again_on_a_successor_network() {
     );
     network.run_json(&redirect(account.write_rows(&network, [2])));
     account.assert_paid(&successor, [2]);
+}
+
+#[test]
+fn restored_state_file_does_not_pay_a_rewritten_reference() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let (backup, slot_end_ms) = (account.read_state(), account.get_slot_end_ms(&network));
+    let write_rows = |references: &[&str]| {
+        let rows = references
+            .iter()
+            .map(|reference| format!("{reference},KEY,1,EUR,\n"));
+        account.write_csv(&network, &(HEADER.to_owned() + &rows.collect::<String>()))
+    };
+    network.run_json(&write_rows(&["2027-01-05", "2027-03", "1.10", "Müller"]));
+    for start_ms in [0, slot_end_ms] {
+        wait_for_time(start_ms);
+        for reference in ["1/5/2027", "46392", "Mar-27", "1.1", "MÃ¼ller"] {
+            account.restore_state(&backup);
+            let output = network.run_client(&write_rows(&[reference]));
+            assert_failure(&output, 1, "may be the earlier payment");
+        }
+    }
+    account.assert_paid(&network, [1; 4]);
 }
