@@ -71,3 +71,20 @@ The vectorized library falls back to scalar code, which was assumed to be no wor
 patched out it took 23 to 30 µs per signature in large batches, against 18 to 21 for `ed25519-zebra` on AVX2 in the same run.
 On an idle Zen 3 machine, 16 validators at 20,000/s went from 585, 682 and 670 ms of CPU per second to 458, 464 and 456,
 together with the changes in `share-verification.md`. An AVX2 version of our batch might reach 6 µs, and was not built.
+
+## SHA-512
+
+After the batch was ours, `commonware-cryptography` supplied only an alpha eight-lane SHA-512, and dropping it removed 37 crates from the
+lock file. `ed25519/ifma/sha512.rs` replaces it. It sorts messages by block count and masks the lanes that have ended.
+In seven alternating runs of batches of 1,500 on a loaded machine, in µs per signature:
+
+| | Distinct senders | Zipf senders |
+|---|---|---|
+| Library | 1.95, 3.03, 3.19, 1.88, 3.05, 1.90, 1.83 | 1.72, 2.65, 2.86, 1.64, 2.74, 2.79, 1.64 |
+| Ours | 3.11, 3.35, 4.03, 1.96, 4.12, 1.88, 1.84 | 2.63, 2.45, 3.49, 1.76, 3.53, 1.66, 1.88 |
+
+The first three pairs looked like a loss, but the unchanged portable code varied from 16 to 28 µs in the same runs. The best runs are
+equal, and `perf` put the hash at 12% of the time of the unchanged `check_sum`, against 15 to 17% for the library.
+
+`--portable-arithmetic` lets an operator leave the vector code without rebuilding. The choice is fixed at the first use, because the
+back ends cannot read each other's key tables.
