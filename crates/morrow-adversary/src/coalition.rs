@@ -1,6 +1,7 @@
 //! What the hostile validators of one network share.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use morrow_types::{Network, ValidatorIndex, ValidatorSet, View};
@@ -25,6 +26,7 @@ pub struct Coalition {
     pub(crate) honest: ValidatorSet,
     pub(crate) everyone: ValidatorSet,
     actions: Mutex<Actions>,
+    is_submitting: AtomicBool,
 }
 
 impl Coalition {
@@ -43,7 +45,17 @@ impl Coalition {
             honest: select(false),
             everyone: network.iter_validators().collect(),
             actions: Mutex::default(),
+            is_submitting: AtomicBool::new(true),
         }
+    }
+
+    /// Ends the members' own transfers. Their other attacks go on.
+    pub fn stop_submissions(&self) {
+        self.is_submitting.store(false, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_submitting(&self) -> bool {
+        self.is_submitting.load(Ordering::Relaxed)
     }
 
     /// Returns how often the members have taken each hostile action.

@@ -78,6 +78,10 @@ impl Adversary {
         create_adversary(setup, restored, now)
     }
 
+    pub fn stop_submissions(&self) {
+        self.coalition.stop_submissions();
+    }
+
     pub fn get_action_counts(&self) -> BTreeMap<&'static str, u64> {
         self.coalition.get_action_counts()
     }

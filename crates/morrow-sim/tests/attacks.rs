@@ -177,6 +177,34 @@ fn chain_with_the_fewest_honest_holders_delays_receipts_by_less_than_a_block() {
 }
 
 #[test]
+fn saturating_lanes_never_pause_and_slow_receivers_delay_receipts() {
+    let mut scenario = generate("saturate-lanes", 0, 7, 30);
+    let fast = run_without_violation(&scenario);
+    let count = fast.counters.attacks["saturating-submission"];
+    assert!(count > 10 * fast.finalized_height, "{count}");
+    scenario.network.ingress_mbit_s = Some(4);
+    let slow = run(&scenario).unwrap();
+    let [fast, slow] = [fast, slow].map(|report| report.within_share_latency_ms.get_percentiles());
+    assert!(slow.p50 > fast.p50 + 20.0, "{fast:?} {slow:?}");
+}
+
+#[test]
+fn omitting_the_last_flush_keeps_the_hostile_turns_and_raises_the_p99() {
+    let [control, attack] = ["withhold-votes", "censor-last-flush"]
+        .map(|behavior| run_without_violation(&generate(behavior, 0, 7, 400)));
+    assert!(
+        attack.hostile_block_percent > 20.0,
+        "{}",
+        attack.hostile_block_percent
+    );
+    let [control, attack] = [control, attack].map(|report| report.latency_ms.get_percentiles().p99);
+    assert!(
+        (control + 50.0..1_600.0).contains(&attack),
+        "{control} {attack}"
+    );
+}
+
+#[test]
 fn censored_bank_waits_less_than_two_and_a_half_seconds() {
     let mut scenario = generate("censor-bank", 0, 7, 300);
     scenario.load.busiest_bank_percent = 100;

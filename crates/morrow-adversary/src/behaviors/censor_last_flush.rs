@@ -52,11 +52,13 @@ impl CensorLastFlush {
 
     fn send_proposal(&self, member: &mut Member, rank: u8, mut proposal: Arc<Proposal>) {
         let mut send_at = Duration::ZERO;
-        // A complete and prompt block lets the short interval end.
+        let tick = member.get_nearest_tick();
+        let next_short_tick = tick + member.get_delay(member.deadlines.short_interval);
+        // A complete and prompt block lets the short interval end, also if only others have it.
         if let Some(commit_time) = self.get_median_commit_time()
             && !member.has_short_interval
+            && (tick..next_short_tick).contains(&member.now.monotonic)
         {
-            let tick = member.get_nearest_tick();
             let cutoff = tick.saturating_sub(member.get_duration(Parameter::OmissionLead));
             let cut = self.trim_cut(member, &proposal.cut, cutoff);
             if cut != proposal.cut {

@@ -159,7 +159,7 @@ impl Behavior {
             Self::CensorLastFlush => {
                 "f validators omit the last flush, in blocks that are never late"
             }
-            Self::ExcusedNullify => "hostile views fail just early enough to list nobody",
+            Self::ExcusedNullify => "hostile views fail within the time that excuses their leader",
             Self::FloodStatements => "f validators send false reports and snapshots",
             Self::WithholdVotes => "f validators propose blocks, and send no vote or report",
             Self::ForkReports => "f lanes fill their windows with forks that are never ordered",

@@ -38,6 +38,9 @@ impl Attack for SaturateLanes {
 
     fn handle_deadline(&mut self, member: &mut Member) {
         self.submit_at = member.now.monotonic + member.get_delay(SUBMISSION_PERIOD);
+        if !member.coalition.is_submitting() {
+            return;
+        }
         let memo_bytes = member.get_count(Parameter::SaturationMemoBytes);
         let transfer_bytes = MAX_TRANSFER_BYTES - MAX_MEMO_BYTES + memo_bytes;
         let window_bytes = member.get_count(Parameter::SaturationWindowKib) << 10;
