@@ -47,7 +47,7 @@ impl Lanes {
                 .take_while(|id| id.index < missing.index);
             for id in ancestors
                 .chain([missing])
-                .filter(|id| !self.is_behind && lane.store.needs_batch(id))
+                .filter(|id| !self.is_downloading && lane.store.needs_batch(id))
             {
                 self.retrieval
                     .request_batch(id, lane.availability.get_reporters(&id), io.now);

@@ -31,8 +31,10 @@ pub(crate) struct Lanes {
     pub(super) controller: CongestionController,
     /// The lanes of written batches, with the data log count at which each is synced.
     unsynced: VecDeque<(u64, ValidatorIndex)>,
-    /// While whole blocks are being downloaded, single batches are not fetched.
+    /// A validator that is behind takes little live data.
     pub(super) is_behind: bool,
+    /// While whole blocks are being downloaded, not even a finalized cut's batches are fetched.
+    pub(super) is_downloading: bool,
 }
 
 impl Lanes {
@@ -55,6 +57,7 @@ impl Lanes {
             controller: CongestionController::new(io),
             unsynced: VecDeque::new(),
             is_behind: false,
+            is_downloading: false,
         };
         let batches = batches
             .iter()
@@ -92,8 +95,8 @@ impl Lanes {
             .record_block(io, byte_count, delay);
     }
 
-    pub fn set_behind(&mut self, is_behind: bool) {
-        self.is_behind = is_behind;
+    pub fn set_behind(&mut self, is_behind: bool, can_download: bool) {
+        (self.is_behind, self.is_downloading) = (is_behind, is_behind && can_download);
     }
 
     pub fn submit(&mut self, io: &mut Io, ticket: Ticket, transfer: Transfer) {
@@ -280,7 +283,7 @@ impl Lanes {
     pub(super) fn drop_obsolete(&mut self, io: &Io) {
         let table = &self.table;
         self.retrieval
-            .retain_requests(io, |id| !self.is_behind && table.needs_batch(id));
+            .retain_requests(io, |id| !self.is_downloading && table.needs_batch(id));
         self.verifier.drop_obsolete(table);
         self.assembler.expire(io.now, |id| table.is_unordered(id));
         self.reporter.retain_reports(|id| table.is_unordered(id));

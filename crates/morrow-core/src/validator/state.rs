@@ -231,7 +231,7 @@ impl Validator {
             lanes.release(io, &commit.released_indexes);
             log.answer_clients(io, commit, settlement.receipts, settlement.lookups);
         }
-        lanes.set_behind(log.is_behind() && !log.is_next_block_refused());
+        lanes.set_behind(log.is_behind(), !log.is_next_block_refused());
         if let Some((parent_view, parent)) = log.get_sequencing_parent()
             && let Some(block) = self
                 .consensus
