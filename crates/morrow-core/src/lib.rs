@@ -45,7 +45,7 @@ pub use io::{
     AbandonCause, BatchStage, DeltaPercent, Event, FairQueue, Input, Job, JobCache, JobOutput,
     NoCache, Now, Output, Priority, Refusal, Ticket, Timer, TokenBucket, ViewStage, Work,
 };
-pub use lanes::{LaneLimits, encode_fragments, get_shard_threshold};
+pub use lanes::{LaneLimits, encode_fragments, encode_shards, get_shard_threshold};
 pub use machine::Machine;
 pub use policy::delays::get_inactivity_timeout;
 pub use policy::{GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};

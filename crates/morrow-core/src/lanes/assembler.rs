@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use morrow_types::{Batch, BatchId, Fragment, ValidatorSet};
 
-use super::dispersal::{FRAGMENT_OVERHEAD_BYTES, get_shard_threshold};
+use super::dispersal::FRAGMENT_OVERHEAD_BYTES;
 use super::erasure::decode_shards;
 use super::outcome::{AssemblyKey, LaneOutcome};
 use crate::io::{Io, Priority, Worker};
@@ -107,9 +107,7 @@ impl Assembler {
             self.unadmitted_bytes[fragment.index.as_usize()] += get_charge(&fragment);
         }
         assembly.fragments.push(fragment);
-        if matches!(assembly.charge, Charge::Lane)
-            && assembly.fragments.len() >= get_shard_threshold(&io.network)
-        {
+        if matches!(assembly.charge, Charge::Lane) && assembly.fragments.len() >= key.threshold {
             assembly.is_decoded = true;
             let fragments = std::mem::take(&mut assembly.fragments);
             io.start_job(Priority::Block, move |worker| {
@@ -133,7 +131,7 @@ impl Assembler {
 fn decode_fragments(worker: &mut Worker, fragments: &[Arc<Fragment>]) -> Option<Batch> {
     let (shard_count, threshold) = (
         worker.network.validator_count,
-        get_shard_threshold(worker.network),
+        fragments.first()?.threshold.into(),
     );
     worker.work.hashed_bytes += fragments
         .iter()

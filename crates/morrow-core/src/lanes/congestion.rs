@@ -100,6 +100,11 @@ impl CongestionController {
         self.rate_limit
     }
 
+    /// Returns whether bandwidth can be spent to save latency.
+    pub fn is_idle(&self, io: &Io) -> bool {
+        self.sent.get_bytes_per_second(io.now) < self.rate_limit / 8
+    }
+
     pub fn is_congested(&self, io: &Io) -> bool {
         self.rate_limit < DEFAULT_RATE / 2 || self.is_probe_overdue(io)
     }

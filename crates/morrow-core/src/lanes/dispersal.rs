@@ -22,21 +22,22 @@ pub(super) const BATCH_OVERHEAD_BYTES: usize = 128;
 /// The same for a fragment, with its Merkle path.
 pub(super) const FRAGMENT_OVERHEAD_BYTES: usize = 448;
 
-/// Returns how many shards restore a batch. It is a little below the quorum, so that with f silent
+/// Returns the most shards that a batch needs. It is a little below the quorum, so that with f silent
 /// validators a few slow ones delay nothing, and two of three equal sites are enough.
 pub fn get_shard_threshold(network: &Network) -> usize {
     network.quorum - network.validator_count / 30
 }
 
 /// The codec works on 16-bit symbols.
-fn get_shard_length(network: &Network, byte_count: usize) -> usize {
-    byte_count
-        .div_ceil(get_shard_threshold(network))
-        .next_multiple_of(2)
+fn get_shard_length(threshold: usize, byte_count: usize) -> usize {
+    byte_count.div_ceil(threshold).next_multiple_of(2)
 }
 
 pub(super) fn get_max_shard_length(network: &Network) -> usize {
-    get_shard_length(network, MAX_BATCH_BYTES + BATCH_OVERHEAD_BYTES)
+    get_shard_length(
+        get_shard_threshold(network),
+        MAX_BATCH_BYTES + BATCH_OVERHEAD_BYTES,
+    )
 }
 
 /// Returns the size of the largest batch that is sent whole.
@@ -50,8 +51,13 @@ pub(super) fn get_max_direct_bytes(network: &Network) -> usize {
 
 /// Splits `batch` into one fragment per validator. `None` if the codec refuses the network's size.
 pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment>> {
-    let (mut bytes, threshold) = (encode(batch), get_shard_threshold(network));
-    let shard_length = get_shard_length(network, bytes.len());
+    encode_shards(network, batch, get_shard_threshold(network))
+}
+
+/// Like [`encode_fragments`], but any `threshold` of the fragments restore the batch.
+pub fn encode_shards(network: &Network, batch: &Batch, threshold: usize) -> Option<Vec<Fragment>> {
+    let mut bytes = encode(batch);
+    let shard_length = get_shard_length(threshold, bytes.len());
     bytes.resize(shard_length * threshold, 0);
     let recovery_count = network.validator_count - threshold;
     let recovery =
@@ -65,6 +71,7 @@ pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment
     let to_fragment = |(index, data): (ValidatorIndex, Vec<u8>)| Fragment {
         batch: batch.id,
         root: tree.get_root(),
+        threshold: threshold as u16,
         index,
         path: tree.get_path(index.as_usize()),
         data,
@@ -78,11 +85,13 @@ pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment
     )
 }
 
-/// Returns the messages that give an own `batch` to every peer but `holders`.
+/// Returns the messages that give an own `batch` to every peer but `holders`. With
+/// `has_idle_upload`, a small batch is coded so that the nearest third of the validators restore it.
 pub(super) fn build_transmission(
     io: &Io,
     batch: &Arc<Batch>,
     holders: ValidatorSet,
+    has_idle_upload: bool,
 ) -> Transmission {
     let (network, peer_count) = (&io.network, io.network.validator_count - 1);
     let recipients: Vec<_> = (network.iter_validators())
@@ -90,8 +99,15 @@ pub(super) fn build_transmission(
         .collect();
     let is_large =
         batch.get_byte_count() * recipients.len() > get_max_direct_bytes(network) * peer_count;
+    let threshold = match has_idle_upload && batch.get_byte_count() <= MAX_BATCH_BYTES / 3 {
+        true => network.get_honest_threshold(),
+        false => get_shard_threshold(network),
+    };
     let (byte_count, messages);
-    if let Some(fragments) = is_large.then(|| encode_fragments(network, batch)).flatten() {
+    if let Some(fragments) = is_large
+        .then(|| encode_shards(network, batch, threshold))
+        .flatten()
+    {
         byte_count = 2 * peer_count * (fragments[0].data.len() + FRAGMENT_OVERHEAD_BYTES);
         let to_message = |fragment: Fragment| {
             let recipient = Some(fragment.index).filter(|index| *index != io.index);

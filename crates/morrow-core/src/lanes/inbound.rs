@@ -70,9 +70,12 @@ impl Lanes {
         fragment: Arc<Fragment>,
     ) -> bool {
         let (id, shard_length) = (fragment.batch, fragment.data.len());
+        let threshold = usize::from(fragment.threshold);
         let is_own_shard = from == id.lane && fragment.index == io.index;
         if !io.network.contains(id.lane)
             || (fragment.index != from && !is_own_shard)
+            || !(io.network.get_honest_threshold()..=get_shard_threshold(&io.network))
+                .contains(&threshold)
             || shard_length > get_max_shard_length(&io.network)
         {
             io.blame(from, Offense::MalformedMessage);
@@ -86,16 +89,12 @@ impl Lanes {
                 false
             }
             true => {
-                self.admit_batch(
-                    io,
-                    view,
-                    id,
-                    shard_length * get_shard_threshold(&io.network),
-                ) && self
-                    .table
-                    .get_lane_mut(id.lane)
-                    .store
-                    .record_forward(io, &id)
+                self.admit_batch(io, view, id, shard_length * threshold)
+                    && self
+                        .table
+                        .get_lane_mut(id.lane)
+                        .store
+                        .record_forward(io, &id)
             }
             false => {
                 id.lane != io.index

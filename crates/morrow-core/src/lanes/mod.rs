@@ -32,7 +32,7 @@ mod table;
 mod upload_queue;
 mod verifier;
 
-pub use self::dispersal::{encode_fragments, get_shard_threshold};
+pub use self::dispersal::{encode_fragments, encode_shards, get_shard_threshold};
 pub use self::limits::LaneLimits;
 pub(crate) use self::schedule::LaneSchedule;
 pub(crate) use self::state::Lanes;

@@ -36,6 +36,7 @@ pub(crate) struct AssemblyKey {
     pub batch: BatchId,
     pub root: Digest,
     pub shard_length: usize,
+    pub threshold: usize,
 }
 
 impl AssemblyKey {
@@ -44,15 +45,17 @@ impl AssemblyKey {
             batch: fragment.batch,
             root: fragment.root,
             shard_length: fragment.data.len(),
+            threshold: fragment.threshold.into(),
         }
     }
 
     /// Returns the range of all keys with this key's batch.
     pub fn get_batch_range(&self) -> RangeInclusive<Self> {
-        let create_key = |byte, shard_length| Self {
+        let create_key = |byte, number| Self {
             batch: self.batch,
             root: Digest([byte; 32]),
-            shard_length,
+            shard_length: number,
+            threshold: number,
         };
         create_key(0, 0)..=create_key(u8::MAX, usize::MAX)
     }

@@ -368,6 +368,6 @@ pub(super) fn send_batch(
 ) {
     controller.enqueue(
         table.get_flow(io.index),
-        build_transmission(io, batch, holders),
+        build_transmission(io, batch, holders, controller.is_idle(io)),
     );
 }

@@ -208,6 +208,7 @@ fn forwarded_shards_of_batches_that_do_not_exist_stay_within_the_windows() {
         let tree = MerkleTree::new(vec![hash_leaf(&data); 150]);
         for lane in 101..150 {
             let fragment = Fragment {
+                threshold: morrow_core::get_shard_threshold(&cluster.network) as u16,
                 batch: BatchId {
                     lane: to_index(lane),
                     index: 1,

@@ -14,6 +14,7 @@ fn create_oversized_shard(network: &Network, batch: BatchId) -> Message {
     let data = vec![7; MAX_BATCH_BYTES / get_shard_threshold(network)];
     let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
     Message::Fragment(Arc::new(Fragment {
+        threshold: morrow_core::get_shard_threshold(network) as u16,
         batch,
         root: tree.get_root(),
         index: to_index(0),

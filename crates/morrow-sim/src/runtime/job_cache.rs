@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use morrow_core::{BodyInput, BodyOutput, JobCache, encode_fragments, get_shard_threshold};
+use morrow_core::{BodyInput, BodyOutput, JobCache, encode_shards};
 use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, Fragment, HashedBatch, Network, ValidatorSet};
 
@@ -35,8 +35,8 @@ pub(super) struct SharedJobCache<'a> {
     keys: &'a Keys,
     now: Micros,
     batches: BTreeMap<BatchId, BatchEntry>,
-    /// By claimed Merkle root.
-    codewords: BTreeMap<Digest, Codeword>,
+    /// By claimed Merkle root and threshold.
+    codewords: BTreeMap<(Digest, usize), Codeword>,
     /// Newest first.
     bodies: VecDeque<(BodyInput, BodyOutput)>,
 }
@@ -116,11 +116,14 @@ impl JobCache for SharedJobCache<'_> {
         fragments: &[Arc<Fragment>],
         decode: &dyn Fn() -> Option<Batch>,
     ) -> Option<Batch> {
-        let root = fragments.first()?.root;
-        if let Some(codeword) = self.codewords.get_mut(&root) {
+        let (root, threshold) = (
+            fragments.first()?.root,
+            usize::from(fragments.first()?.threshold),
+        );
+        if let Some(codeword) = self.codewords.get_mut(&(root, threshold)) {
             codeword.used_at = self.now;
             let mut indexes = ValidatorSet::default();
-            let is_hit = fragments.len() >= get_shard_threshold(&self.keys.network)
+            let is_hit = fragments.len() >= threshold
                 && fragments
                     .iter()
                     .all(|fragment| codeword.contains(fragment) && indexes.insert(fragment.index));
@@ -131,13 +134,13 @@ impl JobCache for SharedJobCache<'_> {
             };
         }
         let batch = decode()?;
-        let fragments = encode_fragments(&self.keys.network, &batch);
+        let fragments = encode_shards(&self.keys.network, &batch, threshold);
         let codeword = Codeword {
             batch: batch.clone(),
             fragments: fragments.unwrap_or_default(),
             used_at: self.now,
         };
-        self.codewords.insert(root, codeword);
+        self.codewords.insert((root, threshold), codeword);
         Some(batch)
     }
 
