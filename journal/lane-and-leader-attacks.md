@@ -59,3 +59,19 @@ holder was never available, and the observer of the view timeout missed that a n
 
 The first search then found a fault in an attacker. `withhold-batches` repeated a colluder's report if all of its batches
 were the sender's, which is true of a report with echoes only. The members repeated it for ever, and the run took 48 GB.
+
+## Continuous saturation with limited ingress
+
+On 150 machines, `saturate-lanes` saturated the slowest receiver at about 45 MB/s, and each quorum step took 70 to 110 ms instead of 45.
+The simulator had no such limit and attacked 3 of 64 views. It now attacks continuously, and a machine receives 90 MB/s divided by its CPU slowdown.
+A control message waits for the backlog for up to 45 ms. The backlog has no limit, whereas a real sender would drop messages.
+
+These runs are at 74b84fb and 150 validators. The attack covers the first 24 views, about 7 s, so they are no steady state.
+
+| Hostile votes | Transfers/s | Result |
+|---|---|---|
+| Withheld | 20,000 | The p99 is 2,733 ms for the banks within their share, and 7,597 ms for the busiest. The longest block gap is 1,109 ms. |
+| Cast | 200 | The p99 is 4,326 ms. Quorums do not need the slow receivers, so 16 of them were at height 2 when the chain was at 21. After the attack a validator held 387 MiB of batches, which fails `lane-over-budget`. |
+
+The first runs never ended, because the slow receivers could not catch up while the attack lasted. It now ends with the clients' load.
+A virtual second of the attack costs about 30 s of CPU time. Each receiver's check of each shard's Merkle path is a third of that, and is not shared.
