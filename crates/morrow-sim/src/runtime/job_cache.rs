@@ -157,6 +157,7 @@ impl JobCache for SharedJobCache<'_> {
 
 #[cfg(test)]
 mod tests {
+    use morrow_core::{encode_fragments, get_shard_threshold};
     use morrow_types::ValidatorIndex;
 
     use super::*;
