@@ -11,7 +11,8 @@
 //!
 //! ```text
 //! validator
-//! machine, status
+//! machine
+//! status
 //! restart, health
 //! consensus
 //! lanes, tally
