@@ -2,9 +2,13 @@
 //!
 //! Hostile validators can supply the reports of the slowest honest ones, and withhold the stored
 //! votes that would replace theirs. The lanes' windows then follow the fast validators, while every
-//! receipt waits for the slow ones. So the rate follows the time from finality to durability.
+//! receipt waits for the slow ones. So the rate follows the time from finality to durability. If they
+//! supply those votes too, the slow ones fall behind, so it also follows late stored votes.
 
+use std::collections::VecDeque;
 use std::time::Duration;
+
+use morrow_types::{Height, ValidatorIndex, ValidatorSet};
 
 use super::rate::ByteRate;
 use crate::io::Io;
@@ -21,6 +25,10 @@ pub(super) struct DataRate {
     ordered: ByteRate,
     /// Blocks that were final before this say nothing about the current rate.
     changed_at: Duration,
+    /// When the latest blocks became durable.
+    durable_times: VecDeque<(Height, Duration)>,
+    /// The validators with a late stored vote since `changed_at`.
+    lagging: ValidatorSet,
 }
 
 impl DataRate {
@@ -29,21 +37,43 @@ impl DataRate {
             bytes_per_second: DEFAULT_RATE,
             ordered: ByteRate::default(),
             changed_at: Duration::ZERO,
+            durable_times: VecDeque::new(),
+            lagging: ValidatorSet::default(),
+        }
+    }
+
+    pub fn record_stored_vote(&mut self, io: &Io, from: ValidatorIndex, height: Height) {
+        let is_late = |(other, time): &(Height, Duration)| {
+            height <= *other && io.now > *time + io.get_delay(MAX_STORAGE_DELAY)
+        };
+        if self.durable_times.iter().any(is_late) {
+            self.lagging.insert(from);
         }
     }
 
     /// Call when a block with `byte_count` bytes of batches is durable `delay` after it was final.
-    pub fn record_block(&mut self, io: &Io, byte_count: usize, delay: Duration) {
+    pub fn record_block(&mut self, io: &Io, height: Height, byte_count: usize, delay: Duration) {
         self.ordered.count_bytes(io.now, byte_count);
         let (ordered_rate, max_delay) = (
             self.ordered.get_bytes_per_second(io.now),
             io.get_delay(MAX_STORAGE_DELAY),
         );
+        // One block that is older than the limit stands for all earlier ones.
+        while self
+            .durable_times
+            .get(1)
+            .is_some_and(|(_, time)| io.now > *time + max_delay)
+        {
+            self.durable_times.pop_front();
+        }
+        self.durable_times.push_back((height, io.now));
         if io.now < self.changed_at + delay.max(max_delay) {
             return;
         }
         self.changed_at = io.now;
-        if delay > max_delay {
+        // A few slow machines must not limit the whole network.
+        let lagging_count = std::mem::take(&mut self.lagging).len();
+        if delay > max_delay || lagging_count > (io.network.validator_count / 30).max(1) {
             self.bytes_per_second = (self.bytes_per_second / 4 * 3).max(MIN_RATE);
         } else {
             let max_rate = (ordered_rate / 2 * 3).clamp(DEFAULT_RATE, MAX_RATE);

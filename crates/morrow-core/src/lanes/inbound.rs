@@ -130,7 +130,7 @@ impl Lanes {
     }
 
     pub fn receive_fetched_batch(&mut self, io: &Io, from: ValidatorIndex, batch: Arc<Batch>) {
-        if self.retrieval.has_asked(&batch.id, from)
+        if self.retrieval.accepts_answer(&self.table, &batch.id, from)
             && batch.get_byte_count() <= MAX_BATCH_BYTES
             && !io.peers.is_penalized(from, Offense::InvalidBatch, io.now)
         {

@@ -49,8 +49,11 @@ impl Lanes {
                 .chain([missing])
                 .filter(|id| !self.is_downloading && lane.store.needs_batch(id))
             {
-                self.retrieval
-                    .request_batch(id, lane.availability.get_reporters(&id), io.now);
+                self.retrieval.request_finalized_batch(
+                    io,
+                    id,
+                    lane.availability.get_reporters(&id),
+                );
             }
         }
         is_complete

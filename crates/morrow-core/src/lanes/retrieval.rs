@@ -9,6 +9,7 @@ use std::time::Duration;
 use morrow_types::{BatchId, Message, ValidatorIndex, ValidatorSet};
 
 use super::congestion::MAX_QUEUED_ANSWERS;
+use super::table::LaneTable;
 use crate::io::{Io, Timer};
 use crate::policy::delays::{FETCH_DELAY, FETCH_TIMEOUT, MAX_FETCH_TIMEOUT};
 
@@ -22,6 +23,8 @@ struct Request {
     asked_at: Duration,
     due_at: Duration,
     attempt_count: u32,
+    /// Whether the next block to sequence needs the batch.
+    is_finalized: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +64,7 @@ impl Retrieval {
             asked_at: time,
             due_at: time,
             attempt_count: 0,
+            is_finalized: false,
         });
         if holders.len() > request.holders.len() {
             request.holders = holders;
@@ -71,10 +75,19 @@ impl Retrieval {
         self.due_at = self.due_at.min(request.due_at);
     }
 
-    pub fn has_asked(&self, id: &BatchId, peer: ValidatorIndex) -> bool {
+    /// Requests `id` at once, however full the memory is.
+    pub fn request_finalized_batch(&mut self, io: &Io, id: BatchId, holders: ValidatorSet) {
+        self.request_batch(id, holders, io.now);
         self.requests
-            .get(id)
-            .is_some_and(|request| request.asked.contains(peer))
+            .entry(id)
+            .and_modify(|request| request.is_finalized = true);
+    }
+
+    /// Returns whether an answer of `peer` is taken. Many can arrive after the memory has filled.
+    pub fn accepts_answer(&self, table: &LaneTable, id: &BatchId, peer: ValidatorIndex) -> bool {
+        self.requests.get(id).is_some_and(|request| {
+            request.asked.contains(peer) && (request.is_finalized || !table.is_full())
+        })
     }
 
     /// Ends the request for `id`, which `source` has supplied.
@@ -104,15 +117,16 @@ impl Retrieval {
     }
 
     /// Sends the attempts that are due. One for which `is_arriving` is true is postponed.
-    pub fn poll(&mut self, io: &mut Io, is_arriving: impl Fn(&BatchId) -> bool) {
+    pub fn poll(&mut self, io: &mut Io, table: &LaneTable, is_arriving: impl Fn(&BatchId) -> bool) {
         if self.requests.is_empty() || !io.poll_timer(Timer::Fetch, self.due_at) {
             return;
         }
         self.due_at = Duration::MAX;
+        let is_full = table.is_full();
         for (id, request) in &mut self.requests {
             if request.due_at <= io.now {
                 request.due_at = io.now + io.get_delay(FETCH_DELAY) / 2;
-                if !is_arriving(id) {
+                if !is_arriving(id) && (request.is_finalized || !is_full) {
                     request.send_attempt(io, *id, &mut self.holders);
                 }
             }

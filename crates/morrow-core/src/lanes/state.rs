@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{
-    Batch, BatchId, Checkpoint, DataRecord, HashedBatch, Report, Transfer, ValidatorIndex, View,
+    Batch, BatchId, Checkpoint, DataRecord, HashedBatch, Height, Report, Transfer, ValidatorIndex,
+    View,
 };
 
 use super::assembler::Assembler;
@@ -89,10 +90,22 @@ impl Lanes {
     }
 
     /// Call when a block becomes durable, `delay` after this validator knew that it was final.
-    pub fn record_storage_delay(&mut self, io: &Io, byte_count: usize, delay: Duration) {
+    pub fn record_storage_delay(
+        &mut self,
+        io: &Io,
+        height: Height,
+        byte_count: usize,
+        delay: Duration,
+    ) {
         self.controller
             .data_rate
-            .record_block(io, byte_count, delay);
+            .record_block(io, height, byte_count, delay);
+    }
+
+    pub fn record_stored_vote(&mut self, io: &Io, from: ValidatorIndex, height: Height) {
+        self.controller
+            .data_rate
+            .record_stored_vote(io, from, height);
     }
 
     pub fn set_behind(&mut self, is_behind: bool, can_download: bool) {
@@ -255,7 +268,8 @@ impl Lanes {
         self.controller.poll(io);
         self.advance_producer(io, schedule);
         self.verifier.start_jobs(io, &self.table, schedule);
-        self.retrieval.poll(io, |id| self.verifier.is_pending(id));
+        self.retrieval
+            .poll(io, &self.table, |id| self.verifier.is_pending(id));
         has_progress
     }
 

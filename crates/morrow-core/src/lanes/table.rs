@@ -76,6 +76,17 @@ impl LaneTable {
         self.get_lane(lane).store.get_byte_count()
     }
 
+    fn count_held_bytes(&self) -> usize {
+        self.iter_lanes()
+            .map(|lane| lane.store.get_byte_count())
+            .sum()
+    }
+
+    /// Returns whether the memory pool is used up, so that only the next block's batches are fetched.
+    pub fn is_full(&self) -> bool {
+        self.count_held_bytes() >= Role::Receiver.get_pool_bytes()
+    }
+
     pub(super) fn get_flow(&self, lane: ValidatorIndex) -> Flow {
         let window_bytes = self.get_lane(lane).store.get_window_bytes(&self.limits);
         Flow::Lane { lane, window_bytes }
@@ -101,10 +112,7 @@ impl LaneTable {
         reserved: Usage,
     ) -> Option<usize> {
         let level = self.get_held_bytes(lane) + reserved.bytes;
-        let total_bytes: usize = self
-            .iter_lanes()
-            .map(|lane| lane.store.get_byte_count())
-            .sum();
+        let total_bytes = self.count_held_bytes();
         let free_bytes = role.get_pool_bytes().saturating_sub(total_bytes);
         let share = (4 * free_bytes).max(role.get_guaranteed_bytes(self.lanes.len()));
         if !(self.limits.has_memory)(level, share, total_bytes) {

@@ -39,6 +39,10 @@ pub(crate) struct BlockSync {
     retention_ms: Option<u64>,
 }
 
+fn compute_max_live_lag(block_period: Duration) -> u64 {
+    (MAX_LIVE_LAG_MS / (block_period.as_millis() as u64).max(1)).clamp(2, MAX_PENDING_BLOCKS / 2)
+}
+
 impl BlockSync {
     pub(super) fn new(
         io: &Io,
@@ -53,8 +57,7 @@ impl BlockSync {
         Self {
             network_height: height,
             downloads: Downloads::new(&io.network),
-            max_live_lag: (MAX_LIVE_LAG_MS / io.network.parameters.block_interval_ms)
-                .clamp(2, MAX_PENDING_BLOCKS / 2),
+            max_live_lag: compute_max_live_lag(io.get_block_interval()),
             waiting_since: io.now,
             jump_height: None,
             window_height: height,
@@ -65,6 +68,11 @@ impl BlockSync {
             recent_block_bytes: 0,
             retention_ms,
         }
+    }
+
+    /// With a short interval, the same delay is more blocks.
+    pub fn set_block_period(&mut self, period: Duration) {
+        self.max_live_lag = compute_max_live_lag(period);
     }
 
     pub fn is_window_complete(&self) -> bool {

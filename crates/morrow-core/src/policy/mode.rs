@@ -68,6 +68,14 @@ impl Policy {
         }
     }
 
+    /// Returns the likely time between blocks. Peers shorten it even if this machine is overloaded.
+    pub fn get_block_period(&self, io: &Io) -> Duration {
+        match io.now < self.short_interval_until {
+            true => self.get_ticks(io, Mode::ShortInterval).get_period(),
+            false => self.ticks.get_period(),
+        }
+    }
+
     /// Returns what timeouts and deadlines add while this machine is short of CPU time. The work
     /// per round is bounded, so peers cannot raise it: it is zero while a job takes under Δ / 8.
     pub fn get_backoff(&self, io: &Io) -> Duration {

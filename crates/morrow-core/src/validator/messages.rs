@@ -96,6 +96,10 @@ impl Validator {
         self.tally.add_vote(&mut self.io, from, vote);
         match subject {
             Subject::Notarize { view, .. } => self.consensus.receive_ready(&self.io, from, view),
+            Subject::Stored { height, .. } => {
+                self.lanes.record_stored_vote(&self.io, from, height);
+                false
+            }
             Subject::Nullify { view } => {
                 view == self.consensus.get_view()
                     && self.tally.get_voters(&subject).len()

@@ -225,7 +225,12 @@ impl Validator {
                 .store
                 .get_finality_time(block.certified.header.view);
             if let (Some(byte_count), Some(final_at)) = (commit.batch_bytes, final_at) {
-                lanes.record_storage_delay(io, byte_count, io.now - final_at);
+                lanes.record_storage_delay(
+                    io,
+                    block.certified.header.height,
+                    byte_count,
+                    io.now - final_at,
+                );
             }
             let settlement = lanes.settle(io, &block.lane_indexes, &commit.placements);
             lanes.release(io, &commit.released_indexes);
@@ -233,6 +238,8 @@ impl Validator {
         }
         lanes.set_behind(log.is_behind(), !log.is_next_block_refused());
         if let Some((parent_view, parent)) = log.get_sequencing_parent()
+// Sequenced blocks keep their batches until they are durable.
+&& (log.get_awaited_subject().is_none() || !lanes.get_table().is_full())
             && let Some(block) = self
                 .consensus
                 .find_finalized_child(io, parent_view, &parent)
@@ -251,6 +258,9 @@ impl Validator {
     fn maintain(&mut self) {
         let progress = self.get_progress();
         let io = &mut self.io;
+        self.log
+            .sync
+            .set_block_period(self.policy.get_block_period(io));
         self.tally.maintain(io);
         self.lanes.maintain(io);
         self.consensus.cancel_stale_fetches();
