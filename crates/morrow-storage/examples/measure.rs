@@ -40,6 +40,7 @@ impl Samples {
 
 fn create_network() -> Network {
     Network {
+        origin: None,
         validator_count: 150,
         quorum: 101,
         parameters: Parameters::default(),

@@ -10,7 +10,7 @@
 use std::ops::RangeInclusive;
 
 use crate::early_ranges::{EarlyRanges, MAX_EARLY_RANGE_WORDS};
-use crate::{IdAge, MAX_ID_LEAD_MS, Network, Proposal, View};
+use crate::{IdAge, MAX_ID_LEAD_MS, Network, Proposal, View, get_index_epoch};
 
 const HOUR_MS: u64 = 3_600_000;
 /// A step is confirmed after this long, once an id that was created by the new time is ordered.
@@ -31,7 +31,7 @@ const MIN_STEP_BUDGET_MS: u64 = 30_000;
 const SCALAR_WORD_COUNT: usize = 7;
 
 /// The limit on the entries that a [`ClockState`] adds to a block's `lane_indexes`.
-pub const MAX_CLOCK_STATE_WORDS: usize = SCALAR_WORD_COUNT + MAX_EARLY_RANGE_WORDS;
+pub const MAX_CLOCK_STATE_WORDS: usize = SCALAR_WORD_COUNT + MAX_EARLY_RANGE_WORDS + 1;
 
 impl Network {
     /// Returns whether a voter whose wall clock reads `unix_ms` accepts the timestamp of `proposal`.
@@ -80,10 +80,23 @@ pub struct ClockState {
     pub early_ranges: EarlyRanges,
 }
 
+/// The number of lanes differs between epochs, so a state after the first epoch ends with it.
+fn is_after_first_epoch(lane_indexes: &[u64]) -> bool {
+    lane_indexes
+        .first()
+        .is_some_and(|index| get_index_epoch(*index) > 0)
+}
+
 impl ClockState {
     /// Reads the state from a block's `lane_indexes`, where it follows the last lane's entry.
     pub fn decode(network: &Network, lane_indexes: &[u64]) -> Self {
-        let words = lane_indexes.get(network.validator_count..);
+        let words = match lane_indexes {
+            // Without a state, the last word is a lane's index, which is beyond the list.
+            [words @ .., lane_count] if is_after_first_epoch(lane_indexes) => {
+                words.get(*lane_count as usize..)
+            }
+            words => words.get(network.get_founder_count()..),
+        };
         let Some((scalars, ranges)) = words.and_then(<[u64]>::split_first_chunk) else {
             return Self::default();
         };
@@ -120,8 +133,11 @@ impl ClockState {
                 self.total_jump_ms,
                 self.last_jump_at_ms,
             ];
+            let lane_count =
+                is_after_first_epoch(lane_indexes).then_some(lane_indexes.len() as u64);
             lane_indexes.extend(scalars);
             self.early_ranges.encode(lane_indexes);
+            lane_indexes.extend(lane_count);
         }
     }
 

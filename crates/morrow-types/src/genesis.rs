@@ -222,6 +222,7 @@ impl Genesis {
             quorum: self.threshold.get_quorum(),
             parameters: self.parameters,
             initial_seed: self.initial_seed,
+            origin: None,
         }
     }
 }

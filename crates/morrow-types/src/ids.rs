@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub const MIN_VALIDATORS: usize = 4;
 /// The largest supported network.
 pub const MAX_VALIDATORS: usize = 300;
+/// The limit on the members that a network ever has, departed ones included.
+pub const MAX_MEMBER_IDS: usize = 1024;
 
 macro_rules! define_number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -47,8 +49,24 @@ define_number! {
     Height(u64)
 }
 define_number! {
-    /// A validator's position in genesis, from 0. It also names the validator's lane.
+    /// A validator's position in one epoch's list of members, from 0. It names its share and lane.
     ValidatorIndex(u16)
+}
+define_number! {
+    /// A member's permanent name, which is never reused. A founder's is its index in genesis.
+    MemberId(u16)
+}
+
+impl MemberId {
+    /// Returns the member that a driver's `address` names.
+    pub fn from_address(address: ValidatorIndex) -> Self {
+        Self(address.0)
+    }
+
+    /// Returns the value by which drivers and data directories name the member in every epoch.
+    pub fn to_address(self) -> ValidatorIndex {
+        ValidatorIndex(self.0)
+    }
 }
 
 impl ValidatorIndex {

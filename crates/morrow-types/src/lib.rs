@@ -4,8 +4,11 @@
 
 mod batch;
 mod block;
+mod change;
 mod clock;
+mod configuration;
 mod early_ranges;
+mod epoch;
 mod evidence;
 mod file;
 mod genesis;
@@ -24,15 +27,21 @@ mod vote;
 
 pub use batch::{Batch, BatchId, Fragment, HashedBatch, MAX_BATCH_BYTES};
 pub use block::{BlockBody, BlockChunk, BlockPart, DurableBlock, Finality, MAX_CHUNK_BYTES};
+pub use change::{CHANGE_FORMAT_VERSION, Change, ChangeError, EpochMember, LanePolicy};
 pub use clock::{ClockState, MAX_CLOCK_STATE_WORDS};
+pub use configuration::{AdminSignature, Configuration, Handover, Package};
 pub use early_ranges::EarlyRanges;
+pub use epoch::{EpochOrigin, MAX_EPOCH, get_base_index, get_index_epoch};
 pub use evidence::{Evidence, EvidenceError, Offense};
 pub use file::{FileError, FileErrorCause, MAX_TEXT_FILE_BYTES, read_text_file};
 pub use genesis::{
     DevelopmentKeys, GENESIS_FORMAT_VERSION, Genesis, GenesisError, KeyOrigin, Member, Parameters,
 };
 pub use header::{CertifiedHeader, LogHeader, hash_lane_indexes};
-pub use ids::{Height, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorIndex, ValidatorSet, View};
+pub use ids::{
+    Height, MAX_MEMBER_IDS, MAX_VALIDATORS, MIN_VALIDATORS, MemberId, ValidatorIndex, ValidatorSet,
+    View,
+};
 pub use lease::{MAX_OWNER_LEAD_VIEWS, get_first_index, get_max_index};
 pub use merkle::{MerkleTree, PathHasher, compute_path_root, hash_leaf};
 pub use message::{

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 
-use crate::{Height, Parameters, ValidatorIndex, encode};
+use crate::{EpochOrigin, Height, Parameters, ValidatorIndex, encode};
 
 /// How long before its creation time a transfer can be ordered, to allow for client clocks.
 pub const MAX_ID_LEAD_MS: u64 = 30_000;
 
-/// The validator set never changes in this format version.
-const EPOCH: u64 = 0;
+/// The domains' epoch field stays 0, so that transfers and receipts are valid in every epoch. A
+/// consensus vote names its epoch through its view.
+const DOMAIN_EPOCH: u64 = 0;
 
 /// Returns f, the number of Byzantine validators that `validator_count` validators tolerate.
 pub fn get_fault_count(validator_count: usize) -> usize {
@@ -34,7 +35,7 @@ pub enum IdAge {
     Expired,
 }
 
-/// The public constants of one network.
+/// The public constants of one network in one epoch.
 #[derive(Clone, Copy, Debug)]
 pub struct Network {
     /// The genesis digest. It is also the parent of the first proposal and the first log header.
@@ -45,8 +46,10 @@ pub struct Network {
     pub quorum: usize,
     /// Protocol settings.
     pub parameters: Parameters,
-    /// `seed(0)`.
+    /// The seed that elects the leader of the epoch's first view.
     pub initial_seed: ThresholdSignature,
+    /// `None` in epoch 0.
+    pub origin: Option<EpochOrigin>,
 }
 
 impl Network {
@@ -70,9 +73,9 @@ impl Network {
         (0..self.validator_count as u16).map(ValidatorIndex)
     }
 
-    /// Returns the prefix of every signed message of `kind`: the kind, the network and the epoch.
+    /// Returns the prefix of every signed message of `kind`.
     pub fn get_domain(&self, kind: &str) -> Vec<u8> {
-        encode(&(kind, &self.id, EPOCH))
+        encode(&(kind, &self.id, DOMAIN_EPOCH))
     }
 
     /// Returns the prefix of a transfer's signed bytes.

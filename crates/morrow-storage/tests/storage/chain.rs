@@ -23,6 +23,7 @@ const PLACEHOLDER: ThresholdSignature = ThresholdSignature([7; 48]);
 
 pub fn create_network() -> Network {
     Network {
+        origin: None,
         id: Digest([1; 32]),
         validator_count: 4,
         quorum: 3,

@@ -1,0 +1,278 @@
+//! A change of members, keys or parameters, and the rules that it must keep.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::{Digest, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GenesisError, MAX_EPOCH, MAX_MEMBER_IDS, MAX_VALIDATORS, MIN_VALIDATORS, MemberId, Parameters,
+    ValidatorIndex, encode, get_fault_count, hash_value,
+};
+
+/// The version of the formats of changes, configurations and packages.
+pub const CHANGE_FORMAT_VERSION: u32 = 1;
+/// The limit on the name of a member that joins or is renamed.
+const MAX_NAME_BYTES: u64 = 256;
+const LANE_WEIGHTS: RangeInclusive<u64> = 1..=100;
+/// A quarter of a second at the lowest cap still holds the longest transfer.
+const LANE_RATE_CAPS: RangeInclusive<u64> = 16 << 10..=1 << 30;
+
+/// What one member's lane may use.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct LanePolicy {
+    /// The lane's guaranteed window and memory are proportional to this.
+    pub weight: u16,
+    /// The limit on the lane's transfer bytes per second.
+    pub max_bytes_per_second: Option<u32>,
+}
+
+impl Default for LanePolicy {
+    fn default() -> Self {
+        Self {
+            weight: 1,
+            max_bytes_per_second: None,
+        }
+    }
+}
+
+/// One member in one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EpochMember {
+    /// The permanent id.
+    pub id: MemberId,
+    /// A label for operators.
+    pub name: String,
+    /// The Ed25519 key that authenticates the validator's connections and votes.
+    pub identity: PublicKey,
+    /// The Ed25519 key that approves changes. In epoch 0 it is `identity`.
+    pub admin_key: PublicKey,
+    /// What the member's lane may use.
+    pub lane: LanePolicy,
+}
+
+/// Everything about an epoch but its threshold keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    /// Always [`CHANGE_FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The genesis digest.
+    pub network: Digest,
+    /// The epoch that the change starts.
+    pub epoch: u64,
+    /// The digest of the configuration that it replaces.
+    pub parent: Digest,
+    /// The Unix time before which no honest validator supports the handover.
+    pub activation_ms: u64,
+    /// The version of the peer protocol.
+    pub protocol_version: u32,
+    /// Protocol settings.
+    pub parameters: Parameters,
+    /// Whether every member gets a new share. A change of members or identities requires it.
+    pub reshares: bool,
+    /// The lowest id that no member has ever had, this epoch's included.
+    pub next_member_id: MemberId,
+    /// The members by validator index, in ascending order of id.
+    pub members: Vec<EpochMember>,
+}
+
+/// A reason to refuse a change, a package or a handover.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ChangeError {
+    #[error("the change's {name} is {value}, expected {} to {}", .range.start(), .range.end())]
+    OutOfRange {
+        name: &'static str,
+        value: u64,
+        range: RangeInclusive<u64>,
+    },
+    #[error("the change's {name} is {value}, expected {expected}")]
+    Mismatch {
+        name: &'static str,
+        value: String,
+        expected: String,
+    },
+    #[error("the change starts epoch {epoch}, but the network is in epoch {current_epoch}")]
+    WrongEpoch { epoch: u64, current_epoch: u64 },
+    #[error("the change removes {count} members, above the limit of f = {limit}")]
+    TooManyRemovals { count: usize, limit: usize },
+    #[error("member id {0} is repeated, out of order, or belongs to a departed member")]
+    InvalidMemberId(MemberId),
+    #[error("key {0} belongs to more than one member")]
+    DuplicateKey(PublicKey),
+    #[error("the change alters members or identity keys, so `reshares` must be true")]
+    ResharingRequired,
+    #[error("the threshold keys must differ from the current ones exactly if `reshares` is true")]
+    WrongSharing,
+    #[error("the {purpose} signature of member {member} is repeated, invalid or not a member's")]
+    InvalidSignature {
+        purpose: &'static str,
+        member: MemberId,
+    },
+    #[error("the change has {count} {purpose} signatures, expected at least {quorum}")]
+    TooFewSignatures {
+        purpose: &'static str,
+        count: usize,
+        quorum: usize,
+    },
+    #[error("the header is not the certified handover to this configuration")]
+    InvalidHandover,
+}
+
+impl Change {
+    /// Computes the digest that approvals sign.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("morrow/v1/change", self)
+    }
+
+    /// Returns the bytes that a current member's admin key signs to approve the change.
+    pub fn get_approval_message(&self) -> Vec<u8> {
+        encode(&("morrow/v1/approval", self.compute_digest()))
+    }
+
+    /// Returns the validator index of member `id`.
+    pub fn find_index(&self, id: MemberId) -> Option<ValidatorIndex> {
+        let index = self.members.binary_search_by_key(&id, |member| member.id);
+        index.ok().map(|index| ValidatorIndex(index as u16))
+    }
+
+    /// Returns member `id`.
+    pub fn find_member(&self, id: MemberId) -> Option<&EpochMember> {
+        Some(&self.members[self.find_index(id)?.as_usize()])
+    }
+
+    /// Returns the identity keys, by validator index.
+    pub fn get_identities(&self) -> Vec<PublicKey> {
+        self.members.iter().map(|member| member.identity).collect()
+    }
+
+    /// Checks that the change may follow `current`, whose configuration has the digest `parent`.
+    pub(crate) fn validate_successor(
+        &self,
+        current: &Self,
+        parent: Digest,
+    ) -> Result<(), ChangeError> {
+        check_equal("format_version", self.format_version, CHANGE_FORMAT_VERSION)?;
+        check_equal("network", self.network, current.network)?;
+        if self.epoch != current.epoch + 1 {
+            return Err(ChangeError::WrongEpoch {
+                epoch: self.epoch,
+                current_epoch: current.epoch,
+            });
+        }
+        check_range("epoch", self.epoch, 1..=MAX_EPOCH)?;
+        check_equal("parent", self.parent, parent)?;
+        let versions = current.protocol_version.into()..=u16::MAX.into();
+        check_range("protocol_version", self.protocol_version.into(), versions)?;
+        if let Err(GenesisError::OutOfRange { name, value, range }) = self.parameters.validate() {
+            return Err(ChangeError::OutOfRange { name, value, range });
+        }
+        // A longer lifetime would revive ids that have left the duplicate window, and a shorter one
+        // would make lookups call ordered transfers expired.
+        let lifetime_ms = current.parameters.transfer_lifetime_ms;
+        check_equal(
+            "transfer_lifetime_ms",
+            self.parameters.transfer_lifetime_ms,
+            lifetime_ms,
+        )?;
+        self.validate_member_ids(current)?;
+        self.validate_members(current)
+    }
+
+    fn validate_member_ids(&self, current: &Self) -> Result<(), ChangeError> {
+        let counts = MIN_VALIDATORS as u64..=MAX_VALIDATORS as u64;
+        check_range("member count", self.members.len() as u64, counts)?;
+        let (mut previous_id, mut next_id) = (None, current.next_member_id);
+        for &EpochMember { id, .. } in &self.members {
+            if id == next_id {
+                next_id = id.plus(1);
+            } else if Some(id) <= previous_id || current.find_index(id).is_none() {
+                return Err(ChangeError::InvalidMemberId(id));
+            }
+            previous_id = Some(id);
+        }
+        check_equal("next_member_id", self.next_member_id, next_id)?;
+        check_range(
+            "next_member_id",
+            next_id.0.into(),
+            0..=MAX_MEMBER_IDS as u64,
+        )?;
+        let is_removed = |member: &&EpochMember| self.find_index(member.id).is_none();
+        let count = current.members.iter().filter(is_removed).count();
+        let limit = get_fault_count(current.members.len());
+        if count > limit {
+            return Err(ChangeError::TooManyRemovals { count, limit });
+        }
+        Ok(())
+    }
+
+    fn validate_members(&self, current: &Self) -> Result<(), ChangeError> {
+        let mut keys = BTreeSet::new();
+        for member in &self.members {
+            for key in BTreeSet::from([member.identity, member.admin_key]) {
+                if !keys.insert(key) {
+                    return Err(ChangeError::DuplicateKey(key));
+                }
+            }
+            if current
+                .find_member(member.id)
+                .is_none_or(|previous| previous.name != member.name)
+            {
+                check_range(
+                    "member name length",
+                    member.name.len() as u64,
+                    1..=MAX_NAME_BYTES,
+                )?;
+            }
+            check_range("lane weight", member.lane.weight.into(), LANE_WEIGHTS)?;
+            if let Some(rate) = member.lane.max_bytes_per_second {
+                check_range("lane max_bytes_per_second", rate.into(), LANE_RATE_CAPS)?;
+            }
+        }
+        let get_identity = |member: &EpochMember| (member.id, member.identity);
+        if !self.reshares
+            && !self
+                .members
+                .iter()
+                .map(get_identity)
+                .eq(current.members.iter().map(get_identity))
+        {
+            return Err(ChangeError::ResharingRequired);
+        }
+        Ok(())
+    }
+}
+
+fn check_range(
+    name: &'static str,
+    value: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), ChangeError> {
+    match range.contains(&value) {
+        true => Ok(()),
+        false => Err(ChangeError::OutOfRange { name, value, range }),
+    }
+}
+
+pub(crate) fn check_equal<T: PartialEq + ToString>(
+    name: &'static str,
+    value: T,
+    expected: T,
+) -> Result<(), ChangeError> {
+    if value == expected {
+        return Ok(());
+    }
+    let (value, expected) = (value.to_string(), expected.to_string());
+    Err(ChangeError::Mismatch {
+        name,
+        value,
+        expected,
+    })
+}
