@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{
-    Config, Event, Input, LaneLimits, Machine, Now, Output, Status, Timing, Validator,
+    Config, EpochMachine, EpochStart, Event, Inheritance, Input, LaneLimits, Machine, NextEpoch,
+    Now, Output, Status, Timing, Validator,
 };
 use morrow_crypto::{Forger, Verifier};
 use morrow_types::{Message, Restored, ValidatorSet};
@@ -33,7 +34,7 @@ pub struct MemberSetup {
 }
 
 /// Returns a hostile validator that resumes from `restored`.
-pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
+pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn EpochMachine> {
     let timing = derive_wrapped_timing(setup.timing);
     let validator = Validator::with_rules(
         setup.config,
@@ -163,5 +164,23 @@ impl Machine for Adversary {
 
     fn get_status(&self, now: Now) -> Status {
         self.validator.get_status(now)
+    }
+}
+
+impl EpochMachine for Adversary {
+    fn start_epoch(&mut self, start: EpochStart) {
+        self.validator.start_epoch(start);
+    }
+
+    /// Proposes and supports every handover at once, whether or not honest members are prepared.
+    fn set_next_epochs(&mut self, mut next_epochs: Vec<NextEpoch>) {
+        for next in &mut next_epochs {
+            (next.is_reported, next.is_proposable) = (true, true);
+        }
+        self.validator.set_next_epochs(next_epochs);
+    }
+
+    fn into_inheritance(self: Box<Self>) -> Inheritance {
+        Box::new(self.validator).into_inheritance()
     }
 }

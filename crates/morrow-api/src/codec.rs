@@ -71,6 +71,12 @@ impl BoundedMessage for proto::StreamBlocksRequest {}
 impl BoundedMessage for proto::BlockChunk {}
 impl BoundedMessage for proto::GetStatusRequest {}
 impl BoundedMessage for proto::GetStatusResponse {}
+impl BoundedMessage for proto::GetHandoverRequest {}
+impl BoundedMessage for proto::GetHandoverResponse {}
+impl BoundedMessage for proto::SubmitPackageRequest {}
+impl BoundedMessage for proto::SubmitPackageResponse {}
+impl BoundedMessage for proto::GetMembershipRequest {}
+impl BoundedMessage for proto::GetMembershipResponse {}
 
 /// Encodes `T` and decodes `U`.
 #[derive(Default)]

@@ -10,6 +10,7 @@
 //! imports only from the rows below its own:
 //!
 //! ```text
+//! epochs
 //! validator
 //! machine, status
 //! restart, health
@@ -27,6 +28,7 @@
 mod body;
 mod consensus;
 mod election;
+mod epochs;
 mod fetch;
 mod health;
 mod io;
@@ -40,14 +42,17 @@ mod tally;
 mod validator;
 
 pub use body::{BodyInput, BodyOutput};
+pub use consensus::NextEpoch;
 pub use election::{elect_committee, shuffle_lanes};
+pub use epochs::{EpochKeys, EpochManager, Keyring, MachineFactory, ManagerSetup};
 pub use io::{
     AbandonCause, BatchStage, DeltaPercent, Event, FairQueue, Input, Job, JobCache, JobOutput,
-    NoCache, Now, Output, Priority, Refusal, Ticket, Timer, TokenBucket, ViewStage, Work,
+    NoCache, Now, Output, PeerTable, Priority, Refusal, Ticket, Timer, TokenBucket, ViewStage,
+    Work,
 };
 pub use lanes::{LaneLimits, encode_fragments, get_shard_threshold};
-pub use machine::Machine;
-pub use policy::{GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};
+pub use machine::{EpochMachine, EpochStart, Inheritance, Machine};
+pub use policy::{BoundaryRules, GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};
 pub use restart::VotingState;
-pub use status::{PeerStatus, Status};
+pub use status::{PackageStatus, PeerStatus, Status};
 pub use validator::{Config, Validator};

@@ -28,6 +28,8 @@ pub enum VotingState {
     },
     /// Waiting for the network to pass `floor`, up to which an earlier run may have voted.
     Abstaining { floor: View },
+    /// Following the log without a share of the current epoch, or without its protocol version.
+    Following,
     /// Voting.
     Voting,
 }

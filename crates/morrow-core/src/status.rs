@@ -1,6 +1,7 @@
 //! A snapshot of a validator for operators.
 
-use morrow_types::{Height, Offense, ValidatorIndex, View};
+use morrow_crypto::Digest;
+use morrow_types::{Height, MemberId, Offense, ValidatorIndex, View};
 use serde::Serialize;
 
 use crate::io::Timer;
@@ -8,7 +9,7 @@ use crate::policy::Mode;
 use crate::restart::VotingState;
 
 /// What the validator knows about one validator and its lane.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct PeerStatus {
     /// Time since its last message, or `None` if it has sent none.
     pub silent_ms: Option<u64>,
@@ -30,11 +31,30 @@ pub struct PeerStatus {
     pub lane_pending_bytes: usize,
 }
 
-/// A snapshot of a validator.
+/// A package that could end the current epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PackageStatus {
+    /// The digest of its configuration.
+    pub digest: Digest,
+    /// The earliest time of the handover.
+    pub activation_ms: u64,
+    /// The next members that lack their share, the recent blocks or the protocol version, or are silent.
+    pub unprepared: Vec<MemberId>,
+    /// The current members that would vote for the handover.
+    pub reported: Vec<MemberId>,
+}
+
+/// A snapshot of a validator. From an [`crate::EpochManager`], every index in it is a member id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Status {
     /// This validator.
     pub index: ValidatorIndex,
+    /// The current epoch.
+    pub epoch: u64,
+    /// Its members, ascending.
+    pub members: Vec<MemberId>,
+    /// The pending packages.
+    pub packages: Vec<PackageStatus>,
     /// The current view.
     pub view: View,
     /// The leader of the current view.

@@ -25,6 +25,7 @@ pub(crate) struct Member<C: Curve> {
 /// Verifies the votes and certificates of one validator set. Build it once and share it.
 pub struct KeySet<C: Curve> {
     pub(crate) members: Vec<Member<C>>,
+    pub(crate) epoch: u64,
     /// Holds each G2 key times the cofactor.
     pub(crate) key_table: C::KeyTable,
     pub(crate) generator_table: C::BaseTable,
@@ -54,6 +55,7 @@ impl<C: Curve> KeySet<C> {
         let cofactor_inverse = C::Scalar::from_u64(C::COFACTOR).invert();
         let key_set = Self {
             members,
+            epoch: 0,
             key_table: C::build_key_table(&keys),
             generator_table: C::build_base_table(C::G1::generator()),
             interpolator: Interpolator::with_scale(validator_count as u16, cofactor_inverse),
@@ -65,6 +67,11 @@ impl<C: Curve> KeySet<C> {
             return Err(KeyError::InconsistentPublicShares);
         }
         Ok(key_set)
+    }
+
+    /// Accepts only the identity signatures of `epoch`. The default is 0.
+    pub fn with_epoch(self, epoch: u64) -> Self {
+        Self { epoch, ..self }
     }
 
     /// Checks `e(P_i, g2) = e(g1, K_i)` for all i, with weights that depend on every key.
@@ -137,7 +144,12 @@ impl<C: Curve> Verifier for KeySet<C> {
 
     fn verify_identity(&self, signer: u16, statement: &Statement, shares: &SignedShares) -> bool {
         self.members.get(usize::from(signer)).is_some_and(|member| {
-            let message = encode_identity_message(signer, &hash_statement::<C>(statement), shares);
+            let message = encode_identity_message(
+                self.epoch,
+                signer,
+                &hash_statement::<C>(statement),
+                shares,
+            );
             let item = SignedMessage {
                 key: member.identity,
                 signature: shares.identity,

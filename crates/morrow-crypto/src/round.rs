@@ -254,6 +254,7 @@ impl<'a, C: Curve> JobRun<'a, C> {
                 let start = messages.len();
                 append_identity_message(
                     &mut messages,
+                    self.keys.epoch,
                     vote.signer,
                     &self.statement.digest,
                     &vote.shares,

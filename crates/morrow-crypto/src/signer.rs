@@ -12,6 +12,7 @@ use crate::{
 
 /// One validator's threshold share and identity key.
 pub struct ShareSigner<C: Curve> {
+    epoch: u64,
     index: u16,
     public_share: PublicShare,
     pub(crate) secret: Zeroizing<C::Scalar>,
@@ -38,11 +39,17 @@ impl<C: Curve> ShareSigner<C> {
             .filter(|&secret| (C::G1::generator() * secret).to_bytes() == public_share.0)
             .ok_or(KeyError::SecretShareMismatch { index })?;
         Ok(Self {
+            epoch: 0,
             index,
             public_share,
             secret: Zeroizing::new(secret),
             identity: identity.clone(),
         })
+    }
+
+    /// Makes identity signatures cover `epoch`. The default is 0.
+    pub fn with_epoch(self, epoch: u64) -> Self {
+        Self { epoch, ..self }
     }
 
     /// Adds the proof and the identity signature to encoded shares.
@@ -74,7 +81,7 @@ impl<C: Curve> ShareSigner<C> {
         statement: &HashedStatement<C>,
         shares: SignedShares,
     ) -> SignedShares {
-        let message = encode_identity_message(self.index, &statement.digest, &shares);
+        let message = encode_identity_message(self.epoch, self.index, &statement.digest, &shares);
         SignedShares {
             identity: C::sign_message(&self.identity, &message),
             ..shares

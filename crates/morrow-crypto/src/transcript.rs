@@ -89,11 +89,14 @@ pub const MAX_IDENTITY_MESSAGE_LENGTH: usize = IDENTITY.len()
     + 2
     + size_of::<Digest>()
     + size_of::<ShareProof>()
-    + 2 * size_of::<ShareBytes>();
+    + 2 * size_of::<ShareBytes>()
+    + size_of::<u64>();
 
-/// Appends the message of a vote's identity signature. Its length shows whether it has a seed share.
+/// Appends the message of a vote's identity signature. Its length shows whether it has a seed share
+/// and an epoch. Without the epoch, a valid share would be evidence under another epoch's keys.
 pub fn append_identity_message(
     output: &mut Vec<u8>,
+    epoch: u64,
     signer: u16,
     statement_digest: &Digest,
     shares: &SignedShares,
@@ -106,16 +109,20 @@ pub fn append_identity_message(
     if let Some(seed) = &shares.seed {
         output.extend_from_slice(&seed.0);
     }
+    if epoch > 0 {
+        output.extend_from_slice(&epoch.to_be_bytes());
+    }
 }
 
 /// Returns the message of a vote's identity signature.
 pub fn encode_identity_message(
+    epoch: u64,
     signer: u16,
     statement_digest: &Digest,
     shares: &SignedShares,
 ) -> Vec<u8> {
     let mut message = Vec::with_capacity(MAX_IDENTITY_MESSAGE_LENGTH);
-    append_identity_message(&mut message, signer, statement_digest, shares);
+    append_identity_message(&mut message, epoch, signer, statement_digest, shares);
     message
 }
 

@@ -12,25 +12,17 @@ const MAX_SYNC_WAIT: Duration = Duration::from_secs(5);
 const MAX_TURN_GAP: Duration = Duration::from_secs(1);
 
 /// The measurements at one moment.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Activity {
     /// How long the oldest unsynced write has waited, or zero.
     pub sync_wait: Duration,
     /// When a consensus vote last left this validator.
     pub voted_at: Option<Instant>,
-    /// When a consensus vote last arrived from each peer.
+    /// When a consensus vote last arrived from each peer, up to the highest id that has voted.
     pub peers_voted_at: Vec<Option<Instant>>,
 }
 
 impl Activity {
-    pub fn new(validator_count: usize) -> Self {
-        Self {
-            sync_wait: Duration::ZERO,
-            voted_at: None,
-            peers_voted_at: vec![None; validator_count],
-        }
-    }
-
     pub fn is_disk_stalled(&self) -> bool {
         self.sync_wait >= MAX_SYNC_WAIT
     }
@@ -61,9 +53,9 @@ pub struct ActivityMonitor {
 }
 
 impl ActivityMonitor {
-    pub fn new(validator_count: usize) -> Self {
+    pub fn new() -> Self {
         Self {
-            activity: Activity::new(validator_count),
+            activity: Activity::default(),
             turn_started_at: Instant::now(),
             running_time: Duration::ZERO,
             vote_log: PendingWrites::default(),
@@ -88,7 +80,9 @@ impl ActivityMonitor {
             Input::LogSynced { count } => (&mut self.vote_log, count),
             Input::DataSynced { count } => (&mut self.data_log, count),
             Input::Message { from, message } if is_consensus_vote(message) => {
-                self.activity.peers_voted_at[from.as_usize()] = Some(self.turn_started_at);
+                let times = &mut self.activity.peers_voted_at;
+                times.resize(times.len().max(from.as_usize() + 1), None);
+                times[from.as_usize()] = Some(self.turn_started_at);
                 return;
             }
             _ => return,
@@ -117,7 +111,7 @@ impl ActivityMonitor {
 
 /// A validator that abstains from consensus still sends stored votes, which have no view.
 fn is_consensus_vote(message: &Message) -> bool {
-    matches!(message, Message::Vote(vote) if vote.subject.get_view().is_some())
+    matches!(message.get_payload(), Message::Vote(vote) if vote.subject.get_view().is_some())
 }
 
 #[cfg(test)]
@@ -130,7 +124,7 @@ mod tests {
 
     #[test]
     fn disk_that_syncs_half_of_the_writes_is_stalled_until_it_catches_up() {
-        let mut monitor = ActivityMonitor::new(4);
+        let mut monitor = ActivityMonitor::new();
         for count in 1..=10 {
             assert!(!monitor.activity.is_disk_stalled() || count == 10);
             monitor.data_log.written_at.push_back(monitor.running_time);
@@ -144,7 +138,7 @@ mod tests {
 
     #[test]
     fn pause_of_the_process_is_no_disk_stall() {
-        let mut monitor = ActivityMonitor::new(4);
+        let mut monitor = ActivityMonitor::new();
         monitor.vote_log.written_at.push_back(monitor.running_time);
         advance_seconds(&mut monitor, 60);
         assert_eq!(monitor.activity.sync_wait, MAX_TURN_GAP);

@@ -18,7 +18,7 @@ const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 pub struct Config {
     /// The network's genesis file.
     pub genesis: PathBuf,
-    /// The validator's secret keys. Their position in genesis is the validator's index.
+    /// The validator's secret keys. Those of later epochs are in the directory `epochs` beside it.
     pub key_file: PathBuf,
     /// The vote log and the blocks.
     pub data_directory: PathBuf,
@@ -50,7 +50,7 @@ pub struct Config {
 pub struct PeerConfig {
     /// Where other validators connect.
     pub listen: SocketAddr,
-    /// `HOST:PORT` of every validator, by index. The validator's own entry is not used.
+    /// `HOST:PORT` of every member, by id. An empty entry and the validator's own are not dialed.
     pub addresses: Vec<String>,
 }
 
@@ -196,7 +196,7 @@ impl Config {
                 .rsplit_once(':')
                 .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
             ensure!(
-                is_valid,
+                is_valid || address.is_empty(),
                 "peer.addresses[{index}] is {address:?}, expected HOST:PORT"
             );
         }
@@ -206,7 +206,7 @@ impl Config {
     pub(crate) fn check_address_count(&self, validator_count: usize) -> Result<()> {
         let address_count = self.peer.addresses.len();
         ensure!(
-            address_count == validator_count,
+            address_count >= validator_count,
             "peer.addresses has {address_count} entries, but genesis has {validator_count} validators"
         );
         Ok(())
@@ -218,7 +218,7 @@ impl Config {
         Ok(config)
     }
 
-    fn resolve_paths(&mut self, directory: &Path) {
+    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
         let mut paths = vec![
             &mut self.genesis,
             &mut self.key_file,

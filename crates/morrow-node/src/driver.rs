@@ -13,14 +13,15 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
 use morrow_api::MAX_MESSAGE_ENTRIES;
-use morrow_core::{Input, Machine, Now, Output, Refusal, Ticket};
-use morrow_types::{Channel, DataRecord, LogRecord, Message, Transfer};
+use morrow_core::{Input, Machine, Now, Output, PeerTable, Refusal, Ticket};
+use morrow_types::{Channel, DataRecord, EpochRecord, LogRecord, Message, Transfer};
 use prometheus::Histogram;
 
 use crate::activity::ActivityMonitor;
 use crate::api::{Reply, ReplySender};
+use crate::membership::Membership;
 use crate::observer::Observer;
-use crate::peer::{BulkReceiver, Destination, Mesh, MeshHandle, Wakeup};
+use crate::peer::{BulkReceiver, Destination, Mesh, MeshHandle, Roster, Wakeup};
 use crate::snapshot::SnapshotCell;
 use crate::storage::{BlockServer, LogWriter};
 use crate::workers::Workers;
@@ -83,6 +84,8 @@ pub struct Driver {
     pub observer: Observer,
     pub activity: ActivityMonitor,
     pub snapshot: SnapshotCell,
+    pub membership: Arc<Membership>,
+    pub roster: Arc<Roster>,
     pub turn_seconds: Histogram,
 }
 
@@ -107,7 +110,8 @@ impl Driver {
                 let status = self.machine.get_status(now);
                 self.observer.observe_status(now, &status);
                 let activity = self.activity.get_activity().clone();
-                self.snapshot.publish(status, activity, started_at);
+                self.snapshot
+                    .publish(status, activity, self.membership.clone(), started_at);
                 next_snapshot_time = now.monotonic + MIN_SNAPSHOT_INTERVAL;
             }
             self.replies.send(replies);
@@ -171,7 +175,15 @@ impl Driver {
                 Output::Send { to, message } => self.send_message(Destination::Peer(to), message),
                 Output::Broadcast(message) => self.send_message(Destination::All, message),
                 Output::WriteLog(record) => self.vote_log.push(record),
-                Output::WriteData(record) => self.data_log.push(record),
+                Output::WriteData(record) => {
+                    if let DataRecord::Epoch(EpochRecord::Handover(handover)) = &record {
+                        Arc::make_mut(&mut self.membership)
+                            .handovers
+                            .push(handover.clone());
+                    }
+                    self.data_log.push(record);
+                }
+                Output::Peers(table) => self.update_peers(table),
                 Output::Job(job) => self.workers.submit(job),
                 Output::ServeBlock {
                     to,
@@ -188,6 +200,21 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    fn update_peers(&mut self, table: Arc<PeerTable>) {
+        let configuration = &table.configuration;
+        if configuration.change.epoch != self.membership.configuration.change.epoch {
+            tracing::info!(
+                epoch = configuration.change.epoch,
+                member_count = configuration.change.members.len(),
+                "entered a new epoch"
+            );
+            Arc::make_mut(&mut self.membership).configuration = configuration.clone();
+        }
+        self.control.enter_epoch(configuration);
+        self.bulk.enter_epoch(configuration.clone());
+        self.roster.set_table(table);
     }
 
     fn send_message(&mut self, destination: Destination, message: Message) {

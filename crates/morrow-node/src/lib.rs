@@ -23,10 +23,12 @@ mod driver;
 mod fair_queue;
 mod files;
 mod http;
+mod keyring;
 mod keys;
 mod layout;
 mod listener;
 mod lock;
+mod membership;
 mod metrics;
 mod node;
 mod observer;
@@ -44,10 +46,11 @@ mod workers;
 pub use check::check_setup;
 pub use config::{ApiConfig, ApiTlsConfig, Config, HttpConfig, Limits, PeerConfig};
 pub use files::{create_file_atomically, create_public_file, create_secret_file, read_secret_file};
+pub use keyring::{FileKeyring, load_identities, save_epoch_keys};
 pub use keys::ValidatorKeys;
 pub use layout::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, Host, NetworkLayout, get_validator_directory,
-    read_hosts_file, write_validator_directory,
+    read_hosts_file, write_joiner_directory, write_validator_directory,
 };
 pub use node::run_node;
 pub use setup::Setup;

@@ -8,9 +8,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use morrow_core::{Machine, Now};
+use morrow_core::{Machine, Now, PeerTable};
 use morrow_storage::Opened;
-use morrow_types::{Channel, KeyOrigin, Restored};
+use morrow_types::{Channel, KeyOrigin, MAX_MEMBER_IDS, Restored};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -23,6 +23,7 @@ use crate::descriptors::reserve_descriptors;
 use crate::driver::{Clock, Driver, InputSender};
 use crate::http::{Reporter, spawn_http};
 use crate::listener::bind;
+use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
 use crate::peer::{
@@ -163,9 +164,18 @@ impl Starter<'_> {
     ) -> Result<RunningNode> {
         let (setup, supervisor, metrics) = (self.setup, &self.supervisor, &self.metrics);
         let clock = Clock::start();
+        let membership = Arc::new(Membership::restore(
+            setup.keyring.get_genesis(),
+            &opened.restored.epochs,
+        ));
         let machine = create_machine(opened.restored, clock.get_now());
         let status = machine.get_status(clock.get_now());
 
+        // Set before the listener starts, so that no departed member is admitted.
+        setup.keyring.roster.set_table(Arc::new(PeerTable {
+            configuration: membership.configuration.clone(),
+            guests: Vec::new(),
+        }));
         let (control, control_handle) = self.create_mesh(Channel::Control)?;
         let (bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
         let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
@@ -176,7 +186,7 @@ impl Starter<'_> {
             peer_addresses,
             has_failed: metrics.config_reload_failed.clone(),
         };
-        let snapshot = SnapshotCell::new(status, &setup.network, registry.clone());
+        let snapshot = SnapshotCell::new(status, membership.clone(), registry.clone());
         self.spawn_http(listeners.http, snapshot.clone(), registry);
 
         let (inputs, local_inputs) = InputSender::new(wakeup.clone());
@@ -219,7 +229,9 @@ impl Starter<'_> {
             vote_log,
             data_log,
             block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
-            activity: ActivityMonitor::new(setup.network.validator_count),
+            activity: ActivityMonitor::new(),
+            membership,
+            roster: setup.keyring.roster.clone(),
             observer: Observer::new(metrics.clone(), setup.network, recorder),
             snapshot,
             turn_seconds: metrics.turn_seconds.clone(),
@@ -245,10 +257,10 @@ impl Starter<'_> {
         meshes: [MeshHandle; 2],
     ) -> Result<(Arc<Registry>, PeerAddresses)> {
         let network = &self.setup.network;
-        let registry = Arc::new(Registry::new(network.validator_count));
-        let (genesis, identity) = (&self.setup.genesis, &self.setup.keys.identity);
+        let registry = Arc::new(Registry::new(MAX_MEMBER_IDS));
+
         let connector = Connector {
-            handshaker: Handshaker::new(genesis, self.setup.index, identity)?,
+            handshaker: Handshaker::new(network.id, self.setup.keyring.roster.clone()),
             registry: registry.clone(),
             meshes,
             delay_bound: Duration::from_millis(network.parameters.delay_bound_ms),
@@ -261,6 +273,7 @@ impl Starter<'_> {
     fn spawn_http(&self, listener: TcpListener, snapshot: SnapshotCell, registry: Arc<Registry>) {
         let reporter = Reporter {
             genesis: self.setup.genesis.clone(),
+            keyring: self.setup.keyring.clone(),
             network: self.setup.network,
             snapshot,
             registry,

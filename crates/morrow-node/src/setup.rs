@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_crypto::{Bls, KeySet, ShareSigner};
+use morrow_crypto::{Bls, KeySet};
 use morrow_types::{Genesis, Network, ValidatorIndex};
 
-use crate::{Config, ValidatorKeys};
+use crate::{Config, FileKeyring};
 
 /// A validator's configuration, genesis and keys.
 pub struct Setup {
@@ -19,12 +19,10 @@ pub struct Setup {
     pub genesis: Genesis,
     /// The values derived from `genesis`.
     pub network: Network,
-    /// The position of `keys` in `genesis`.
+    /// The member id.
     pub index: ValidatorIndex,
     /// The secret keys.
-    pub keys: ValidatorKeys,
-    /// Signs with `keys`.
-    pub signer: Arc<ShareSigner<Bls>>,
+    pub keyring: Arc<FileKeyring>,
     /// Verifies with the keys of `genesis`.
     pub verifier: Arc<KeySet<Bls>>,
 }
@@ -35,25 +33,18 @@ impl Setup {
         let config = Config::load(config_path)?;
         let (genesis, _) = Genesis::load(&config.genesis)?;
         config.check_address_count(genesis.validators.len())?;
-        let keys = ValidatorKeys::load(&config.key_file)?;
-        let describe_mismatch = || {
-            let (key_file, genesis) = (config.key_file.display(), config.genesis.display());
-            format!("{key_file} does not match {genesis}")
-        };
-        let index = keys.find_index(&genesis).with_context(describe_mismatch)?;
-        let signer = ShareSigner::new(&genesis.threshold, index.0, &keys.share, &keys.identity)
-            .with_context(describe_mismatch)?;
-        let verifier = KeySet::new(&genesis.threshold, &genesis.get_identities())
+        let keyring = Arc::new(FileKeyring::load(&config, &genesis)?);
+        let verifier = keyring
+            .get_verifier(keyring.get_genesis())
             .with_context(|| format!("invalid keys in {}", config.genesis.display()))?;
         Ok(Self {
             network: genesis.to_network(),
             config_path: config_path.to_owned(),
             config,
             genesis,
-            index,
-            keys,
-            signer: Arc::new(signer),
-            verifier: Arc::new(verifier),
+            index: keyring.member.to_address(),
+            keyring,
+            verifier,
         })
     }
 

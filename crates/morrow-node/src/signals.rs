@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use morrow_core::{PeerStatus, VotingState};
-use morrow_types::{Offense, ValidatorIndex};
+use morrow_types::{MemberId, Offense, ValidatorIndex};
 
 use crate::snapshot::Snapshot;
 
@@ -43,6 +43,10 @@ impl Snapshot {
             (self.is_read_stalled, READ_STALL),
             (self.is_outdated(), THREAD_STALL),
             (
+                status.voting == VotingState::Following,
+                "the validator cannot vote in the current epoch",
+            ),
+            (
                 !status.is_network_height_known,
                 "no quorum of validators has answered recently",
             ),
@@ -74,6 +78,9 @@ impl Snapshot {
             } => format!(
                 "the vote log was lost, and {answer_count} of {required_count} required peers with an intact one have answered"
             ),
+            VotingState::Following => self
+                .membership
+                .describe_following(MemberId::from_address(self.status.index)),
             VotingState::Abstaining { floor } => format!(
                 "an earlier run may have voted up to view {floor}, which the network has yet to pass"
             ),
@@ -154,7 +161,12 @@ impl Snapshot {
             return self.get_out_of_service_reason().is_none();
         }
         let peer = &self.status.peers[index.as_usize()];
-        let voted_at = self.activity.peers_voted_at[index.as_usize()];
+        let voted_at = self
+            .activity
+            .peers_voted_at
+            .get(index.as_usize())
+            .copied()
+            .flatten();
         let claimed_at =
             (peer.claim_age_ms).map(|age| self.created_at - Duration::from_millis(age));
         let is_invalid_vote =
@@ -177,16 +189,13 @@ impl Snapshot {
                 peer.has_voted
             }
         };
-        let peers = status.peers.iter().enumerate();
-        let missing: Vec<usize> = peers
-            .filter(|(_, peer)| !has_vote(peer))
-            .map(|(index, _)| index)
-            .collect();
+        let members = self.iter_validators().map(ValidatorIndex::as_usize);
+        let missing: Vec<usize> = members.filter(|id| !has_vote(&status.peers[*id])).collect();
         let round = match is_storing {
             true => format!("block {}", status.durable_height.plus(1)),
             false => format!("view {}", status.view),
         };
-        let vote_count = status.peers.len() - missing.len();
+        let vote_count = status.members.len() - missing.len();
         format!(
             "{round} has {vote_count} of {quorum} required votes; missing validators: {missing:?}"
         )
@@ -208,6 +217,6 @@ impl Snapshot {
     }
 
     fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        (0..self.status.peers.len() as u16).map(ValidatorIndex)
+        self.status.members.iter().map(|id| id.to_address())
     }
 }

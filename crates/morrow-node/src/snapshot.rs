@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use morrow_core::Status;
-use morrow_types::Network;
 
 use crate::activity::Activity;
 use crate::lock::Mutex;
+use crate::membership::Membership;
 use crate::peer::Registry;
 
 /// The facts from which [`crate::signals`] derives each health signal.
@@ -22,6 +22,7 @@ pub struct Snapshot {
     pub is_read_stalled: bool,
     /// Read at each use, so that a closed connection counts at once.
     pub registry: Arc<Registry>,
+    pub membership: Arc<Membership>,
     pub quorum: usize,
     /// The age up to which a block or a vote is recent.
     pub max_recent_age: Duration,
@@ -31,19 +32,17 @@ pub struct Snapshot {
 pub struct SnapshotCell(Arc<Mutex<Arc<Snapshot>>>);
 
 impl SnapshotCell {
-    pub fn new(status: Status, network: &Network, registry: Arc<Registry>) -> Self {
-        // Longer than three failed views and a guarded one with an honest leader.
-        let parameters = network.parameters;
-        let max_age_ms = 2 * parameters.block_interval_ms + 30 * parameters.delay_bound_ms;
+    pub fn new(status: Status, membership: Arc<Membership>, registry: Arc<Registry>) -> Self {
         Self(Arc::new(Mutex::new(Arc::new(Snapshot {
             status,
-            activity: Activity::new(network.validator_count),
+            activity: Activity::default(),
             created_at: Instant::now(),
             api_problem: None,
             is_read_stalled: false,
             registry,
-            quorum: network.quorum,
-            max_recent_age: Duration::from_millis(max_age_ms.max(2_000)),
+            quorum: membership.configuration.threshold.get_quorum(),
+            max_recent_age: membership.get_max_recent_age(),
+            membership,
         }))))
     }
 
@@ -52,13 +51,22 @@ impl SnapshotCell {
     }
 
     /// `created_at` is the time for which `status` was built. A pause may have followed it.
-    pub fn publish(&self, status: Status, activity: Activity, created_at: Instant) {
+    pub fn publish(
+        &self,
+        status: Status,
+        activity: Activity,
+        membership: Arc<Membership>,
+        created_at: Instant,
+    ) {
         let mut snapshot = self.0.lock();
         *snapshot = Arc::new(Snapshot {
             status,
             activity,
             created_at,
             registry: snapshot.registry.clone(),
+            quorum: membership.configuration.threshold.get_quorum(),
+            max_recent_age: membership.get_max_recent_age(),
+            membership,
             ..**snapshot
         });
     }

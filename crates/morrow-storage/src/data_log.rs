@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use morrow_types::{Batch, BatchId, DataRecord, DurableBlock, Evidence, Height, encode};
+use morrow_types::{
+    Batch, BatchId, DataRecord, DurableBlock, EpochRecord, Evidence, Height, encode,
+    get_base_index, get_index_epoch,
+};
 
 use crate::block_writer::write_block;
 use crate::error::{Poisonable, Result, ignore_damage};
-use crate::evidence::write_evidence;
 use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
 use crate::manifest::{Manifest, get_segment_name};
+use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
 use crate::retention::{Pruner, find_first_retained, has_prunable_gap};
 use crate::store::Store;
@@ -32,17 +35,21 @@ impl DataLog {
         replay: Replay,
         lane_indexes: Vec<u64>,
         evidence: &[Evidence],
+        epochs: &[EpochRecord],
     ) -> Result<Self> {
         let height = store.get_catalog().height;
         let segment = match replay.last_file {
             Some(file) => file,
             None => create_segment(&store, replay.next_segment, height, &replay.batches)?,
         };
-        let evidence = (!evidence.is_empty()).then(|| write_evidence(&store.directory, evidence));
+        epochs
+            .iter()
+            .for_each(|record| follow_epoch(&store, record));
         let mut writer = Writer {
+            evidence: PermanentLog::resume(&store.directory, evidence)?,
+            epochs: PermanentLog::resume(&store.directory, epochs)?,
             store,
             segment,
-            evidence: evidence.transpose()?,
             batches: replay.batches,
             height,
             lane_indexes,
@@ -70,7 +77,8 @@ impl DataLog {
 struct Writer {
     store: Arc<Store>,
     segment: LogFile,
-    evidence: Option<LogFile>,
+    evidence: PermanentLog<Evidence>,
+    epochs: PermanentLog<EpochRecord>,
     /// The batches above `lane_indexes`.
     batches: BTreeMap<BatchId, Location>,
     /// The highest appended block.
@@ -106,7 +114,13 @@ impl Writer {
                 }
             }
             DataRecord::Block(block) => self.append_block(block)?,
-            DataRecord::Evidence(evidence) => self.append_evidence(evidence)?,
+            DataRecord::Evidence(evidence) => {
+                self.evidence.append(&self.store.directory, evidence)?
+            }
+            DataRecord::Epoch(record) => {
+                self.epochs.append(&self.store.directory, record)?;
+                follow_epoch(&self.store, record);
+            }
         }
         self.bytes_since_manifest += u64::from(self.segment.get_end() - start);
         Ok(())
@@ -141,14 +155,6 @@ impl Writer {
         Ok(())
     }
 
-    fn append_evidence(&mut self, evidence: &Evidence) -> Result<()> {
-        let file = match &mut self.evidence {
-            Some(file) => file,
-            none => none.insert(write_evidence(&self.store.directory, &[])?),
-        };
-        file.append_value(FrameKind::Evidence, evidence).map(drop)
-    }
-
     /// Syncs the current segment first, so that only the last segment can have a torn tail.
     fn start_segment(&mut self) -> Result<()> {
         self.segment.sync()?;
@@ -168,9 +174,8 @@ impl Writer {
 
     fn sync(&mut self) -> Result<()> {
         self.segment.sync()?;
-        if let Some(file) = &mut self.evidence {
-            file.sync()?;
-        }
+        self.evidence.sync()?;
+        self.epochs.sync()?;
         let has_new_block = !self.unsynced_blocks.is_empty();
         for (height, entry) in self.unsynced_blocks.drain(..) {
             self.store.get_catalog_mut().insert_block(height, entry);
@@ -216,7 +221,18 @@ impl Writer {
 }
 
 pub(crate) fn is_unordered(id: &BatchId, lane_indexes: &[u64]) -> bool {
-    id.index > lane_indexes.get(id.lane.as_usize()).copied().unwrap_or(0)
+    // A lane of an earlier epoch may have no entry, and the clock state may be at its position.
+    let epoch = lane_indexes
+        .first()
+        .map_or(0, |index| get_index_epoch(*index));
+    id.index > get_base_index(epoch)
+        && id.index > lane_indexes.get(id.lane.as_usize()).copied().unwrap_or(0)
+}
+
+fn follow_epoch(store: &Store, record: &EpochRecord) {
+    if let Some(handover) = record.get_handover() {
+        store.get_catalog_mut().epoch_network = Some(handover.to_network(&store.network));
+    }
 }
 
 fn create_segment(

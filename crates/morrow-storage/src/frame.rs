@@ -55,6 +55,7 @@ pub(crate) enum FrameKind {
     KeyPage = 8,
     Finality = 9,
     BlockHead = 10,
+    Epoch = 11,
 }
 
 /// A byte range of a segment. Files other than segments use the number 0.

@@ -11,7 +11,6 @@ mod data_log;
 mod directory;
 mod disk;
 mod error;
-mod evidence;
 mod file_disk;
 mod frame;
 mod index;
@@ -23,6 +22,7 @@ mod manifest;
 mod memory;
 mod open;
 mod options;
+mod permanent_log;
 mod reader;
 mod receipt;
 mod recovery;
@@ -40,7 +40,9 @@ pub use file_disk::{FileDisk, create_directory};
 pub use lookup::{Lookup, Resolution};
 #[cfg(feature = "simulation")]
 pub use memory::{DiskFault, MemoryDisk};
-pub use open::{Opened, count_segments_to_rebuild, initialize, open, open_reader, read_evidence};
+pub use open::{
+    Opened, count_segments_to_rebuild, initialize, open, open_reader, read_epochs, read_evidence,
+};
 pub use options::{Options, SpaceLevel};
 pub use reader::BlockReader;
 pub use scrub::ScrubCursor;

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use morrow_types::{Evidence, LogRecord, Network, Restored, ValidatorIndex, View};
+use morrow_types::{EpochRecord, Evidence, LogRecord, Network, Restored, ValidatorIndex, View};
 
 use crate::directory::Directory;
 use crate::error::Result;
 use crate::manifest::{MANIFEST_NAME, Manifest, parse_segment_name};
+use crate::permanent_log::read_records;
 use crate::recovery::{replay_segments, restore_batches, restore_checkpoint, restore_window};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
-use crate::{BlockReader, DataLog, Disk, Options, StorageError, VoteLog, evidence};
+use crate::{BlockReader, DataLog, Disk, Options, StorageError, VoteLog};
 
 /// An open data directory. The disk is released when the last of its parts is dropped.
 pub struct Opened {
@@ -51,7 +52,8 @@ pub fn open(
     let directory = Directory::new(disk, network.id, Some(validator));
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
     let log = read_vote_log(&directory)?;
-    let evidence = evidence::read_evidence(&directory)?;
+    let evidence = read_records(&directory)?;
+    let epochs = read_records(&directory)?;
     directory.sync()?;
     let store = Arc::new(Store::new(directory.clone(), *network, options));
     let mut replay = replay_segments(&store)?;
@@ -64,7 +66,7 @@ pub fn open(
         None => Default::default(),
     };
     let batches = restore_batches(&store, &mut replay, &lane_indexes)?;
-    let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence)?;
+    let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence, &epochs)?;
     let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
     let reader = BlockReader { store };
     let restored = Restored {
@@ -74,6 +76,7 @@ pub fn open(
         missing: reader.get_missing(),
         batches,
         evidence,
+        epochs,
     };
     Ok(Opened {
         vote_log,
@@ -106,5 +109,10 @@ pub fn open_reader(disk: impl Disk + 'static, network: &Network) -> Result<Block
 
 /// Returns all stored evidence. It writes nothing, so the validator may be running.
 pub fn read_evidence(disk: impl Disk + 'static, network: &Network) -> Result<Vec<Evidence>> {
-    evidence::read_evidence(&Directory::new(disk, network.id, None))
+    read_records(&Directory::new(disk, network.id, None))
+}
+
+/// Returns the epoch log. It writes nothing, so the validator may be running.
+pub fn read_epochs(disk: impl Disk + 'static, network: &Network) -> Result<Vec<EpochRecord>> {
+    read_records(&Directory::new(disk, network.id, None))
 }

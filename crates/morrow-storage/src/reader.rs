@@ -12,8 +12,9 @@ use morrow_types::{
 use crate::error::Result;
 use crate::frame::FrameKind;
 use crate::layout::{BlockHead, Extent, PAGE_TRANSFERS};
+use crate::permanent_log::read_records;
 use crate::store::{Store, to_damage_error};
-use crate::{DiskSpace, SpaceLevel, evidence};
+use crate::{DiskSpace, SpaceLevel};
 
 /// Reads synced blocks, concurrently with the data log and with its own clones.
 ///
@@ -60,7 +61,7 @@ impl BlockReader {
 
     /// Returns all stored evidence.
     pub fn read_evidence(&self) -> Result<Vec<Evidence>> {
-        evidence::read_evidence(&self.store.directory)
+        read_records(&self.store.directory)
     }
 
     /// Returns a block's header, or `None` if the block is missing or pruned.

@@ -35,7 +35,8 @@ pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result
     };
     let clock = ClockState::decode(&store.network, lane_indexes);
     let timestamp_ms = clock.get_retention_time_ms(timestamp_ms, retention_ms);
-    let (network, tip) = (&store.network, (Height(height), timestamp_ms));
+    let network = store.get_catalog().epoch_network.unwrap_or(store.network);
+    let tip = (Height(height), timestamp_ms);
     store.find_last_block(|height| {
         let is_old =
             |block_ms| network.is_past_retention((Height(height), block_ms), tip, retention_ms);

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Verifier;
 use serde::Serialize;
 
-use crate::{Network, ValidatorIndex, Vote};
+use crate::{Network, Subject, ValidatorIndex, Vote};
 
 /// Something that an honest validator never sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -76,6 +76,15 @@ impl Evidence {
     pub fn get_signer(&self) -> ValidatorIndex {
         match self {
             Self::InvalidShare { signer, .. } | Self::ConflictingVotes { signer, .. } => *signer,
+        }
+    }
+
+    /// Returns the subject of the first vote.
+    pub fn get_subject(&self) -> Subject {
+        match self {
+            Self::InvalidShare { vote, .. } | Self::ConflictingVotes { first: vote, .. } => {
+                vote.subject
+            }
         }
     }
 

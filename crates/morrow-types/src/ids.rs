@@ -10,7 +10,7 @@ pub const MIN_VALIDATORS: usize = 4;
 /// The largest supported network.
 pub const MAX_VALIDATORS: usize = 300;
 /// The limit on the members that a network ever has, departed ones included.
-pub const MAX_MEMBER_IDS: usize = 1024;
+pub const MAX_MEMBER_IDS: usize = 512;
 
 macro_rules! define_number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -76,10 +76,10 @@ impl ValidatorIndex {
     }
 }
 
-/// A set of validator indexes below [`MAX_VALIDATORS`].
+/// A set of validator indexes or member addresses below [`MAX_MEMBER_IDS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ValidatorSet {
-    words: [u64; MAX_VALIDATORS.div_ceil(64)],
+    words: [u64; MAX_MEMBER_IDS.div_ceil(64)],
     count: u16,
 }
 

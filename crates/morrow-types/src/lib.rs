@@ -45,12 +45,13 @@ pub use ids::{
 pub use lease::{MAX_OWNER_LEAD_VIEWS, get_first_index, get_max_index};
 pub use merkle::{MerkleTree, PathHasher, compute_path_root, hash_leaf};
 pub use message::{
-    Channel, HealthClaim, Message, Progress, Report, RestartAnswer, RunId, WIRE_FORMAT_VERSION,
+    Channel, EpochMessage, EpochStatus, HealthClaim, Message, PROTOCOL_VERSIONS, PackageClaim,
+    Progress, Report, RestartAnswer, RunId, WIRE_FORMAT_VERSION,
 };
 pub use network::{IdAge, MAX_ID_LEAD_MS, Network, get_fault_count, get_quorum};
 pub use proposal::{Proposal, ProposalVersion};
 pub use receipt::{ProofError, Receipt};
-pub use record::{Checkpoint, DataRecord, LogRecord, Restored, WindowBlock};
+pub use record::{Checkpoint, DataRecord, EpochRecord, LogRecord, Restored, WindowBlock};
 pub use transfer::{
     Currency, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Transfer, TransferError, TransferFields,
     TransferId, TransferKey, TransferRef,

@@ -1,17 +1,23 @@
 //! What validators send each other. The link authenticates the sender.
 
+use std::io::{self, Read};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, SignedShares};
 
 use crate::{
-    Batch, BatchId, BlockChunk, Certificate, Fragment, Height, MAX_CHUNK_BYTES, Proposal, View,
-    Vote,
+    Batch, BatchId, BlockChunk, Certificate, Fragment, Handover, Height, MAX_CHUNK_BYTES, Package,
+    Proposal, View, Vote,
 };
 
 /// The version of the peer protocol.
 pub const WIRE_FORMAT_VERSION: u32 = 3;
+/// The versions of the peer protocol that this build implements. A configuration names one.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = WIRE_FORMAT_VERSION..=WIRE_FORMAT_VERSION;
+/// The first byte of [`Message::InEpoch`].
+const IN_EPOCH_TAG: u8 = 27;
 
 /// The two connections between a pair of validators, so that votes never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +92,48 @@ pub struct Report {
     pub available: Vec<BatchId>,
 }
 
+/// What a member says about a package that it has synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PackageClaim {
+    /// The digest of the package's configuration.
+    pub digest: Digest,
+    /// Whether the sender could vote in the next epoch at once.
+    pub is_prepared: bool,
+    /// Whether the sender would vote for the handover now.
+    pub is_reported: bool,
+}
+
+/// A member's unproven claim about its epoch and the packages that could end it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochStatus {
+    /// The sender's epoch.
+    pub epoch: u64,
+    /// Its pending packages.
+    pub packages: Vec<PackageClaim>,
+}
+
+/// A message with the epoch whose validator indexes and keys it uses.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct EpochMessage {
+    /// From 1.
+    pub epoch: u16,
+    /// Never [`Message::InEpoch`].
+    pub message: Box<Message>,
+}
+
+impl BorshDeserialize for EpochMessage {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, tag) = <(u16, [u8; 1])>::deserialize_reader(reader)?;
+        // Nesting would let a peer overflow the stack.
+        if tag == [IN_EPOCH_TAG] {
+            return Err(io::Error::other("the message names more than one epoch"));
+        }
+        let mut reader: &mut dyn Read = &mut tag.chain(reader);
+        let message = Box::new(Message::deserialize_reader(&mut reader)?);
+        Ok(Self { epoch, message })
+    }
+}
+
 /// A peer message. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
@@ -158,9 +206,29 @@ pub enum Message {
         run_id: RunId,
         shares: Arc<SignedShares>,
     },
+    /// A message of an epoch after the first.
+    InEpoch(EpochMessage),
+    /// Repeated while a change is in progress, and sent to a peer that is in an earlier epoch.
+    EpochStatus(Arc<EpochStatus>),
+    /// Asks for the package whose configuration has this digest.
+    GetPackage(Digest),
+    /// Answers `GetPackage`.
+    Package(Arc<Package>),
+    /// Asks for the latest handover.
+    GetHandover,
+    /// Answers `GetHandover`.
+    Handover(Arc<Handover>),
 }
 
 impl Message {
+    /// Returns the message without its epoch.
+    pub fn get_payload(&self) -> &Self {
+        match self {
+            Self::InEpoch(inner) => &inner.message,
+            _ => self,
+        }
+    }
+
     /// Returns the connection that carries the message.
     pub fn get_channel(&self) -> Channel {
         match self {
@@ -169,7 +237,10 @@ impl Message {
             | Self::FetchedBatch(_)
             | Self::ReportSnapshot(_)
             | Self::BlockChunk(_)
+            | Self::Package(_)
+            | Self::Handover(_)
             | Self::Probe(_) => Channel::Bulk,
+            Self::InEpoch(inner) => inner.message.get_channel(),
             _ => Channel::Control,
         }
     }
@@ -204,6 +275,12 @@ impl Message {
             Self::HealthAnswer { .. } => "health-answer",
             Self::TwinChallenge(_) => "twin-challenge",
             Self::TwinProof { .. } => "twin-proof",
+            Self::InEpoch(inner) => inner.message.get_kind_name(),
+            Self::EpochStatus(_) => "epoch-status",
+            Self::GetPackage(_) => "get-package",
+            Self::Package(_) => "package",
+            Self::GetHandover => "get-handover",
+            Self::Handover(_) => "handover",
         }
     }
 }

@@ -5,10 +5,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, ThresholdSignature};
 
-use crate::{BatchId, Network, View, hash_value};
+use crate::{BatchId, Network, ValidatorIndex, View, hash_value};
 
 /// Precedes a proposal of version 2. Version 1 starts with its view, which is never this high.
 const VERSION_2_TAG: u64 = u64::MAX;
+/// The lane of the only tip in a handover's cut, whose digest is the next configuration's.
+const HANDOVER_LANE: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 /// The rules by which a proposal is sequenced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,29 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// Returns the cut that proposes the handover to the configuration with `digest`.
+    pub fn create_handover_cut(digest: Digest) -> Vec<BatchId> {
+        vec![BatchId {
+            lane: HANDOVER_LANE,
+            index: 0,
+            digest,
+        }]
+    }
+
+    /// Returns the digest of the next configuration, if this proposes a handover.
+    pub fn get_handover(&self) -> Option<Digest> {
+        match self.cut[..] {
+            [
+                BatchId {
+                    lane: HANDOVER_LANE,
+                    index: 0,
+                    digest,
+                },
+            ] => Some(digest),
+            _ => None,
+        }
+    }
+
     /// Computes the digest that votes name.
     pub fn compute_digest(&self) -> Digest {
         hash_value("morrow/v1/proposal", self)

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Certificate, CertifiedHeader, DurableBlock, Evidence, Height, Proposal, Subject,
-    TransferKey, View,
+    Batch, Certificate, CertifiedHeader, DurableBlock, Evidence, Handover, Height, Package,
+    Proposal, Subject, TransferKey, View,
 };
 
 /// An entry of the vote log.
@@ -49,8 +49,29 @@ pub enum DataRecord {
     /// written or restored before. Fetched blocks name no batch, come in any order, and replace a
     /// damaged copy.
     Block(Arc<DurableBlock>),
-    /// A proof of misbehavior. The validator writes at most one per offender and offense.
+    /// A proof of misbehavior. The validator writes at most one per epoch, offender and offense.
     Evidence(Evidence),
+    /// A step of a reconfiguration.
+    Epoch(EpochRecord),
+}
+
+/// An entry of the epoch log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EpochRecord {
+    /// A verified package.
+    Package(Arc<Package>),
+    /// A verified handover. Epochs ascend, with a gap after a long absence.
+    Handover(Arc<Handover>),
+}
+
+impl EpochRecord {
+    /// Returns the handover, if the record is one.
+    pub fn get_handover(&self) -> Option<&Arc<Handover>> {
+        match self {
+            Self::Handover(handover) => Some(handover),
+            Self::Package(_) => None,
+        }
+    }
 }
 
 /// The sequencer's state after a durable block.
@@ -90,4 +111,6 @@ pub struct Restored {
     pub batches: Vec<Arc<Batch>>,
     /// All stored evidence.
     pub evidence: Vec<Evidence>,
+    /// The epoch log in write order.
+    pub epochs: Vec<EpochRecord>,
 }

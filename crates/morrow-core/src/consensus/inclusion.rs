@@ -29,8 +29,10 @@ struct Coverage {
 impl Coverage {
     fn apply_cut(&mut self, cut: &[BatchId]) {
         for tip in cut {
-            let index = &mut self.lane_indexes[tip.lane.as_usize()];
-            *index = tip.index.max(*index);
+            // A handover's tip names no lane.
+            if let Some(index) = self.lane_indexes.get_mut(tip.lane.as_usize()) {
+                *index = tip.index.max(*index);
+            }
         }
     }
 
@@ -71,6 +73,11 @@ impl Consensus {
         proposal: &Proposal,
         arrived_at: Duration,
     ) -> bool {
+        if let Some(digest) = proposal.get_handover() {
+            return self
+                .find_next_epoch(&digest)
+                .is_some_and(|next| next.is_reported);
+        }
         let mut coverage =
             self.compute_coverage(io, lanes, (proposal.parent_view, proposal.parent));
         if !proposal

@@ -12,6 +12,7 @@
 //! the effect of a cut are all derived when the block is sequenced.
 
 mod guard;
+mod handover;
 mod inclusion;
 mod ordinary;
 mod proposals;
@@ -24,6 +25,7 @@ mod store;
 mod view;
 mod voter;
 
+pub use self::handover::NextEpoch;
 pub(crate) use self::state::Consensus;
 pub(crate) use self::view::Offer;
 pub(crate) use self::voter::Voter;

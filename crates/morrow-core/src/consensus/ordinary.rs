@@ -53,6 +53,7 @@ impl Consensus {
     /// latest when it is ready itself.
     fn should_propose(&self, io: &Io, lanes: &LaneTable) -> bool {
         self.readiness.has_sent(self.current.view)
+            || self.find_due_handover().is_some()
             || self
                 .schedule
                 .get_due_tick()

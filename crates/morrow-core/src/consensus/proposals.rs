@@ -108,7 +108,9 @@ impl Consensus {
             parent,
             timestamp_ms: io.unix_ms,
             seed: self.store.get_seed(parent_view)?,
-            cut: lanes.build_cut(),
+            cut: self
+                .find_due_handover()
+                .map_or_else(|| lanes.build_cut(), Proposal::create_handover_cut),
         }))
     }
 
@@ -164,5 +166,5 @@ fn is_well_formed(io: &Io, proposal: &Proposal) -> bool {
         && proposal
             .cut
             .last()
-            .is_none_or(|tip| io.network.contains(tip.lane))
+            .is_none_or(|tip| io.network.contains(tip.lane) || proposal.get_handover().is_some())
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::{Certificate, LogRecord, Message, Subject, ValidatorIndex, View};
 
+use super::handover::NextEpoch;
 use super::ready::Readiness;
 use super::schedule::ProposalSchedule;
 use super::skip_list::{SkipList, Turn};
@@ -23,6 +24,7 @@ pub(crate) struct Consensus {
     pub(super) current: CurrentView,
     pub store: ViewStore,
     pub voter: Voter,
+    pub next_epochs: Vec<NextEpoch>,
     pub(super) schedule: ProposalSchedule,
     pub(super) readiness: Readiness,
     pub(super) skip_list: SkipList,
@@ -39,6 +41,7 @@ impl Consensus {
             current: CurrentView::new(io, &store),
             store,
             voter: Voter::restore(io, log),
+            next_epochs: Vec::new(),
             schedule: ProposalSchedule::new(io.now),
             readiness: Readiness::new(io.network.validator_count),
             skip_list: SkipList::new(io.network.validator_count),

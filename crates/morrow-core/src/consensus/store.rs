@@ -21,6 +21,8 @@ pub(crate) struct ViewStore {
     ended: (View, ThresholdSignature),
     /// The highest finalized view and its proposal.
     finalized: (View, Digest),
+    /// The view before the epoch's first, whose seed is `initial_seed`.
+    root_view: View,
     initial_seed: ThresholdSignature,
 }
 
@@ -29,8 +31,9 @@ impl ViewStore {
         let mut store = Self {
             certificates: BTreeMap::new(),
             proposals: BTreeMap::new(),
-            ended: (View(0), io.network.initial_seed),
-            finalized: (View(0), io.network.id),
+            ended: (io.network.get_root().0, io.network.initial_seed),
+            finalized: io.network.get_root(),
+            root_view: io.network.get_root().0,
             initial_seed: io.network.initial_seed,
         };
         for record in log {
@@ -76,7 +79,7 @@ impl ViewStore {
         let seed = self
             .iter_certificates(view..=view)
             .find_map(|certificate| certificate.signature.seed);
-        seed.or((view == View(0)).then_some(self.initial_seed))
+        seed.or((view == self.root_view).then_some(self.initial_seed))
     }
 
     /// Returns the notarized block that a new one extends, or the view whose certificate is missing.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{
-    BatchId, Certificate, DataRecord, DurableBlock, Height, LogHeader, LogRecord, Message, Offense,
-    Subject, Transfer, ValidatorIndex, View,
+    BatchId, Certificate, Configuration, DataRecord, DurableBlock, Height, LogHeader, LogRecord,
+    MemberId, Message, Offense, Subject, Transfer, ValidatorIndex, View,
 };
 
 use super::job::{Job, JobOutput};
@@ -73,6 +73,15 @@ pub enum Refusal {
     TooEarly,
 }
 
+/// The members that a validator talks to.
+#[derive(Debug, PartialEq, Eq)]
+pub struct PeerTable {
+    /// The current epoch. A broadcast goes to its members.
+    pub configuration: Arc<Configuration>,
+    /// Other identities that may connect: those in pending packages, and members that have just left.
+    pub guests: Vec<(MemberId, PublicKey)>,
+}
+
 /// Something that the driver must do.
 #[allow(missing_docs)]
 pub enum Output {
@@ -106,6 +115,8 @@ pub enum Output {
     Lookup { ticket: Ticket, transfer: Transfer },
     /// Answer the ticket with a refusal.
     Refuse { ticket: Ticket, refusal: Refusal },
+    /// Connect to these peers, and to no others. Only an [`crate::EpochManager`] outputs it.
+    Peers(Arc<PeerTable>),
     /// For logs, metrics and checkers. The validator does not depend on it.
     Event(Event),
 }

@@ -3,6 +3,7 @@
 //! Each component defines its own jobs and the type of their outcomes.
 
 use std::any::Any;
+use std::sync::Arc;
 
 use morrow_crypto::{ShareWork, Verifier};
 use morrow_types::Network;
@@ -55,7 +56,7 @@ pub struct Job {
 pub struct JobOutput(Box<(Box<dyn Any + Send>, Work)>);
 
 impl Job {
-    pub(super) fn new<T: Any + Send>(
+    pub(crate) fn new<T: Any + Send>(
         network: Network,
         priority: Priority,
         task: impl FnOnce(&mut Worker) -> T + Send + 'static,
@@ -70,6 +71,14 @@ impl Job {
             JobOutput(Box::new((Box::new(task(&mut worker)), worker.work)))
         });
         Self { priority, task }
+    }
+
+    /// Makes the job use the `verifier` of its epoch, whichever one the driver passes.
+    pub(crate) fn with_verifier(self, verifier: Arc<dyn Verifier>) -> Self {
+        Self {
+            priority: self.priority,
+            task: Box::new(move |_, cache| (self.task)(&*verifier, cache)),
+        }
     }
 
     /// Returns the queue that the job belongs in.

@@ -10,10 +10,10 @@ mod peers;
 mod timer;
 mod token_bucket;
 
-pub(crate) use self::context::Io;
+pub(crate) use self::context::{Io, LogCounts};
 pub use self::fair_queue::FairQueue;
 pub use self::interface::{
-    AbandonCause, BatchStage, Event, Input, Now, Output, Refusal, Ticket, ViewStage,
+    AbandonCause, BatchStage, Event, Input, Now, Output, PeerTable, Refusal, Ticket, ViewStage,
 };
 pub(crate) use self::job::Worker;
 pub use self::job::{Job, JobOutput, Priority, Work};

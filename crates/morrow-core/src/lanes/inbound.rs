@@ -34,10 +34,12 @@ impl Lanes {
         } else {
             Role::Receiver
         };
+        let rate_cap = self.table.get_lane(id.lane).rate_cap.as_ref();
         let is_admitted = self.table.get_lane(id.lane).store.get_slot_bytes(&id)
             >= Some(byte_count)
             || (self.table.is_available(&id) && !self.is_behind)
-            || self.table.get_room(id.lane, role, Usage::default()) >= Some(byte_count);
+            || (rate_cap.is_none_or(|cap| io.now >= cap.get_ready_time())
+                && self.table.get_room(id.lane, role, Usage::default()) >= Some(byte_count));
         if is_admitted {
             self.table.admit(io.now, id, byte_count);
         }

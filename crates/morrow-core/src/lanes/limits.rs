@@ -64,6 +64,13 @@ pub struct LaneLimits {
 }
 
 impl LaneLimits {
+    /// Returns the base window of a lane with `share_percent` of the mean weight. The lightest lane
+    /// still has room for a few batches.
+    pub(super) fn get_base_window(&self, share_percent: usize) -> usize {
+        let min_bytes = self.base_window_bytes.min(4 * MIN_BATCH_CHARGE);
+        (self.base_window_bytes.saturating_mul(share_percent) / 100).max(min_bytes)
+    }
+
     /// Returns the limits for `network`.
     pub fn new(network: &Network) -> Self {
         let lane_count = network.validator_count;

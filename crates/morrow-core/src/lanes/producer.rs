@@ -95,6 +95,19 @@ impl BatchProducer {
         self.sent.insert(index, sent);
     }
 
+    pub fn into_submissions(mut self) -> Vec<(Ticket, Transfer)> {
+        let mut submissions = Vec::new();
+        for SentBatch { batch, tickets, .. } in self.sent.into_values() {
+            let transfers = batch
+                .transfers
+                .iter()
+                .map(|transfer| transfer.to_transfer());
+            submissions.extend(tickets.into_iter().zip(transfers));
+        }
+        submissions.extend(std::iter::from_fn(|| self.queue.pop(usize::MAX)));
+        submissions
+    }
+
     pub fn count_pending_transfers(&self) -> usize {
         self.queue.len()
             + self
@@ -160,7 +173,13 @@ impl BatchProducer {
             && self.jobs.len() < MAX_JOB_COUNT
             && !controller.has_queued_batches(io.index)
         {
-            let limit = self.get_batch_limit(io, table, controller);
+            let mut limit = self.get_batch_limit(io, table, controller);
+            if let Some(cap) = &table.get_lane(io.index).rate_cap {
+                if !io.poll_timer(Timer::Flush, cap.get_ready_time()) {
+                    return;
+                }
+                limit = limit.min(cap.get_batch_limit());
+            }
             let flush_at = schedule
                 .ticks
                 .get_next_flush(io, schedule.timing, self.queued_at);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use morrow_types::{
-    Batch, BatchId, Checkpoint, DataRecord, HashedBatch, Report, Transfer, ValidatorIndex, View,
+    Batch, BatchId, Checkpoint, DataRecord, HashedBatch, Report, Transfer, ValidatorIndex,
 };
 
 use super::assembler::Assembler;
@@ -41,9 +41,12 @@ impl Lanes {
         checkpoint: Option<&Checkpoint>,
         batches: &[Arc<Batch>],
     ) -> Self {
-        let (view, ordered_indexes) = checkpoint.map_or((View(0), [].as_slice()), |checkpoint| {
-            (checkpoint.certified.header.view, &checkpoint.lane_indexes)
-        });
+        let checkpoint = checkpoint
+            .filter(|block| block.certified.header.view.get_epoch() == io.network.get_epoch());
+        let (view, ordered_indexes) = checkpoint
+            .map_or((io.network.get_root().0, [].as_slice()), |checkpoint| {
+                (checkpoint.certified.header.view, &checkpoint.lane_indexes)
+            });
         let mut lanes = Self {
             table: LaneTable::new(io, limits, view, ordered_indexes),
             producer: BatchProducer::new(io),

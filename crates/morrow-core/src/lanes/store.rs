@@ -59,6 +59,8 @@ pub(super) struct BatchStore {
     byte_count: usize,
     /// The bytes that became proposable in about the last three seconds.
     recent_bytes: usize,
+    /// The lane's weight, in percent of the mean weight.
+    pub share_percent: usize,
 }
 
 impl BatchStore {
@@ -68,6 +70,7 @@ impl BatchStore {
             slots: BTreeMap::new(),
             byte_count: 0,
             recent_bytes: 0,
+            share_percent: 100,
         }
     }
 
@@ -91,7 +94,10 @@ impl BatchStore {
         let windows = self
             .iter_unordered()
             .filter_map(|(_, slot)| slot.window_bytes);
-        windows.fold(limits.base_window_bytes + earned_bytes, usize::max)
+        windows.fold(
+            limits.get_base_window(self.share_percent) + earned_bytes,
+            usize::max,
+        )
     }
 
     pub fn get_window_usage(&self) -> Usage {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_crypto::ThresholdSignature;
-use morrow_types::{BatchId, ValidatorIndex, View};
+use morrow_types::{BatchId, ValidatorIndex, View, get_base_index};
 
 use super::availability::Availability;
 use super::congestion::Flow;
 use super::limits::{LaneLimits, Role};
+use super::rate_cap::RateCap;
 use super::store::{BatchStore, Usage};
 use crate::election::shuffle_lanes;
 use crate::io::Io;
@@ -18,6 +19,7 @@ use crate::policy::delays::{ARRIVAL_MARGIN, CONFIRMATION_MARGIN, MAX_AWAITED_AGE
 pub(super) struct Lane {
     pub store: BatchStore,
     pub availability: Availability,
+    pub rate_cap: Option<RateCap>,
 }
 
 /// The times of a confirmed batch.
@@ -38,9 +40,11 @@ pub(crate) struct LaneTable {
 impl LaneTable {
     pub(super) fn new(io: &Io, limits: LaneLimits, view: View, ordered_indexes: &[u64]) -> Self {
         let lane_count = io.network.validator_count;
+        let base_index = get_base_index(io.network.get_epoch());
         let create_lane = |lane: usize| Lane {
-            store: BatchStore::new(ordered_indexes.get(lane).copied().unwrap_or(0)),
+            store: BatchStore::new(ordered_indexes.get(lane).copied().unwrap_or(base_index)),
             availability: Availability::new(&limits),
+            rate_cap: None,
         };
         Self {
             lanes: (0..lane_count).map(create_lane).collect(),
@@ -103,7 +107,10 @@ impl LaneTable {
             .map(|lane| lane.store.get_byte_count())
             .sum();
         let free_bytes = role.get_pool_bytes().saturating_sub(total_bytes);
-        if level >= (4 * free_bytes).max(role.get_guaranteed_bytes(self.lanes.len()))
+        let guaranteed_bytes = role.get_guaranteed_bytes(self.lanes.len())
+            * self.get_lane(lane).store.share_percent
+            / 100;
+        if level >= (4 * free_bytes).max(guaranteed_bytes)
             || self
                 .limits
                 .max_total_bytes
@@ -119,6 +126,10 @@ impl LaneTable {
     /// Gives `id` a slot whatever the limits say.
     pub(super) fn admit(&mut self, now: Duration, id: BatchId, byte_count: usize) {
         let lane = &mut self.lanes[id.lane.as_usize()];
+        if let Some(cap) = &mut lane.rate_cap {
+            let admitted_bytes = lane.store.get_slot_bytes(&id).unwrap_or(0);
+            cap.charge_bytes(now, byte_count.saturating_sub(admitted_bytes));
+        }
         lane.store.admit(now, &self.limits, id, byte_count);
         if lane.availability.is_proposable(&id) {
             lane.store.credit_batch(&id);

@@ -18,6 +18,10 @@ const MAX_LIVE_LAG_MS: u64 = 2000;
 /// The limit on blocks that are sequenced and not yet durable.
 pub(crate) const MAX_PENDING_BLOCKS: u64 = 32;
 
+pub(super) fn get_max_live_lag(io: &Io) -> u64 {
+    (MAX_LIVE_LAG_MS / io.network.parameters.block_interval_ms).clamp(2, MAX_PENDING_BLOCKS / 2)
+}
+
 pub(crate) struct BlockSync {
     /// The highest height with a verified durability certificate.
     pub network_height: Height,
@@ -53,8 +57,7 @@ impl BlockSync {
         Self {
             network_height: height,
             downloads: Downloads::new(&io.network),
-            max_live_lag: (MAX_LIVE_LAG_MS / io.network.parameters.block_interval_ms)
-                .clamp(2, MAX_PENDING_BLOCKS / 2),
+            max_live_lag: get_max_live_lag(io),
             waiting_since: io.now,
             jump_height: None,
             window_height: height,

@@ -101,6 +101,7 @@ impl Log {
         } else if sync.network_height > durable_height
             && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
                 || !sync.is_window_complete()
+                || durable_height < io.network.get_handover_height()
                 || sync.downloads.has_above(durable_height)
                 || io.poll_timer(
                     Timer::Download,

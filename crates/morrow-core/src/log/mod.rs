@@ -8,6 +8,7 @@ mod block_sync;
 mod catch_up;
 mod download;
 mod downloads;
+mod handover;
 mod history;
 mod jobs;
 mod sequencer;

@@ -132,7 +132,10 @@ impl SequenceTask {
         clock.encode(&mut lane_indexes);
         let header = LogHeader {
             height,
-            view: self.finality.proposal.view,
+            view: match proposal.get_handover() {
+                Some(_) => View::from_epoch(network.get_epoch() + 1),
+                None => proposal.view,
+            },
             timestamp_ms,
             proposal: self.proposal_digest,
             previous: self.previous.digest,

@@ -15,6 +15,7 @@ use super::jobs::{LogOutcome, start_sequencer};
 use super::sequencer::{Expansion, SequenceOutcome, SequenceTask, SequencedBlock, Tip};
 use crate::body::{DuplicateWindow, Placement};
 use crate::io::{Event, Io, Output, Ticket};
+use crate::policy::BoundaryRules;
 use crate::policy::delays::RESEND_PERIOD;
 
 /// A block that has just become durable. The caller passes its answers to [`Log::answer_clients`].
@@ -31,6 +32,8 @@ pub(crate) struct Commit {
 pub(super) struct PendingBlock {
     block: SequencedBlock,
     vote: Vote,
+    /// The epoch whose share signed `vote`.
+    epoch: u64,
     voted_at: Duration,
 }
 
@@ -60,6 +63,7 @@ pub(crate) struct Log {
     synced_height: Height,
     after_sync: VecDeque<AfterSync>,
     pub sync: BlockSync,
+    pub rules: BoundaryRules,
 }
 
 impl Log {
@@ -98,6 +102,7 @@ impl Log {
             durable_at: None,
             after_sync: VecDeque::new(),
             sync,
+            rules: BoundaryRules::default(),
         }
     }
 
@@ -118,6 +123,13 @@ impl Log {
     pub fn get_durable_height(&self) -> Height {
         self.durable
             .map_or(Height(0), |certified| certified.header.height)
+    }
+
+    /// Schedules the repair of the stored block at `height`.
+    pub fn record_damage(&mut self, height: Height) {
+        if height.0 > 0 && height <= self.get_durable_height() {
+            self.sync.history.add_missing(height..=height);
+        }
     }
 
     pub fn get_synced_height(&self) -> Height {
@@ -181,9 +193,10 @@ impl Log {
     }
 
     /// Returns the view and the proposal of the last sequenced block, if its child can be sequenced now.
-    pub fn get_sequencing_parent(&self) -> Option<(View, Digest)> {
+    pub fn get_sequencing_parent(&self, io: &Io) -> Option<(View, Digest)> {
         // Without the complete window, a duplicate could be ordered.
         let can_sequence = self.window.is_some()
+            && self.tip.view.get_epoch() == io.network.get_epoch()
             && self.sync.is_window_complete()
             && (self.pending.len() as u64) < MAX_PENDING_BLOCKS;
         can_sequence.then_some((self.tip.view, self.tip.proposal))
@@ -230,6 +243,8 @@ impl Log {
         self.window_key_count = window.get_key_count();
         self.window = Some(window);
         self.tip = Tip::from_block(&io.network, &block.header, &block.lane_indexes);
+        (self.tip.view, self.tip.proposal) =
+            (self.rules.get_next_parent)(&block.header, &block.finality.proposal);
         io.emit(Event::Sequenced {
             header: block.header,
             digest: self.tip.digest,
@@ -244,6 +259,7 @@ impl Log {
             block,
             vote,
             voted_at: io.now,
+            epoch: io.network.get_epoch(),
         });
     }
 
@@ -324,10 +340,11 @@ impl Log {
     /// The outbox must be empty, which proves that they were sent before.
     pub fn resend_if_stalled(&self, io: &mut Io) -> bool {
         let sent_before = io.now.saturating_sub(io.get_delay(RESEND_PERIOD));
+        let epoch = io.network.get_epoch();
         let stalled = self
             .pending
             .iter()
-            .filter(|pending| pending.voted_at <= sent_before);
+            .filter(|pending| pending.voted_at <= sent_before && pending.epoch == epoch);
         stalled
             .map(|pending| io.broadcast_after_data_sync(0, pending.vote.clone()))
             .count()

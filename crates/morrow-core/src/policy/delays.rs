@@ -58,6 +58,13 @@ pub const MAX_FETCH_TIMEOUT: DeltaPercent = DeltaPercent(1000);
 /// The unit of the backoff after every source of a block has failed.
 pub const DOWNLOAD_RETRY_DELAY: DeltaPercent = DeltaPercent(20);
 
+/// The time between the steps of a reconfiguration, and so between its requests.
+pub const EPOCH_STEP_PERIOD: DeltaPercent = DeltaPercent(25);
+/// How long a handover waits for all next members once a quorum of them is prepared.
+pub const PREPARATION_TIMEOUT: DeltaPercent = DeltaPercent(10_000);
+/// How long after an epoch's first block a departed member may connect, to learn that it has left.
+pub const DEPARTURE_PERIOD: DeltaPercent = DeltaPercent(5000);
+
 /// The time between health queries while blocks are on time, in heartbeat periods.
 pub const POLL_HEARTBEATS: u32 = 5;
 /// How long an answer counts while blocks are on time, in heartbeat periods.

@@ -76,6 +76,11 @@ impl Policy {
             .min(io.get_delay(MAX_BACKOFF))
     }
 
+    /// Transfers that a handover has queued again may miss the next tick, and then wait for a short one.
+    pub fn record_handover(&mut self, io: &Io) {
+        self.short_interval_until = io.now + io.get_block_interval() * 2;
+    }
+
     pub fn record_share_job(&mut self, duration: Duration) {
         self.share_job_time = (self.share_job_time * 3 + duration) / 4;
     }

@@ -124,11 +124,7 @@ impl Machine for Validator {
                 io.record_data_sync(count);
                 self.lanes.report_synced(io);
             }
-            Input::BlockDamaged(height) => {
-                if height.0 > 0 && height <= self.log.get_durable_height() {
-                    self.log.sync.history.add_missing(height..=height);
-                }
-            }
+            Input::BlockDamaged(height) => self.log.record_damage(height),
         }
         self.advance();
     }

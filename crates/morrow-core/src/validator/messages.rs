@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_types::{
-    Certificate, Height, Message, Progress, RestartAnswer, Subject, ValidatorIndex, Vote,
+    Certificate, Height, Message, Progress, RestartAnswer, Subject, ValidatorIndex, View, Vote,
 };
 
 use super::state::Validator;
@@ -106,8 +106,12 @@ impl Validator {
     }
 
     fn receive_certificate(&mut self, from: ValidatorIndex, certificate: Arc<Certificate>) {
-        if !matches!(certificate.subject, Subject::Stored { height, .. } if !self.log.needs_certificate(height))
-        {
+        let is_needed = match certificate.subject {
+            Subject::Stored { height, .. } => self.log.needs_certificate(height),
+            // The certificates of all epochs are valid under the group key.
+            subject => subject.get_view().map(View::get_epoch) == Some(self.io.network.get_epoch()),
+        };
+        if is_needed {
             self.tally.add_certificate(&mut self.io, from, certificate);
         }
     }

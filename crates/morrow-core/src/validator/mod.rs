@@ -1,5 +1,6 @@
 //! The honest validator: it routes each input to a component, then lets all of them advance.
 
+mod epoch;
 mod health;
 mod inputs;
 mod messages;

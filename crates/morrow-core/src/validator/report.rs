@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use morrow_crypto::Digest;
-use morrow_types::Subject;
+use morrow_types::{MemberId, Subject};
 
 use super::state::Validator;
 use crate::io::Now;
@@ -57,6 +57,13 @@ impl Validator {
         let peers: Vec<PeerStatus> = peers.collect();
         Status {
             index: io.index,
+            epoch: io.network.get_epoch(),
+            members: io
+                .network
+                .iter_validators()
+                .map(MemberId::from_address)
+                .collect(),
+            packages: Vec::new(),
             view,
             leader: self.consensus.get_leader(),
             is_guarded: self.consensus.is_guarded(),

@@ -138,7 +138,7 @@ impl Validator {
             .get_state(&self.io, &self.consensus.voter, self.consensus.get_view())
     }
 
-    fn update_position(&mut self) {
+    pub(super) fn update_position(&mut self) {
         let Progress {
             view,
             finalized_view,
@@ -208,6 +208,11 @@ impl Validator {
         );
         while let Some(commit) = log.poll_commit(io) {
             let block = &commit.block;
+            if block.certified.header.view.get_epoch() != io.network.get_epoch() {
+                // Its lanes are not these lanes.
+                log.answer_clients(io, commit, Vec::new(), Vec::new());
+                continue;
+            }
             if block.finality.is_none() {
                 lanes.skip_to(io, view, block.certified.header.view, &block.lane_indexes);
             }
@@ -219,18 +224,25 @@ impl Validator {
             log.answer_clients(io, commit, settlement.receipts, settlement.lookups);
         }
         lanes.set_behind(log.is_behind() && !log.is_next_block_refused());
-        if let Some((parent_view, parent)) = log.get_sequencing_parent()
+        if let Some((parent_view, parent)) = log.get_sequencing_parent(io)
             && let Some(block) = self
                 .consensus
                 .find_finalized_child(io, parent_view, &parent)
-            && let Some(expansion) =
-                lanes.expand_cut(io, view, &block.finality.proposal, &block.lane_seed)
         {
-            log.start_sequencing(io, block.digest, block.finality, expansion);
+            let proposal = &block.finality.proposal;
+            if let Some(digest) = proposal.get_handover() {
+                if let Some(next) = self.consensus.find_next_epoch(&digest) {
+                    log.start_handover(io, digest, next.lane_count, block.finality);
+                }
+            } else if let Some(expansion) = lanes.expand_cut(io, view, proposal, &block.lane_seed) {
+                log.start_sequencing(io, block.digest, block.finality, expansion);
+            }
         }
         log.start_downloads(io);
         while let Some(floor) = log.poll_synced(io) {
-            self.consensus.prune(io, floor);
+            if floor.get_epoch() == io.network.get_epoch() {
+                self.consensus.prune(io, floor);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod client;
 mod connection;
 mod local_user;
 mod lookup;
+mod membership;
 mod quota;
 mod request_body;
 mod response_body;
@@ -40,6 +41,7 @@ use self::router::Router;
 pub use self::router::{Reply, ReplySender};
 use crate::Setup;
 use crate::descriptors::get_max_client_connections;
+use crate::driver::InputSender;
 use crate::metrics::Metrics;
 use crate::peer::Wakeup;
 use crate::snapshot::SnapshotCell;
@@ -65,6 +67,7 @@ struct Api {
     submissions: Sender<Vec<(Ticket, Transfer)>>,
     wakeup: Arc<Wakeup>,
     router: Arc<Router>,
+    inputs: InputSender,
     lookups: Lookups,
     blocks: Arc<BlockSource>,
     metrics: Arc<Metrics>,
@@ -98,6 +101,7 @@ pub fn spawn_api(
     let api = Api {
         network_id: setup.network.id,
         index: setup.index,
+        inputs: reader.inputs.clone(),
         lookups: Lookups::spawn(
             supervisor,
             Ticket::MAX_CLIENT_COUNT,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use morrow_api::proto::membership_server::MembershipServer;
 use morrow_api::proto::validator_server::{SERVICE_NAME, ValidatorServer};
 use morrow_api::{FILE_DESCRIPTOR_SET, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use tokio::net::TcpListener;
@@ -13,6 +14,7 @@ use tonic_health::server::HealthReporter;
 
 use super::access_monitor::spawn_access_monitor;
 use super::connection::Connection;
+use super::membership::MembershipService;
 use super::service::Service;
 use super::{Api, Authenticator};
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connections};
@@ -60,6 +62,10 @@ fn create_routes(api: &Arc<Api>) -> Result<axum::Router> {
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let routes = Routes::new(validator)
+        .add_service(
+            MembershipServer::new(MembershipService::new(api.clone()))
+                .max_decoding_message_size(MAX_REQUEST_BYTES),
+        )
         .add_service(health)
         .add_service(create_reflection().build_v1()?)
         .add_service(create_reflection().build_v1alpha()?);

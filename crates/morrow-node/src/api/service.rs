@@ -89,6 +89,8 @@ impl Validator for Service {
         Ok(Response::new(proto::GetStatusResponse {
             network_id: Bytes::copy_from_slice(&self.0.network_id.0),
             validator_index: self.0.index.0.into(),
+            epoch: status.epoch,
+            members: status.members.iter().map(|id| id.0.into()).collect(),
             view: status.view.0,
             leader: status.leader.0.into(),
             finalized_height: status.finalized_height.0,

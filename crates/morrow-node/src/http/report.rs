@@ -8,6 +8,7 @@ use prometheus::core::Metric;
 use prometheus::{Gauge, IntGaugeVec, Opts, TextEncoder};
 use serde_json::{Value, json};
 
+use crate::keyring::FileKeyring;
 use crate::metrics::Metrics;
 use crate::peer::Registry;
 use crate::snapshot::{Snapshot, SnapshotCell};
@@ -16,6 +17,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 pub struct Reporter {
     pub genesis: Genesis,
+    pub keyring: Arc<FileKeyring>,
     pub network: Network,
     pub snapshot: SnapshotCell,
     pub registry: Arc<Registry>,
@@ -42,15 +44,22 @@ impl Reporter {
 
     pub fn create_report(&self) -> Value {
         let snapshot = self.snapshot.get();
-        let members = self.network.iter_validators().zip(&self.genesis.validators);
-        let members = members.map(|(index, member)| {
-            json!({
-                "name": member.name,
-                "is_connected": self.registry.is_connected(index),
-                "is_in_service": snapshot.is_in_service(index),
-                "has_twin": self.registry.has_twin(index),
-            })
-        });
+        let members = snapshot
+            .membership
+            .configuration
+            .change
+            .members
+            .iter()
+            .map(|member| {
+                let index = member.id.to_address();
+                json!({
+                    "id": member.id,
+                    "name": member.name,
+                    "is_connected": self.registry.is_connected(index),
+                    "is_in_service": snapshot.is_in_service(index),
+                    "has_twin": self.registry.has_twin(index),
+                })
+            });
         let receipts = self.metrics.receipt_seconds.metric();
         let histogram = receipts.get_histogram();
         let buckets = histogram.get_bucket().iter();
@@ -59,7 +68,8 @@ impl Reporter {
             "version": VERSION,
             "network_id": self.network.id,
             "key_origin": self.genesis.key_origin,
-            "quorum": self.network.quorum,
+            "epoch": snapshot.status.epoch,
+            "quorum": snapshot.quorum,
             "unready_reason": snapshot.get_unready_reason(),
             "stall": self.describe_stall(&snapshot),
             "abstention": snapshot.get_abstention_reason(),
@@ -111,7 +121,10 @@ impl Reporter {
     #[rustfmt::skip]
     fn get_gauges(&self, snapshot: &Snapshot) -> Vec<(&'static str, &'static str, f64)> {
         let status: &Status = &snapshot.status;
-        let twins = self.network.iter_validators().filter(|i| self.registry.has_twin(*i));
+        let twins = status.members.iter().filter(|id| self.registry.has_twin(id.to_address()));
+        let is_member = status.members.iter().any(|id| id.to_address() == status.index);
+        let activation_ms = status.packages.iter().map(|package| package.activation_ms).min();
+        let unprepared_count = status.packages.iter().map(|package| package.unprepared.len()).min();
         let lane_bytes: usize = status.peers.iter().map(|peer| peer.lane_pending_bytes).sum();
         let block_age = snapshot.get_block_age().map_or(f64::INFINITY, |age| age.as_secs_f64());
         vec![
@@ -141,8 +154,14 @@ impl Reporter {
             ("window_keys", "Keys in the duplicate window.", status.window_key_count as f64),
             ("offenders", "Validators with at least one offense.", status.offenders.len() as f64),
             ("connected_peers", "Peers with both connections open.", snapshot.count_connected_peers() as f64),
-            ("validators", "The number of validators.", self.network.validator_count as f64),
-            ("quorum", "The number of votes in a certificate.", self.network.quorum as f64),
+            ("validators", "The number of validators.", status.members.len() as f64),
+            ("quorum", "The number of votes in a certificate.", snapshot.quorum as f64),
+            ("epoch", "The current epoch.", status.epoch as f64),
+            ("member", "1 if the current epoch lists this validator.", is_member.into()),
+            ("pending_changes", "Approved changes that could end the current epoch.", status.packages.len() as f64),
+            ("change_activation_timestamp_seconds", "The earliest activation time of a pending change.", activation_ms.map_or(f64::INFINITY, |time| time as f64 / 1000.0)),
+            ("unprepared_members", "Next members that a pending change waits for.", unprepared_count.unwrap_or(0) as f64),
+            ("retired_keys", "1 if a retired share could not be erased.", self.keyring.has_retired_keys().into()),
         ]
     }
 }

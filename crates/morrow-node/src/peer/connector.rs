@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use morrow_types::{Channel, ValidatorIndex};
+use morrow_types::{Channel, MAX_MEMBER_IDS, ValidatorIndex};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -36,25 +36,30 @@ pub struct Connector {
 #[derive(Clone)]
 pub struct PeerAddresses(Vec<watch::Sender<String>>);
 
+/// Returns an address for every possible member. An empty one is not dialed.
+fn pad_addresses(addresses: &[String]) -> impl Iterator<Item = String> {
+    (0..MAX_MEMBER_IDS).map(|id| addresses.get(id).cloned().unwrap_or_default())
+}
+
 impl PeerAddresses {
     pub fn update_all(&self, addresses: &[String]) {
-        for (sender, address) in self.0.iter().zip(addresses) {
-            if *sender.borrow() != *address {
-                sender.send_replace(address.clone());
+        for (sender, address) in self.0.iter().zip(pad_addresses(addresses)) {
+            if *sender.borrow() != address {
+                sender.send_replace(address);
             }
         }
     }
 }
 
 impl Connector {
-    /// Spawns the tasks that accept on `listener` and dial `addresses`, which are by index.
+    /// Spawns the tasks that accept on `listener` and dial `addresses`, which are by member id.
     pub fn spawn(
         self,
         listener: TcpListener,
         addresses: &[String],
         metrics: ListenerMetrics,
     ) -> PeerAddresses {
-        let addresses: Vec<_> = addresses.iter().cloned().map(watch::Sender::new).collect();
+        let addresses: Vec<_> = pad_addresses(addresses).map(watch::Sender::new).collect();
         let connector = Arc::new(self);
         for (peer, address) in (0..).map(ValidatorIndex).zip(&addresses) {
             if peer != connector.handshaker.index {
@@ -79,8 +84,19 @@ impl Connector {
         loop {
             let address = receiver.borrow_and_update().clone();
             tokio::select! {
-                () = self.maintain_peer(peer, &address) => {}
+                () = self.follow_admission(peer, &address), if !address.is_empty() => {}
                 _ = receiver.changed() => {}
+            }
+        }
+    }
+
+    async fn follow_admission(&self, peer: ValidatorIndex, address: &str) {
+        let roster = &self.handshaker.roster;
+        loop {
+            roster.wait_until_admitted(peer, true).await;
+            tokio::select! {
+                () = self.maintain_peer(peer, address) => {}
+                () = roster.wait_until_admitted(peer, false) => {}
             }
         }
     }
@@ -130,7 +146,12 @@ impl Connector {
         let (incarnation, is_preferred) = (connection.incarnation, connection.is_preferred);
         let registration = (self.registry).register(peer, channel, incarnation, is_preferred);
         if let Some(registration) = registration {
-            let link = Link::new(connection.stream, channel, registration)?;
+            let link = Link::new(
+                connection.stream,
+                channel,
+                registration,
+                connection.admission,
+            )?;
             self.meshes[channel as usize].attach(peer, link);
         }
         Ok(())

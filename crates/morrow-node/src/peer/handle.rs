@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use morrow_types::{Message, ValidatorIndex};
+use morrow_types::{Configuration, Message, ValidatorIndex};
 use prometheus::IntCounter;
 
 use super::Wakeup;
@@ -20,6 +20,7 @@ pub enum Destination {
 pub struct MeshHandle {
     pub(super) links: Sender<(ValidatorIndex, Link)>,
     pub(super) messages: Sender<(Destination, Message)>,
+    pub(super) epochs: Sender<Arc<Configuration>>,
     pub(super) wakeup: Arc<Wakeup>,
     pub(super) dropped_messages: IntCounter,
 }
@@ -35,6 +36,13 @@ impl MeshHandle {
     /// Wakes the mesh's thread if a message is queued.
     pub fn flush(&self) {
         if !self.messages.is_empty() {
+            self.wakeup.notify();
+        }
+    }
+
+    /// See [`super::Mesh::enter_epoch`].
+    pub fn enter_epoch(&self, configuration: Arc<Configuration>) {
+        if self.epochs.send(configuration).is_ok() {
             self.wakeup.notify();
         }
     }

@@ -1,15 +1,17 @@
 //! Authenticates a connection, and checks that both ends run the same network and wire format.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{Digest, PublicKey, SigningKey};
-use morrow_types::{Channel, Genesis, ValidatorIndex, WIRE_FORMAT_VERSION, encode};
+use morrow_crypto::Digest;
+use morrow_types::{Channel, PROTOCOL_VERSIONS, ValidatorIndex};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::roster::{Admission, Roster};
 use super::tls::{create_configs, decode_identity};
 
 const HELLO_BYTES: usize = 45;
@@ -17,7 +19,10 @@ const HELLO_BYTES: usize = 45;
 /// The first bytes in each direction after TLS. Its layout is the same in every wire version.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
-    wire_version: u32,
+    /// The highest protocol version that the sender implements.
+    max_version: u16,
+    /// How many versions directly below that one it also implements.
+    older_version_count: u16,
     network_id: Digest,
     is_bulk: bool,
     incarnation: u64,
@@ -26,6 +31,7 @@ struct Hello {
 /// An authenticated connection.
 pub struct Connection {
     pub stream: TlsStream<TcpStream>,
+    pub admission: Admission,
     pub peer: ValidatorIndex,
     pub channel: Channel,
     /// Random for each start of the peer's process.
@@ -36,27 +42,21 @@ pub struct Connection {
 
 pub struct Handshaker {
     pub(super) index: ValidatorIndex,
-    pub(super) wire_version: u32,
+    pub(super) versions: RangeInclusive<u32>,
     network_id: Digest,
     incarnation: u64,
-    members: Vec<PublicKey>,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    pub(super) roster: Arc<Roster>,
 }
 
 impl Handshaker {
-    pub fn new(genesis: &Genesis, index: ValidatorIndex, identity: &SigningKey) -> Result<Self> {
-        let members = genesis.get_identities();
-        let (client, server) = create_configs(identity, &members)?;
-        Ok(Self {
-            index,
-            wire_version: WIRE_FORMAT_VERSION,
-            network_id: genesis.to_network().id,
+    pub fn new(network_id: Digest, roster: Arc<Roster>) -> Self {
+        Self {
+            index: roster.get_own_address(),
+            versions: PROTOCOL_VERSIONS,
+            network_id,
             incarnation: rand::random(),
-            members,
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
-        })
+            roster,
+        }
     }
 
     /// Completes the dialer's side of TLS. Fails unless the other end is validator `peer`, which
@@ -67,9 +67,15 @@ impl Handshaker {
         peer: ValidatorIndex,
     ) -> Result<TlsStream<TcpStream>> {
         let name = socket.peer_addr()?.ip().into();
-        let result = self.connector.connect(name, socket).await;
+        let (config, _) = create_configs(
+            &self.roster.choose_dialer_identity(),
+            &self.roster.list_identities(),
+        )?;
+        let result = TlsConnector::from(Arc::new(config))
+            .connect(name, socket)
+            .await;
         let stream = result.map_err(describe_tls_error)?.into();
-        let actual = self.identify_peer(&stream)?;
+        let (actual, _) = self.identify_peer(&stream)?;
         ensure!(actual == peer, "the address belongs to validator {actual}");
         Ok(stream)
     }
@@ -81,11 +87,17 @@ impl Handshaker {
         peer: ValidatorIndex,
         channel: Channel,
     ) -> Result<Connection> {
+        let (actual, admission) = self.identify_peer(&stream)?;
+        ensure!(
+            actual == peer,
+            "the identity now belongs to validator {actual}"
+        );
         self.write_hello(&mut stream, channel).await?;
         let hello = read_hello(&mut stream).await?;
         self.check_hello(&hello)?;
         Ok(Connection {
             stream,
+            admission,
             peer,
             channel,
             incarnation: hello.incarnation,
@@ -95,9 +107,13 @@ impl Handshaker {
 
     /// Completes the listener's side.
     pub async fn accept(&self, socket: TcpStream) -> Result<Connection> {
-        let result = self.acceptor.accept(socket).await;
+        let (_, config) = create_configs(
+            &self.roster.get_listener_identity(),
+            &self.roster.list_identities(),
+        )?;
+        let result = TlsAcceptor::from(Arc::new(config)).accept(socket).await;
         let mut stream = result.map_err(describe_tls_error)?.into();
-        let peer = self.identify_peer(&stream)?;
+        let (peer, admission) = self.identify_peer(&stream)?;
         let hello = read_hello(&mut stream).await?;
         let channel = match hello.is_bulk {
             true => Channel::Bulk,
@@ -108,6 +124,7 @@ impl Handshaker {
         self.check_hello(&hello)?;
         Ok(Connection {
             stream,
+            admission,
             peer,
             channel,
             incarnation: hello.incarnation,
@@ -115,18 +132,19 @@ impl Handshaker {
         })
     }
 
-    fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<ValidatorIndex> {
+    fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<(ValidatorIndex, Admission)> {
         let keys = stream.get_ref().1.peer_certificates();
         let identity = keys.and_then(<[_]>::first).and_then(decode_identity);
-        let position = self.members.iter().position(|key| Some(*key) == identity);
-        let peer = ValidatorIndex(position.context("the peer has no identity")? as u16);
+        let member = identity.and_then(|identity| self.roster.find_peer(&identity));
+        let (peer, admission) = member.context("the peer is not a member")?;
         ensure!(peer != self.index, "the peer has this validator's identity");
-        Ok(peer)
+        Ok((peer, admission))
     }
 
     async fn write_hello(&self, stream: &mut TlsStream<TcpStream>, channel: Channel) -> Result<()> {
         let hello = Hello {
-            wire_version: self.wire_version,
+            max_version: *self.versions.end() as u16,
+            older_version_count: (self.versions.end() - self.versions.start()) as u16,
             network_id: self.network_id,
             is_bulk: channel == Channel::Bulk,
             incarnation: self.incarnation,
@@ -136,11 +154,13 @@ impl Handshaker {
     }
 
     fn check_hello(&self, hello: &Hello) -> Result<()> {
+        let max_version = u32::from(hello.max_version);
+        let min_version = max_version.saturating_sub(hello.older_version_count.into());
         ensure!(
-            hello.wire_version == self.wire_version,
-            "the peer's wire format version is {}, expected {}",
-            hello.wire_version,
-            self.wire_version
+            min_version <= *self.versions.end() && *self.versions.start() <= max_version,
+            "the peer's wire format version is {min_version} to {max_version}, expected one from {} to {}",
+            self.versions.start(),
+            self.versions.end()
         );
         ensure!(
             hello.network_id == self.network_id,
@@ -162,10 +182,12 @@ async fn read_hello(stream: &mut TlsStream<TcpStream>) -> Result<Hello> {
 fn describe_tls_error(error: std::io::Error) -> anyhow::Error {
     match error.get_ref().and_then(|source| source.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(rustls::CertificateError::UnknownIssuer)) => {
-            anyhow!("the peer's identity is not in genesis: it belongs to another network")
+            anyhow!(
+                "the peer's identity is not a member's: it has left, has not joined yet, or belongs to another network"
+            )
         }
         Some(rustls::Error::AlertReceived(rustls::AlertDescription::UnknownCA)) => {
-            anyhow!("the peer's genesis does not list this validator's identity")
+            anyhow!("the peer's epoch does not list this validator's identity")
         }
         _ => anyhow::Error::new(error).context("TLS handshake failed"),
     }

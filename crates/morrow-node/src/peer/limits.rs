@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use morrow_types::{Channel, Network};
+use morrow_types::{Channel, Parameters};
 
 use super::liveness::LivenessLimits;
 use crate::MIB;
@@ -33,9 +33,8 @@ pub struct MeshLimits {
 }
 
 impl MeshLimits {
-    pub fn new(channel: Channel, network: &Network) -> Self {
-        let count = network.validator_count;
-        let delay_bound = Duration::from_millis(network.parameters.delay_bound_ms);
+    pub fn new(channel: Channel, count: usize, parameters: &Parameters) -> Self {
+        let delay_bound = Duration::from_millis(parameters.delay_bound_ms);
         let pause = (PAUSE_PER_VALIDATOR * count as u32).min(delay_bound / PAUSES_PER_DELAY_BOUND);
         let pause = (pause >= MIN_PAUSE).then_some(pause);
         let liveness = LivenessLimits::new(channel, delay_bound);

@@ -12,6 +12,7 @@ use tokio_rustls::TlsStream;
 use super::frame::{FrameDecoder, FrameTooLong, HEARTBEAT_FRAME};
 use super::liveness::{LinkState, Liveness, LivenessLimits};
 use super::registry::Registration;
+use super::roster::Admission;
 
 /// The limit on ciphertext that awaits the socket, and therefore on one write.
 const TLS_BUFFER_BYTES: usize = 128 * 1024;
@@ -31,6 +32,8 @@ pub enum LinkError {
     Closed,
     #[error("the peer sent nothing within the timeout")]
     TimedOut,
+    #[error("the peer's identity is no longer a member's")]
+    Revoked,
 }
 
 pub struct Link {
@@ -45,6 +48,7 @@ pub struct Link {
     queued_bytes: usize,
     liveness: Liveness,
     _registration: Registration,
+    admission: Admission,
 }
 
 impl Link {
@@ -52,6 +56,7 @@ impl Link {
         stream: TlsStream<tokio::net::TcpStream>,
         channel: Channel,
         registration: Registration,
+        admission: Admission,
     ) -> io::Result<Self> {
         let (socket, mut tls): (_, rustls::Connection) = match stream {
             TlsStream::Client(stream) => {
@@ -74,12 +79,13 @@ impl Link {
             queued_bytes: 0,
             liveness: Liveness::new(Instant::now()),
             _registration: registration,
+            admission,
         })
     }
 
     /// Queues `frame` unless the queue would exceed `limit` bytes.
     pub fn try_enqueue(&mut self, now: Instant, frame: &Bytes, limit: usize) -> bool {
-        let has_space = self.queued_bytes + frame.len() <= limit;
+        let has_space = self.queued_bytes + frame.len() <= limit && !self.admission.is_revoked();
         if has_space {
             self.enqueue_frame(frame);
             self.liveness.record_send(now, true);
@@ -95,6 +101,7 @@ impl Link {
         limits: LivenessLimits,
         has_unread_input: bool,
     ) -> Result<bool, LinkError> {
+        self.check_admission()?;
         // Frames that are still queued will reach a live peer, and so act as the heartbeat.
         if !self.queue.is_empty() || self.is_write_blocked {
             self.liveness.record_send(now, true);
@@ -118,6 +125,7 @@ impl Link {
         buffer: &mut [u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> Result<usize, LinkError> {
+        self.check_admission()?;
         let (mut has_heartbeat, mut has_message) = (false, false);
         let byte_count = self.read_frames(buffer, &mut |payload| {
             if payload.is_empty() {
@@ -133,6 +141,13 @@ impl Link {
                 .record_read(now, has_message || !has_heartbeat);
         }
         Ok(byte_count)
+    }
+
+    fn check_admission(&self) -> Result<(), LinkError> {
+        match self.admission.is_revoked() {
+            true => Err(LinkError::Revoked),
+            false => Ok(()),
+        }
     }
 
     fn enqueue_frame(&mut self, frame: &Bytes) {

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use mio::{Events, Interest, Poll, Token};
 use morrow_core::Input;
-use morrow_types::{Channel, Message, Network, ValidatorIndex, ValidatorSet};
+use morrow_types::{
+    Channel, Configuration, MAX_MEMBER_IDS, Message, Network, ValidatorIndex, ValidatorSet,
+};
 
 use super::frame::{HEADER_BYTES, encode_frame};
 use super::handle::{Destination, MeshHandle};
@@ -62,6 +64,10 @@ pub struct Mesh {
     wakeup: Arc<Wakeup>,
     new_links: Receiver<(ValidatorIndex, Link)>,
     new_messages: Receiver<(Destination, Message)>,
+    new_epochs: Receiver<Arc<Configuration>>,
+    /// The recipients of a broadcast, and this validator if it is a member.
+    members: Vec<ValidatorIndex>,
+    /// By member id.
     links: Vec<Option<Link>>,
     /// Kept across reconnects, so that a peer cannot reset its limit.
     limiters: Vec<RateLimiter>,
@@ -82,29 +88,32 @@ impl Mesh {
         network: &Network,
         metrics: TrafficMetrics,
     ) -> io::Result<(Self, MeshHandle)> {
-        let validator_count = network.validator_count;
         let poll = Poll::new()?;
         let wakeup = Arc::new(Wakeup::new(poll.registry(), WAKEUP_TOKEN)?);
-        let (links, new_links) = crossbeam_channel::bounded(2 * validator_count);
+        let (links, new_links) = crossbeam_channel::bounded(2 * MAX_MEMBER_IDS);
         let (messages, new_messages) = crossbeam_channel::bounded(MAX_HANDLE_MESSAGES);
+        let (epochs, new_epochs) = crossbeam_channel::unbounded();
         let handle = MeshHandle {
             links,
+            epochs,
             messages,
             wakeup: wakeup.clone(),
             dropped_messages: metrics.dropped_messages.clone(),
         };
-        let limits = MeshLimits::new(channel, network);
+        let limits = MeshLimits::new(channel, network.validator_count, &network.parameters);
         let mesh = Self {
             channel,
             poll,
-            events: Events::with_capacity(validator_count + 1),
+            events: Events::with_capacity(MAX_MEMBER_IDS + 1),
             wakeup,
             new_links,
             new_messages,
-            links: (0..validator_count).map(|_| None).collect(),
-            limiters: vec![RateLimiter::new(limits.cost_per_second); validator_count],
-            readable: PeerQueue::new(validator_count),
-            writable: PeerQueue::new(validator_count),
+            new_epochs,
+            members: network.iter_validators().collect(),
+            links: (0..MAX_MEMBER_IDS).map(|_| None).collect(),
+            limiters: vec![RateLimiter::new(limits.cost_per_second); MAX_MEMBER_IDS],
+            readable: PeerQueue::new(MAX_MEMBER_IDS),
+            writable: PeerQueue::new(MAX_MEMBER_IDS),
             logged_peers: ValidatorSet::default(),
             read_buffer: vec![0; limits.read_bytes],
             read_at: None,
@@ -113,6 +122,18 @@ impl Mesh {
             metrics,
         };
         Ok((mesh, handle))
+    }
+
+    /// Broadcasts to the members of `configuration` from now on, with the limits for their number.
+    pub fn enter_epoch(&mut self, Configuration { change, .. }: &Configuration) {
+        self.members = change
+            .members
+            .iter()
+            .map(|member| member.id.to_address())
+            .collect();
+        self.limits = MeshLimits::new(self.channel, self.members.len(), &change.parameters);
+        self.limiters
+            .fill(RateLimiter::new(self.limits.cost_per_second));
     }
 
     pub fn get_wakeup(&self) -> Arc<Wakeup> {
@@ -175,12 +196,12 @@ impl Mesh {
     /// Encodes `message` once and queues it. A peer that is disconnected or slow misses it.
     pub fn send(&mut self, destination: Destination, message: &Message) {
         let (frame, now) = (encode_frame(message), Instant::now());
-        let (peers, destination_count) = match destination {
-            Destination::Peer(peer) => (peer.as_usize()..peer.as_usize() + 1, 1),
-            Destination::All => (0..self.links.len(), self.links.len() - 1),
+        let (peers, destination_count) = match &destination {
+            Destination::Peer(peer) => (std::slice::from_ref(peer), 1),
+            Destination::All => (&self.members[..], self.members.len() - 1),
         };
         let mut queued_count = 0;
-        for peer in peers {
+        for peer in peers.iter().map(|peer| peer.as_usize()) {
             if let Some(Some(link)) = self.links.get_mut(peer)
                 && link.try_enqueue(now, &frame, self.limits.queue_bytes)
             {
@@ -195,7 +216,12 @@ impl Mesh {
 
     /// Queues the messages from handles, then writes once to each peer that has queued frames.
     pub fn flush(&mut self) {
-        for _ in 0..self.new_messages.len() {
+        // Counted first, so that no message of a new epoch goes to the previous one's members.
+        let message_count = self.new_messages.len();
+        while let Ok(configuration) = self.new_epochs.try_recv() {
+            self.enter_epoch(&configuration);
+        }
+        for _ in 0..message_count {
             if let Ok((destination, message)) = self.new_messages.try_recv() {
                 self.send(destination, &message);
             }

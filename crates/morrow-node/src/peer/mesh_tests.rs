@@ -30,7 +30,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
     let (genesis, keys) =
         Genesis::deal::<Bls>(VALIDATOR_COUNT, quorum, Parameters::default(), [1; 32]);
     let create_handshaker = |index: ValidatorIndex| {
-        Handshaker::new(&genesis, index, &keys.identities[index.as_usize()]).unwrap()
+        Handshaker::from_genesis(&genesis, index, &keys.identities[index.as_usize()])
     };
     let (metrics, network) = (Metrics::new().unwrap(), genesis.to_network());
     let [(_control, control_handle), (_bulk, bulk_handle)] =

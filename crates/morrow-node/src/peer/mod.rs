@@ -18,6 +18,7 @@ mod mesh;
 mod mesh_tests;
 mod registry;
 mod resolver;
+mod roster;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -30,4 +31,5 @@ pub use handle::{Destination, MeshHandle};
 pub use handshake::Handshaker;
 pub use mesh::Mesh;
 pub use registry::Registry;
+pub use roster::Roster;
 pub use wakeup::Wakeup;

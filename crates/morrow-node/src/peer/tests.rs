@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use morrow_core::Input;
+use morrow_core::{Input, PeerTable};
 use morrow_crypto::{Bls, Digest, SigningKey};
 use morrow_types::{
-    Batch, BatchId, Channel, Genesis, Message, Parameters, TransferFields, TransferId,
-    TransferList, ValidatorIndex, View, encode,
+    Batch, BatchId, Channel, Configuration, Genesis, MemberId, Message, Parameters, TransferFields,
+    TransferId, TransferList, ValidatorIndex, View, encode,
 };
 use prometheus::IntCounter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,6 +28,7 @@ struct TestNetwork {
 
 /// The mesh of one channel of validator 0.
 struct Endpoint {
+    roster: Arc<Roster>,
     address: String,
     mesh: Mesh,
     _other_mesh: Mesh,
@@ -35,6 +36,20 @@ struct Endpoint {
 }
 
 impl Handshaker {
+    pub(super) fn from_genesis(
+        genesis: &Genesis,
+        index: ValidatorIndex,
+        identity: &SigningKey,
+    ) -> Self {
+        let configuration = Arc::new(Configuration::from_genesis(genesis));
+        let roster = Roster::new(
+            configuration,
+            MemberId::from_address(index),
+            vec![identity.clone()],
+        );
+        Self::new(genesis.to_network().id, Arc::new(roster))
+    }
+
     pub(super) async fn connect(
         &self,
         socket: TcpStream,
@@ -59,7 +74,7 @@ impl TestNetwork {
 
     fn create_handshaker(&self, index: u16) -> Handshaker {
         let identity = &self.identities[usize::from(index)];
-        Handshaker::new(&self.genesis, ValidatorIndex(index), identity).unwrap()
+        Handshaker::from_genesis(&self.genesis, ValidatorIndex(index), identity)
     }
 
     /// Starts validator `index`, which dials the validators in `addresses`.
@@ -75,12 +90,14 @@ impl TestNetwork {
             meshes: [control_handle, bulk_handle],
             delay_bound: TIMEOUT / 8,
         };
+        let roster = connector.handshaker.roster.clone();
         connector.spawn(listener, addresses, metrics.get_listener_metrics("peer"));
         let (mesh, _other_mesh) = match channel {
             Channel::Control => (control, bulk),
             Channel::Bulk => (bulk, control),
         };
         Endpoint {
+            roster,
             address,
             mesh,
             _other_mesh,
@@ -199,8 +216,17 @@ async fn handshake_names_each_mismatch() {
     expect_error(other_genesis.create_handshaker(1), "another genesis").await;
 
     let mut other_version = network.create_handshaker(1);
-    other_version.wire_version += 1;
+    other_version.versions = 4..=5;
     expect_error(other_version, "wire format version").await;
+
+    let mut newer_build = network.create_handshaker(1);
+    newer_build.versions = 3..=5;
+    assert!(
+        endpoint
+            .connect(&newer_build, Channel::Control)
+            .await
+            .is_ok()
+    );
 
     let socket = TcpStream::connect(&endpoint.address).await.unwrap();
     let handshaker = network.create_handshaker(1);
@@ -331,6 +357,33 @@ async fn whole_frames_before_a_close_are_delivered_and_a_truncated_one_is_not() 
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removed_member_is_disconnected_unheard_and_then_refused() {
+    let (mut endpoint, mut connection) = connect_control().await;
+    let frame = frame::encode_frame(&Message::Ready(View(1)));
+    connection.stream.write_all(&frame).await.unwrap();
+    connection.stream.flush().await.unwrap();
+    endpoint.receive_inputs(1);
+
+    let network = TestNetwork::new(1);
+    let mut configuration = Configuration::from_genesis(&network.genesis);
+    configuration.change.members.remove(1);
+    endpoint.roster.set_table(Arc::new(PeerTable {
+        configuration: Arc::new(configuration),
+        guests: Vec::new(),
+    }));
+    spawn_writer(connection, frame.to_vec());
+    let deadline = Instant::now() + TIMEOUT;
+    while endpoint.disconnects.get() == 0 {
+        assert!(Instant::now() < deadline);
+        assert_eq!(endpoint.run_turn(), []);
+    }
+    let result = endpoint
+        .connect(&network.create_handshaker(1), Channel::Control)
+        .await;
+    assert!(format!("{:#}", result.err().unwrap()).contains("does not list this validator"));
+}
+
 /// rustls updates its keys after 2^24 records, and the other end must answer.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn messages_pass_in_both_directions_after_key_updates() {
@@ -371,11 +424,10 @@ async fn removed_link_is_deregistered() {
     );
     let peer = ValidatorIndex(1);
     let registration = Registry::new(2).register(peer, Channel::Control, 0, true);
-    let link = link::Link::new(
-        accepted.unwrap().stream,
-        Channel::Control,
-        registration.unwrap(),
-    );
+    let Connection {
+        stream, admission, ..
+    } = accepted.unwrap();
+    let link = link::Link::new(stream, Channel::Control, registration.unwrap(), admission);
     let metrics = Metrics::new()
         .unwrap()
         .get_traffic_metrics(Channel::Control);

@@ -1,4 +1,4 @@
-//! Mutual TLS 1.3 with raw public keys (RFC 7250), pinned to the identities in genesis.
+//! Mutual TLS 1.3 with raw public keys (RFC 7250), pinned to the identities of members.
 
 use std::sync::Arc;
 

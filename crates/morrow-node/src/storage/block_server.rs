@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use morrow_types::{Height, Message, ValidatorIndex};
+use morrow_types::{Height, MAX_MEMBER_IDS, Message, ValidatorIndex};
 
 use super::Reader;
 use crate::fair_queue::FairQueue;
@@ -28,7 +28,7 @@ impl BlockServer {
         reader: Reader,
         [control, bulk]: [MeshHandle; 2],
     ) -> Result<Self> {
-        let requests = FairQueue::new(setup.network.validator_count, MAX_REQUESTS_PER_PEER);
+        let requests = FairQueue::new(MAX_MEMBER_IDS, MAX_REQUESTS_PER_PEER);
         let requests = Arc::new(requests);
         let server = Self {
             requests: requests.clone(),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use morrow_adversary::{Behavior, Coalition, MemberSetup, Strategy, create_adversary};
 use morrow_core::Timing;
@@ -72,7 +72,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let member = MemberSetup {
         config: setup.create_core_config(false),
         coalition: Arc::new(Coalition::new(&setup.network, strategy, &colluders)),
-        forger: setup.signer.clone(),
+        forger: setup
+            .keyring
+            .find_signer(setup.keyring.get_genesis())
+            .context("a hostile validator runs only in epoch 0, and needs that epoch's share")?,
         verifier: setup.verifier.clone(),
         timing: Timing::default(),
         sign_message: SigningKey::sign,

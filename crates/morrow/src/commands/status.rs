@@ -25,6 +25,8 @@ struct StatusReport {
     is_voting: bool,
     is_whole: bool,
     is_safe_to_stop: bool,
+    epoch: u64,
+    members: Vec<u32>,
     view: u64,
     leader: u32,
     first_height: u64,
@@ -48,6 +50,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         is_voting: status.is_voting,
         is_whole: status.is_whole,
         is_safe_to_stop: status.is_safe_to_stop,
+        epoch: status.epoch,
+        members: status.members,
         view: status.view,
         leader: status.leader,
         first_height: status.first_height,
@@ -73,6 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "validator          {} ({readiness}, {voting}, {wholeness})\n\
          safe to stop one   {safety}\n\
          network            {}\n\
+         epoch              {} ({} members)\n\
          view               {} (leader {})\n\
          first height       {}\n\
          finalized height   {}\n\
@@ -86,6 +91,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
          offenders          {:?}",
         report.validator,
         report.network_id,
+        report.epoch,
+        report.members.len(),
         report.view,
         report.leader,
         report.first_height,

@@ -1,6 +1,6 @@
 //! `morrow validator`.
 
-use morrow_core::Validator;
+use morrow_core::{BoundaryRules, EpochManager, ManagerSetup, Validator};
 
 use crate::network::process::NodeArguments;
 use crate::output::print_line;
@@ -37,12 +37,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             setup.index
         ));
     }
+    let accepts_lost_votes = arguments.accept_lost_votes;
+    let manager_setup = ManagerSetup {
+        config: setup.create_core_config(arguments.recover),
+        genesis: setup.keyring.get_genesis().clone(),
+        keyring: setup.keyring.clone(),
+        create_machine: Box::new(move |config, signer, restored, now| {
+            let mut validator = Validator::new(config, signer, restored, now);
+            if accepts_lost_votes {
+                validator.accept_lost_votes();
+            }
+            Box::new(validator)
+        }),
+        rules: BoundaryRules::default(),
+    };
     arguments.node.run_machine(&setup, |restored, now| {
-        let config = setup.create_core_config(arguments.recover);
-        let mut validator = Validator::new(config, setup.signer.clone(), restored, now);
-        if arguments.accept_lost_votes {
-            validator.accept_lost_votes();
-        }
-        Box::new(validator)
+        Box::new(EpochManager::new(manager_setup, restored, now))
     })
 }

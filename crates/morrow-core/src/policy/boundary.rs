@@ -1,0 +1,33 @@
+//! The rules that make the boundary between two epochs safe. `docs/epochs.md` argues for each.
+
+use morrow_crypto::Digest;
+use morrow_types::{LogHeader, Proposal, View};
+
+/// The rules of an epoch boundary.
+///
+/// A validator always uses the default. The simulator replaces single rules to show what each one
+/// prevents.
+#[derive(Clone, Copy)]
+pub struct BoundaryRules {
+    /// Returns the proposal that the block after a sequenced one must extend. A handover's header
+    /// names the next configuration, which no proposal of the ending epoch has as its parent.
+    pub get_next_parent: fn(&LogHeader, &Proposal) -> (View, Digest),
+    /// How many blocks below a handover may lack a synced certificate when it gets a stored vote.
+    pub max_uncertified_blocks: u64,
+    /// Takes the vote floor and the prune floor of a validator that lost state in an earlier epoch.
+    /// Returns whether it cannot have voted in a later epoch before that loss.
+    pub is_loss_resolved: fn(View, View) -> bool,
+}
+
+impl Default for BoundaryRules {
+    fn default() -> Self {
+        Self {
+            get_next_parent: |header, _| (header.view, header.proposal),
+            max_uncertified_blocks: 0,
+            // An ordinary block above the vote floor was made after the loss, and so was the handover.
+            is_loss_resolved: |vote_floor, prune_floor| {
+                prune_floor > vote_floor && prune_floor.get_epoch() == vote_floor.get_epoch()
+            },
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The methods of `morrow.v1.Membership`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_api::proto::{self, membership_server::Membership};
+use morrow_core::Input;
+use morrow_crypto::{Bls, Digest, KeySet};
+use morrow_types::{Configuration, MemberId, Message, PROTOCOL_VERSIONS, Package, encode};
+use tokio::sync::Mutex;
+use tonic::{Request, Response, Result, Status};
+
+use super::Api;
+
+const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct MembershipService {
+    api: Arc<Api>,
+    /// One package is verified at a time, which bounds the CPU time that clients can use.
+    verification_lock: Arc<Mutex<()>>,
+}
+
+impl MembershipService {
+    pub fn new(api: Arc<Api>) -> Self {
+        Self {
+            api,
+            verification_lock: Arc::default(),
+        }
+    }
+
+    /// Returns whether the configuration with `digest` is synced as pending, or is the latest.
+    fn holds_configuration(&self, digest: Digest) -> bool {
+        let snapshot = self.api.snapshot.get();
+        snapshot
+            .status
+            .packages
+            .iter()
+            .any(|package| package.digest == digest)
+            || snapshot
+                .membership
+                .handovers
+                .last()
+                .is_some_and(|handover| handover.certified.header.proposal == digest)
+    }
+}
+
+fn verify_package(package: &Package, current: &Configuration) -> anyhow::Result<()> {
+    package.verify(current)?;
+    let Configuration { change, threshold } = &*package.configuration;
+    KeySet::<Bls>::new(threshold, &change.get_identities())?;
+    Ok(())
+}
+
+fn encode_ids(ids: &[MemberId]) -> Vec<u32> {
+    ids.iter().map(|id| id.0.into()).collect()
+}
+
+#[tonic::async_trait]
+impl Membership for MembershipService {
+    async fn get_handover(
+        &self,
+        request: Request<proto::GetHandoverRequest>,
+    ) -> Result<Response<proto::GetHandoverResponse>> {
+        let (epoch, snapshot) = (request.get_ref().epoch, self.api.snapshot.get());
+        let mut handovers = snapshot.membership.handovers.iter();
+        let handover =
+            handovers.rfind(|handover| epoch.is_none_or(|epoch| epoch == handover.get_epoch()));
+        Ok(Response::new(proto::GetHandoverResponse {
+            handover: handover.map(encode).unwrap_or_default().into(),
+        }))
+    }
+
+    async fn submit_package(
+        &self,
+        request: Request<proto::SubmitPackageRequest>,
+    ) -> Result<Response<proto::SubmitPackageResponse>> {
+        let package: Package = borsh::from_slice(&request.get_ref().package).map_err(|error| {
+            Status::invalid_argument(format!("the package is malformed: {error}"))
+        })?;
+        let digest = package.configuration.compute_digest();
+        let guard = self.verification_lock.clone().lock_owned().await;
+        let (api, snapshot) = (self.api.clone(), self.api.snapshot.get());
+        if !self.holds_configuration(digest) {
+            let submit = move || {
+                let _guard = guard;
+                verify_package(&package, &snapshot.membership.configuration)?;
+                api.inputs.send(Input::Message {
+                    from: api.index,
+                    message: Message::Package(Arc::new(package)),
+                });
+                anyhow::Ok(())
+            };
+            let result = tokio::task::spawn_blocking(submit)
+                .await
+                .map_err(|_| Status::unavailable("the validator is stopping"))?;
+            result.map_err(|error| Status::invalid_argument(error.to_string()))?;
+        }
+        let wait_for_sync = async {
+            while !self.holds_configuration(digest) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(SYNC_TIMEOUT, wait_for_sync).await;
+        result.map_err(|_| {
+            Status::unavailable(format!(
+                "the package was not synced within {SYNC_TIMEOUT:?}"
+            ))
+        })?;
+        Ok(Response::new(proto::SubmitPackageResponse {}))
+    }
+
+    async fn get_membership(
+        &self,
+        _: Request<proto::GetMembershipRequest>,
+    ) -> Result<Response<proto::GetMembershipResponse>> {
+        let snapshot = self.api.snapshot.get();
+        let change = &snapshot.membership.configuration.change;
+        let members = change.members.iter().map(|member| proto::Member {
+            id: member.id.0.into(),
+            name: member.name.clone(),
+        });
+        let packages = snapshot
+            .status
+            .packages
+            .iter()
+            .map(|package| proto::PendingPackage {
+                digest: package.digest.0.to_vec().into(),
+                activation_ms: package.activation_ms,
+                unprepared: encode_ids(&package.unprepared),
+                reported: encode_ids(&package.reported),
+            });
+        Ok(Response::new(proto::GetMembershipResponse {
+            epoch: change.epoch,
+            members: members.collect(),
+            min_protocol_version: *PROTOCOL_VERSIONS.start(),
+            max_protocol_version: *PROTOCOL_VERSIONS.end(),
+            packages: packages.collect(),
+        }))
+    }
+}
