@@ -196,7 +196,7 @@ pub(crate) fn get_certificate_label(subject: &Subject) -> &'static str {
 
 /// Returns the message's entry of [`MESSAGE_LABELS`].
 pub(crate) fn get_message_label(message: &Message) -> &'static str {
-    match message {
+    match message.get_payload() {
         Message::Vote(vote) => vote.subject.get_kind_name(),
         Message::Certificate(certificate) => get_certificate_label(&certificate.subject),
         _ => message.get_kind_name(),
@@ -262,7 +262,26 @@ pub(crate) fn describe_message(message: &Message) -> String {
         Message::Fragment(fragment) => {
             format!("lane={} index={}", fragment.batch.lane, fragment.index)
         }
-        Message::GetReports => String::new(),
+        Message::GetReports | Message::GetHandover => String::new(),
+        Message::InEpoch(inner) => {
+            return format!("{} epoch={}", describe_message(&inner.message), inner.epoch);
+        }
+        Message::EpochStatus(status) => {
+            let describe = |claim: &morrow_types::PackageClaim| {
+                format!(
+                    " {:.8}:is_prepared={},is_reported={}",
+                    claim.digest, claim.is_prepared, claim.is_reported
+                )
+            };
+            format!(
+                "epoch={}{}",
+                status.epoch,
+                String::from_iter(status.packages.iter().map(describe))
+            )
+        }
+        Message::GetPackage(digest) => format!("configuration={digest:.8}"),
+        Message::Package(package) => format!("epoch={}", package.configuration.change.epoch),
+        Message::Handover(handover) => format!("epoch={}", handover.get_epoch()),
         Message::Report(report) | Message::ReportSnapshot(report) => report
             .held
             .iter()

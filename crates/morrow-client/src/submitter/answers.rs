@@ -7,7 +7,6 @@ use morrow_api::{Answer, BusyReason, Inclusion};
 use morrow_types::{CertifiedHeader, Receipt, ValidatorIndex};
 
 use super::Submitter;
-use crate::expiry::ExpiryRule;
 use crate::{Outcome, UnknownCause};
 
 /// In units of Δ.
@@ -127,8 +126,7 @@ impl<C> Submitter<C> {
         };
         let is_new_claim = pending.expired_by.insert(from);
         let claim_count = pending.expired_by.len();
-        let rule = ExpiryRule::new(&self.network, self.config.trusted);
-        let missing_count = rule.count_missing_claims(&pending.expired_by);
+        let missing_count = self.expiry_rule.count_missing_claims(&pending.expired_by);
         if missing_count == 0 {
             return self.finish(tag, Outcome::Expired);
         }

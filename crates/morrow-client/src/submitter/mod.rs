@@ -23,9 +23,13 @@ pub use config::SubmitterConfig;
 use link::Link;
 use morrow_api::{Answer, Inclusion};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{CertifiedHeader, Height, Network, Transfer, ValidatorIndex, ValidatorSet};
+use morrow_types::{
+    CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
+    ValidatorSet,
+};
 use timers::{Frontier, LatenessCounts};
 
+use crate::expiry::ExpiryRule;
 use crate::{Outcome, ReceiptVerifier, UnknownCause};
 
 /// Something that happened outside the submitter.
@@ -51,6 +55,8 @@ pub enum Input {
         certified: CertifiedHeader,
         inclusions: Vec<(u64, Inclusion)>,
     },
+    /// The configuration of a verified handover. Its members' claims decide an expiry.
+    Epoch(Arc<Configuration>),
     /// The deadline was reached. A tick at any other time is harmless.
     Tick,
 }
@@ -140,6 +146,7 @@ pub struct Submitter<C> {
     /// Siblings share it, so that a process checks each certificate once.
     verifier: Arc<Mutex<ReceiptVerifier>>,
     configured: ValidatorSet,
+    expiry_rule: ExpiryRule,
     /// By validator index. A validator outside the configuration stays disconnected.
     links: Vec<Link>,
     /// By tag. Tags ascend, so the first entry is the next to time out.
@@ -198,6 +205,7 @@ impl<C> Submitter<C> {
         config.shuffle_validators(rand::random());
         let mut sibling = Self::with_verifier(self.network, self.verifier.clone(), config, now);
         sibling.next_tag = first_tag;
+        sibling.expiry_rule = self.expiry_rule;
         for index in &sibling.config.validators {
             let (link, source) = (
                 &mut sibling.links[index.as_usize()],
@@ -217,14 +225,20 @@ impl<C> Submitter<C> {
         let mut configured = ValidatorSet::default();
         config
             .validators
-            .retain(|index| network.contains(*index) && configured.insert(*index));
-        let mut links: Vec<_> = network.iter_validators().map(|_| Link::new(now)).collect();
+            .retain(|index| index.as_usize() < MAX_MEMBER_IDS && configured.insert(*index));
+        let link_count = config
+            .validators
+            .iter()
+            .map(|index| index.as_usize() + 1)
+            .fold(network.validator_count, usize::max);
+        let mut links: Vec<_> = (0..link_count).map(|_| Link::new(now)).collect();
         for (position, index) in config.validators.iter().enumerate() {
             // It counts as connected, so that the first transfers wait for their own validator.
             let link = &mut links[index.as_usize()];
             (link.position, link.heard_at) = (position, Some(now));
         }
         Self {
+            expiry_rule: ExpiryRule::new(&network, config.trusted),
             network,
             config,
             verifier,
@@ -319,6 +333,7 @@ impl<C> Submitter<C> {
                     self.handle_inclusion(now, from, tag, certified, inclusion);
                 }
             }
+            Input::Epoch(configuration) => self.expiry_rule.enter_epoch(&configuration),
             Input::Tick => self.handle_tick(now),
         }
     }

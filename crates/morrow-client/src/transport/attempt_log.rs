@@ -58,7 +58,7 @@ impl AttemptLog {
                     record(tag, *from, "receipt");
                 }
             }
-            Input::Heartbeat { .. } | Input::Disconnected(_) | Input::Tick => {}
+            Input::Heartbeat { .. } | Input::Disconnected(_) | Input::Epoch(_) | Input::Tick => {}
         }
     }
 

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use morrow_api::NodeList;
 use morrow_crypto::{CertificateVerifier, PublicKey};
-use morrow_types::{Network, Transfer, TransferId, ValidatorIndex};
+use morrow_types::{MAX_MEMBER_IDS, Network, Transfer, TransferId, ValidatorIndex};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
 use super::driver::{Command, Completion, Driver};
 use super::id_clock::BlockTimeCache;
 use super::lookup::LookupClient;
+use super::membership::EpochTracker;
 use super::{AttemptRecord, ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot};
 use crate::{Outcome, SubmitterConfig, UnknownCause};
 
@@ -48,6 +49,7 @@ pub(super) struct Shared {
     pub connectors: Vec<(ValidatorIndex, Connector)>,
     pub submitter_config: SubmitterConfig,
     pub allows_failover: bool,
+    pub epochs: Arc<EpochTracker>,
     pub block_time: Mutex<BlockTimeCache>,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
@@ -72,7 +74,7 @@ impl Client {
         nodes.validate()?;
         let mut connectors = BTreeMap::new();
         for node in &nodes.nodes {
-            if !network.contains(node.index) {
+            if node.index.as_usize() >= MAX_MEMBER_IDS {
                 return Err(ClientError::UnknownValidator(node.index));
             }
             connectors.insert(node.index, Connector::new(&node.url, node.tls.as_ref())?);
@@ -94,6 +96,7 @@ impl Client {
             .filter_map(|index| connectors.remove_entry(index))
             .collect();
         let shared = Shared {
+            epochs: Arc::new(EpochTracker::new(network, verifier.clone())),
             network,
             verifier,
             connectors,
@@ -120,6 +123,7 @@ impl Client {
             connectors: self.shared.connectors.clone(),
             submitter_config: self.shared.submitter_config.clone(),
             allows_failover: false,
+            epochs: self.shared.epochs.clone(),
             block_time: Mutex::default(),
             capacity: self.shared.capacity.clone(),
             commands: OnceLock::new(),

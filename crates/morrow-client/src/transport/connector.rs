@@ -84,14 +84,24 @@ impl Connector {
 
     /// Returns a client with a connection of its own, which its first call opens.
     pub fn open_channel(&self) -> ValidatorClient<Channel> {
+        ValidatorClient::new(self.create_channel()).max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+
+    pub(super) fn create_channel(&self) -> Channel {
         let resolver = self.resolver.clone();
         let resolve = move |name: Name| resolver.clone().resolve_host(name.as_str().to_owned());
         let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(resolve));
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        ValidatorClient::new(self.endpoint.connect_with_connector_lazy(tcp))
-            .max_decoding_message_size(MAX_RESPONSE_BYTES)
+        self.endpoint.connect_with_connector_lazy(tcp)
+    }
+
+    pub(super) fn create_error(&self, reason: String) -> ClientError {
+        ClientError::Request {
+            url: self.url.clone(),
+            reason,
+        }
     }
 
     /// Asks for the validator's own, unproven report of its state.
@@ -100,10 +110,7 @@ impl Connector {
         let call = channel.get_status(proto::GetStatusRequest {});
         await_response(call)
             .await
-            .map_err(|reason| ClientError::Request {
-                url: self.url.clone(),
-                reason,
-            })
+            .map_err(|reason| self.create_error(reason))
     }
 }
 

@@ -104,7 +104,7 @@ impl Driver {
             let stream = SubmitStream {
                 connector: connector.clone(),
                 validator: *validator,
-                network_id: shared.network.id,
+                epochs: shared.epochs.clone(),
                 progress_timeout: progress_timeout.max(IDLE_TIMEOUT),
                 events: event_sender.clone(),
             };

@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use morrow_api::proto::submit_stream_response::Response;
-use morrow_api::{DecodeError, decode_block_receipts, proto};
-use morrow_crypto::Digest;
+use morrow_api::{Answer, DecodeError, decode_block_receipts, proto};
 use morrow_types::ValidatorIndex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 
+use super::membership::EpochTracker;
 use super::{Connector, check_identity, describe_error};
 use crate::Input;
 
@@ -43,7 +43,7 @@ pub enum StreamEvent {
 pub struct SubmitStream {
     pub connector: Connector,
     pub validator: ValidatorIndex,
-    pub network_id: Digest,
+    pub epochs: Arc<EpochTracker>,
     /// How long a ready validator may hold submissions without any result. Heartbeats test only
     /// the direction toward the client, and only the validator's API task.
     pub progress_timeout: Duration,
@@ -106,6 +106,7 @@ impl SubmitStream {
         };
         let call = channel.submit_stream(requests);
         let mut responses = timeout(IDLE_TIMEOUT, call).await??.into_inner();
+        let mut epoch = 0;
         let (mut is_identified, mut is_ready, mut progress_at) = (false, false, Instant::now());
         loop {
             // A stalled network makes validators unready, and a new stream would not help.
@@ -117,7 +118,7 @@ impl SubmitStream {
             let message = timeout(IDLE_TIMEOUT, responses.message()).await??;
             let inputs = match message.ok_or("the validator ended the stream")?.response {
                 Some(Response::Heartbeat(heartbeat)) => {
-                    (is_identified, is_ready) = (true, heartbeat.is_ready);
+                    (is_identified, is_ready, epoch) = (true, heartbeat.is_ready, heartbeat.epoch);
                     vec![self.decode_heartbeat(&heartbeat)?]
                 }
                 _ if !is_identified => {
@@ -136,7 +137,24 @@ impl SubmitStream {
                 Some(Response::Results(results)) => {
                     count_results(results.results.len())?;
                     progress_at = Instant::now();
-                    self.decode_results(results)?
+                    let mut inputs = self.decode_results(results)?;
+                    // Only an expiry depends on the members, so no receipt waits for a configuration.
+                    let is_expiry = |input: &Input| {
+                        matches!(
+                            input,
+                            Input::Answer {
+                                answer: Answer::Expired,
+                                ..
+                            }
+                        )
+                    };
+                    if inputs.iter().any(is_expiry)
+                        && let Some(configuration) =
+                            self.epochs.reach_epoch(&self.connector, epoch).await?
+                    {
+                        inputs.insert(0, Input::Epoch(configuration));
+                    }
+                    inputs
                 }
                 // A kind of message from a newer version.
                 None => continue,
@@ -151,7 +169,7 @@ impl SubmitStream {
     fn decode_heartbeat(&self, heartbeat: &proto::Heartbeat) -> Result<Input, String> {
         check_identity(
             (&heartbeat.network_id, heartbeat.validator_index),
-            (self.network_id, self.validator),
+            (self.epochs.network.id, self.validator),
         )?;
         Ok(Input::Heartbeat {
             from: self.validator,

@@ -67,7 +67,17 @@ impl Consensus {
     fn finish_rank(&mut self, io: &mut Io, policy: &Policy, guard: Guard) -> bool {
         let (view, rank) = (self.current.view, guard.rank);
         let Some(proposal) = self.store.get_candidate(view, rank) else {
-            return self.store.is_certified(Subject::Close { view, rank });
+            let is_closed = self.store.is_certified(Subject::Close { view, rank });
+            if is_closed && io.now >= guard.entered_at + io.get_delay(ROUND_TRIP) {
+                // On a fast network the next rank is finalized before the turn's deadline.
+                self.watch_turn(
+                    io,
+                    policy,
+                    self.current.committee[usize::from(rank)],
+                    io.now,
+                );
+            }
+            return is_closed;
         };
         let vote_window = self.scale_delay(io, policy.timing.guard_vote_window, rank);
         if io.now <= guard.entered_at + vote_window {
@@ -84,7 +94,7 @@ impl Consensus {
         }
         let close = Subject::Close { view, rank };
         let skip_cause = self.get_skip_cause(io, member);
-        if let Some(&(proposal, arrived_at)) = self.current.offers.get(&rank)
+        if let Some(&proposal) = self.current.offers.get(&rank)
             && skip_cause.is_none()
             && self.voter.can_cast(&close)
             && self.voter.can_cast(&Subject::Endorse {
@@ -92,14 +102,7 @@ impl Consensus {
                 rank,
                 proposal,
             })
-            && self.is_justified(
-                io,
-                policy,
-                lanes,
-                rank,
-                &proposal,
-                arrived_at.max(guard.entered_at),
-            )
+            && self.is_justified(io, policy, lanes, rank, &proposal)
         {
             self.voter.cast(
                 io,
@@ -175,7 +178,6 @@ impl Consensus {
         lanes: &LaneTable,
         rank: u8,
         digest: &Digest,
-        arrived_at: Duration,
     ) -> bool {
         let view = self.current.view;
         for earlier in (0..rank).rev() {
@@ -190,6 +192,6 @@ impl Consensus {
                 return false;
             }
         }
-        self.check_proposal(io, policy, lanes, digest, arrived_at)
+        self.check_proposal(io, policy, lanes, digest)
     }
 }

@@ -186,14 +186,18 @@ impl Consensus {
             let deadline = io.now + round_trip;
             self.schedule
                 .serve_ticks(io, ended_view, opened_at, deadline + policy.get_backoff(io));
-            if is_current && !self.is_guarded() {
+            // A finalization can end the guard after a later rank has supplied the block.
+            let is_closed = self.store.is_certified(Subject::Close {
+                view: ended_view,
+                rank: 0,
+            });
+            if is_current && !self.is_guarded() && !is_closed {
                 self.skip_list.end_listing(leader, ended_view);
                 self.watch_turn(io, policy, leader, deadline);
             }
         } else if !self.is_guarded()
             && self
-                .current
-                .started_at
+                .get_stall_start()
                 .is_none_or(|time| io.now < time + round_trip / 2)
         {
             // Other validators skip this leader. Copying their entries would keep them alive for ever.
@@ -202,6 +206,12 @@ impl Consensus {
             // On a fast network the next view is finalized before the turn's deadline.
             self.watch_turn(io, policy, leader, io.now);
         }
+    }
+
+    /// Returns since when this validator has waited for the current view's block.
+    fn get_stall_start(&self) -> Option<Duration> {
+        let due_at = (self.schedule.get_due_tick()).map(|tick| tick.max(self.current.entered_at));
+        due_at.into_iter().chain(self.current.started_at).min()
     }
 
     fn announce_view(&mut self, io: &mut Io, policy: &Policy) {

@@ -399,6 +399,7 @@ impl Cluster {
         let mut jobs = Vec::new();
         for output in outputs {
             match output {
+                Output::Peers(_) => unreachable!("only an epoch manager changes peers"),
                 Output::Job(job) => jobs.push(job),
                 output => self.apply_output(index, output),
             }
@@ -423,6 +424,7 @@ impl Cluster {
     fn apply_output(&mut self, index: usize, output: Output) {
         let process = self.nodes[index].process.as_mut().unwrap();
         match output {
+            Output::Peers(_) => unreachable!("only an epoch manager changes peers"),
             Output::Send { to, message } => self.send(index, Some(to.as_usize()), message),
             Output::Broadcast(message) => self.send(index, None, message),
             Output::WriteLog(record) => {

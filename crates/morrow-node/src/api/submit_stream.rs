@@ -70,6 +70,7 @@ impl SubmitStream {
 
 fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
     let heartbeat = proto::Heartbeat {
+        epoch: api.snapshot.get().status.epoch,
         network_id: Bytes::copy_from_slice(&api.network_id.0),
         validator_index: api.index.0.into(),
         is_ready: api.snapshot.get().is_ready(),

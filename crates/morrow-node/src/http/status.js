@@ -41,13 +41,9 @@ function formatLatency(first, last, quantile) {
   return `≤ ${bucket[0]} s`;
 }
 
-function findIndexes(items, predicate) {
-  return items.flatMap((item, index) => (predicate(item, index) ? [index] : []));
-}
-
 function getNotices(report) {
   const { status } = report;
-  const twins = findIndexes(report.members, (member) => member.has_twin);
+  const twins = report.members.filter((member) => member.has_twin).map((member) => member.id);
   return [
     report.unready_reason ? [`Not ready: ${report.unready_reason}.`, "bad"]
       : report.unsafe_reason ? [`Ready, but do not stop any validator: ${report.unsafe_reason}.`, "warning"]
@@ -57,6 +53,9 @@ function getNotices(report) {
     [report.abstention && `Not voting: ${report.abstention}.`, "warning"],
     [status.network_height > status.durable_height + 1 && `The network is at height ${formatNumber(status.network_height)}.`, "warning"],
     [report.incomplete_reason && `Not whole: ${report.incomplete_reason}.`, "warning"],
+    ...status.packages.map(({ activation_ms, unprepared }) => [
+      `A change is pending from ${new Date(activation_ms).toUTCString()}. Unprepared members: ${unprepared.join(", ") || "none"}.`, "warning",
+    ]),
     [twins.length && `Indexes of the validators whose key two processes use: ${twins.join(", ")}.`, "warning"],
     [status.offenders.length && `Indexes of the offenders: ${status.offenders.join(", ")}.`, "warning"],
   ].filter(([text]) => text);
@@ -89,8 +88,8 @@ function getFigures(report) {
   ];
 }
 
-function createValidatorRow({ status, members, unready_reason }, index) {
-  const [peer, member] = [status.peers[index], members[index]];
+function createValidatorRow({ status, unready_reason }, member) {
+  const [index, peer] = [member.id, status.peers[member.id]];
   const isSelf = index === status.index;
   const isStoring = status.finalized_height > status.durable_height;
   const formatVote = (hasVote) => (hasVote ? ["yes", "good"] : unready_reason ? ["missing", "bad"] : ["–", "muted"]);
@@ -114,10 +113,10 @@ function createValidatorRow({ status, members, unready_reason }, index) {
 function renderReport(report) {
   const { status, members } = report;
   const keys = report.key_origin === "dealer" ? " · development keys" : "";
-  document.title = `${members[status.index].name} · Morrow`;
+  document.title = `${members.find((member) => member.id === status.index)?.name ?? "Not a member"} · Morrow`;
   setChildren("title", [document.title]);
   setChildren("identity", [
-    `Validator ${status.index} of ${members.length} · quorum ${report.quorum} · version ${report.version}${keys} · network ${report.network_id}`,
+    `Validator ${status.index} · epoch ${status.epoch} with ${members.length} members · quorum ${report.quorum} · version ${report.version}${keys} · network ${report.network_id}`,
   ]);
   setChildren("notices", getNotices(report).map(([text, className]) => createElement("p", text, className)));
   setChildren("figures", getFigures(report).map(([label, value]) => {
@@ -125,12 +124,12 @@ function renderReport(report) {
     figure.append(createElement("dt", label), createElement("dd", value));
     return figure;
   }));
-  const hasProblem = (member, index) =>
-    (!member.is_in_service && index !== status.index) || status.peers[index].offenses.length > 0;
-  const problems = findIndexes(members, hasProblem);
+  const hasProblem = (member) =>
+    (!member.is_in_service && member.id !== status.index) || status.peers[member.id].offenses.length > 0;
+  const problems = members.filter(hasProblem);
   setChildren("order", [problems.length ? "(those out of service and offenders first)" : ""]);
-  const indexes = new Set([...problems, ...members.keys()]);
-  setChildren("validators", [...indexes].map((index) => createValidatorRow(report, index)));
+  const rows = new Set([...problems, ...members]);
+  setChildren("validators", [...rows].map((member) => createValidatorRow(report, member)));
 }
 
 async function refreshPage() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
-use morrow_types::{Channel, PROTOCOL_VERSIONS, ValidatorIndex};
+use morrow_types::{Channel, PROTOCOL_VERSIONS, ValidatorIndex, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};

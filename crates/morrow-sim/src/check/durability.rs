@@ -50,7 +50,7 @@ impl SyncedRecords {
         match record {
             DataRecord::Batch(batch) => self.restored.batches.push(batch),
             DataRecord::Block(block) => self.add_block(&block),
-            DataRecord::Evidence(_) => {}
+            DataRecord::Evidence(_) | DataRecord::Epoch(_) => {}
         }
     }
 

@@ -70,6 +70,7 @@ impl World<'_, '_> {
             Output::Broadcast(message) => self.send_message(process, None, message),
             Output::WriteLog(record) => self.write_record(process, Record::Vote(record)),
             Output::WriteData(record) => self.write_record(process, Record::Data(record)),
+            Output::Peers(_) => {}
             Output::Job(job) => self.submit_job(process, job),
             Output::ServeBlock {
                 to,

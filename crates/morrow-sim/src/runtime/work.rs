@@ -2,7 +2,7 @@
 
 use morrow_core::{Input, Job};
 use morrow_storage::StorageError;
-use morrow_types::{DataRecord, LogRecord};
+use morrow_types::{DataRecord, EpochRecord, LogRecord};
 
 use super::cost::compute_cost;
 use super::process::Instance;
@@ -93,6 +93,7 @@ impl World<'_, '_> {
             Record::Data(DataRecord::Batch(batch)) => self.trace.hash_value(&batch.id),
             Record::Data(DataRecord::Block(block)) => self.trace.hash_value(&block.certified),
             Record::Data(DataRecord::Evidence(evidence)) => self.trace.hash_value(evidence),
+            Record::Data(DataRecord::Epoch(record)) => self.trace.hash_value(record),
         };
         self.trace
             .record(self.now, Some(process), Entry::Write, hash, || {
@@ -253,6 +254,12 @@ fn describe_record(record: &Record) -> String {
         }
         Record::Data(DataRecord::Block(block)) => {
             format!("block height={}", block.certified.header.height)
+        }
+        Record::Data(DataRecord::Epoch(EpochRecord::Package(package))) => {
+            format!("package epoch={}", package.configuration.change.epoch)
+        }
+        Record::Data(DataRecord::Epoch(EpochRecord::Handover(handover))) => {
+            format!("handover epoch={}", handover.get_epoch())
         }
         Record::Data(DataRecord::Evidence(evidence)) => {
             format!("evidence signer={}", evidence.get_signer())

@@ -9,7 +9,7 @@ use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, proto};
 use morrow_client::{Client, ClientConfig, Connector, get_first_status};
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
-use morrow_types::{Genesis, Network, ValidatorIndex};
+use morrow_types::{Genesis, MAX_MEMBER_IDS, Network, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use crate::output::UsageError;
@@ -226,10 +226,10 @@ async fn identify_node(connector: &Connector, network: &Network) -> Result<Valid
     let index = u16::try_from(status.validator_index)
         .ok()
         .map(ValidatorIndex);
-    let index = index.filter(|index| network.contains(*index));
+    let index = index.filter(|index| index.as_usize() < MAX_MEMBER_IDS);
     index.with_context(|| {
         format!(
-            "{url} claims index {}, which is not in genesis",
+            "{url} claims index {}, which is above the highest possible member id",
             status.validator_index
         )
     })

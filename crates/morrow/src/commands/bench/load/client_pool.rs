@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use morrow_client::{Client, ClientConfig};
+use morrow_types::MAX_MEMBER_IDS;
 use tokio::time::sleep;
 
 use super::PROGRESS_INTERVAL;
@@ -52,7 +53,7 @@ impl<'a> ClientSelector<'a> {
         Self {
             clients,
             period_index: 0,
-            send_counts: vec![0; clients[0].get_network().validator_count],
+            send_counts: vec![0; MAX_MEMBER_IDS],
         }
     }
 

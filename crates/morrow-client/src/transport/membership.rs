@@ -1,0 +1,114 @@
+//! The calls of `morrow.v1.Membership`, and the latest epoch that they have proven.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use morrow_api::proto::{self, membership_client::MembershipClient};
+use morrow_crypto::CertificateVerifier;
+use morrow_types::{Configuration, Handover, Network, Package, encode};
+
+use super::{ClientError, Connector, await_response};
+
+/// The latest verified configuration, which all of a client's connections share.
+pub(super) struct EpochTracker {
+    pub network: Network,
+    verifier: Arc<dyn CertificateVerifier>,
+    /// `None` in epoch 0.
+    latest: Mutex<Option<Arc<Configuration>>>,
+}
+
+impl EpochTracker {
+    pub fn new(network: Network, verifier: Arc<dyn CertificateVerifier>) -> Self {
+        Self {
+            network,
+            verifier,
+            latest: Mutex::default(),
+        }
+    }
+
+    pub fn get_latest(&self) -> Option<Arc<Configuration>> {
+        self.latest
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
+
+    /// Has the validator at `connector` prove the `epoch` that it claims, and returns the latest one.
+    pub async fn reach_epoch(
+        &self,
+        connector: &Connector,
+        epoch: u64,
+    ) -> Result<Option<Arc<Configuration>>, ClientError> {
+        let is_behind = |latest: &Option<Arc<Configuration>>| {
+            latest.as_ref().map_or(0, |latest| latest.change.epoch) < epoch
+        };
+        if is_behind(&self.get_latest()) {
+            let handover = connector
+                .get_handover(Some(epoch), &self.network, &*self.verifier)
+                .await?;
+            let handover = handover.ok_or_else(|| {
+                connector.create_error(format!("the validator cannot prove its epoch {epoch}"))
+            })?;
+            let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+            if is_behind(&latest) {
+                *latest = Some(handover.configuration.clone());
+            }
+        }
+        Ok(self.get_latest())
+    }
+}
+
+impl Connector {
+    /// Returns the verified handover into `epoch`, or else the latest one, if the validator holds it.
+    /// A hostile validator can withhold a handover, but cannot forge one.
+    pub async fn get_handover(
+        &self,
+        epoch: Option<u64>,
+        network: &Network,
+        verifier: &dyn CertificateVerifier,
+    ) -> Result<Option<Arc<Handover>>, ClientError> {
+        let mut client = MembershipClient::new(self.create_channel());
+        let response =
+            await_response(client.get_handover(proto::GetHandoverRequest { epoch })).await;
+        let decode = |response: proto::GetHandoverResponse| {
+            if response.handover.is_empty() {
+                return Ok(None);
+            }
+            let handover: Handover = borsh::from_slice(&response.handover)
+                .map_err(|error| format!("the handover is malformed: {error}"))?;
+            handover
+                .verify(network, verifier)
+                .map_err(|error| error.to_string())?;
+            match epoch.filter(|epoch| *epoch != handover.get_epoch()) {
+                Some(expected) => Err(format!(
+                    "the handover starts epoch {}, expected {expected}",
+                    handover.get_epoch()
+                )),
+                None => Ok(Some(Arc::new(handover))),
+            }
+        };
+        response
+            .and_then(decode)
+            .map_err(|reason| self.create_error(reason))
+    }
+
+    /// Returns once the validator has verified and synced `package`. It passes it to the others.
+    pub async fn submit_package(&self, package: &Package) -> Result<(), ClientError> {
+        let mut client = MembershipClient::new(self.create_channel());
+        let call = client.submit_package(proto::SubmitPackageRequest {
+            package: encode(package).into(),
+        });
+        await_response(call)
+            .await
+            .map(drop)
+            .map_err(|reason| self.create_error(reason))
+    }
+
+    /// Asks for the validator's own, unproven report of its epoch and of the pending packages.
+    pub async fn get_membership(&self) -> Result<proto::GetMembershipResponse, ClientError> {
+        let mut client = MembershipClient::new(self.create_channel());
+        let call = client.get_membership(proto::GetMembershipRequest {});
+        await_response(call)
+            .await
+            .map_err(|reason| self.create_error(reason))
+    }
+}
