@@ -1,7 +1,7 @@
 //! What the hostile validators of one network share.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use morrow_types::{Network, ValidatorIndex, ValidatorSet};
 
@@ -17,7 +17,7 @@ pub struct Coalition {
     pub(crate) coordinator: ValidatorIndex,
     pub(crate) honest: ValidatorSet,
     pub(crate) everyone: ValidatorSet,
-    counts: Mutex<Counts>,
+    counts: Arc<Mutex<Counts>>,
 }
 
 impl Coalition {
@@ -35,7 +35,15 @@ impl Coalition {
             coordinator: members.iter().copied().min().unwrap_or_default(),
             honest: select(false),
             everyone: network.iter_validators().collect(),
-            counts: Mutex::default(),
+            counts: Arc::default(),
+        }
+    }
+
+    /// Returns the coalition of another epoch, in which its validator indexes are `members`.
+    pub fn enter_epoch(&self, network: &Network, members: &[ValidatorIndex]) -> Self {
+        Self {
+            counts: self.counts.clone(),
+            ..Self::new(network, self.strategy.clone(), members)
         }
     }
 

@@ -296,10 +296,7 @@ impl Keyring for FileKeyring {
 
     fn erase_retired_keys(&self, current: &Configuration) {
         let mut sharings = self.sharings.lock();
-        let is_retired = |sharing: &Sharing| {
-            sharing.configuration.change.epoch <= current.change.epoch
-                && sharing.configuration.threshold != current.threshold
-        };
+        let is_retired = |sharing: &Sharing| current.retires_sharing(&sharing.configuration);
         sharings.retain(|path, sharing| {
             if !is_retired(sharing) {
                 return true;

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use morrow_adversary::{
     Behavior, Coalition, MemberSetup, Parameter, Phase, Strategy, create_adversary,
 };
-use morrow_core::{Config, Machine, Now, Timing};
-use morrow_types::{Restored, ValidatorIndex};
+use morrow_core::{Config, Machine, MachineFactory, Now, Timing};
+use morrow_types::{MemberId, Restored, ValidatorIndex};
 
 use crate::Scenario;
+use crate::ceremonies::Ceremonies;
 use crate::keys::Keys;
 
 /// Returns each behavior's name and description.
@@ -86,6 +87,37 @@ impl Adversary {
             sign_message: keys.sign_message,
         };
         create_adversary(setup, restored, now)
+    }
+
+    /// Returns what creates a hostile member's machine in each epoch.
+    pub fn create_factory(
+        &self,
+        scenario: &Scenario,
+        keys: &Keys,
+        ceremonies: Ceremonies,
+    ) -> MachineFactory {
+        let (coalition, timing) = (self.coalition.clone(), self.timing);
+        let (byzantine, sign_message) = (scenario.byzantine.clone(), keys.sign_message);
+        Box::new(move |config, _, restored, now| {
+            let origin = config.network.origin;
+            let secrets = ceremonies.get_secrets(|other| {
+                origin.is_none_or(|origin| origin.configuration == other.compute_digest())
+            });
+            let members = byzantine
+                .iter()
+                .filter_map(|id| secrets.configuration.change.find_index(MemberId(*id)));
+            let setup = MemberSetup {
+                config,
+                coalition: Arc::new(
+                    coalition.enter_epoch(&config.network, &Vec::from_iter(members)),
+                ),
+                forger: secrets.signers[config.index.as_usize()].clone(),
+                verifier: secrets.verifier.clone(),
+                timing,
+                sign_message,
+            };
+            create_adversary(setup, restored, now)
+        })
     }
 
     pub fn get_action_counts(&self) -> BTreeMap<&'static str, u64> {

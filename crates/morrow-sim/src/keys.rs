@@ -6,13 +6,30 @@ use morrow_crypto::{
     Bls, Curve, Dealing, Forger, KeySet, Model, ShareSigner, Signature, SignedMessage, SigningKey,
     Verifier, deal_keys,
 };
-use morrow_types::{Genesis, Network, TransferRef};
+use morrow_types::{Change, Configuration, Genesis, Network, TransferRef, get_quorum};
 
 use crate::random::derive_seed;
 use crate::{Crypto, Scenario, Weakening};
 
+type EpochDealer = dyn Fn(Change, Option<[u8; 32]>) -> EpochSecrets + Send + Sync;
+
+/// The keys of one configuration.
+pub(crate) struct EpochSecrets {
+    pub configuration: Arc<Configuration>,
+    /// `None` for the sharing in genesis.
+    pub sharing_seed: Option<[u8; 32]>,
+    pub verifier: Arc<dyn Verifier>,
+    /// By validator index.
+    pub signers: Vec<Arc<dyn Forger>>,
+}
+
 pub(crate) struct Keys {
     pub network: Network,
+    pub genesis: Arc<Configuration>,
+    /// Returns the keys of a change, with the sharing that a seed determines, or else that of genesis.
+    pub deal_epoch: Box<EpochDealer>,
+    /// By member id. They are also the admin keys.
+    pub identities: Arc<[SigningKey]>,
     /// By validator index.
     pub signers: Vec<Arc<dyn Forger>>,
     /// What validators verify with. It carries the run's weakening.
@@ -34,7 +51,7 @@ impl Keys {
     }
 
     fn deal<C: Curve>(scenario: &Scenario) -> Self {
-        let (count, quorum) = (scenario.validators, scenario.get_quorum());
+        let (count, quorum) = (scenario.count_founders(), scenario.get_quorum());
         let seed = derive_seed(scenario.seed, "keys", 0);
         let mut parameters = scenario.to_parameters();
         if scenario.weaken == Some(Weakening::NoGuard) {
@@ -55,12 +72,20 @@ impl Keys {
             let signer = ShareSigner::<C>::new(&genesis.threshold, index as u16, share, identity);
             Arc::new(signer.expect("dealt keys are valid"))
         };
+        let joiners = (count..scenario.validators)
+            .map(|id| SigningKey::from_seed(derive_seed(scenario.seed, "identity", id as u64)));
+        let identities: Arc<[SigningKey]> =
+            secrets.identities.iter().cloned().chain(joiners).collect();
+        let dealing = deal_keys::<C>(count, quorum, seed);
         Self {
             network: genesis.to_network(),
+            genesis: Arc::new(Configuration::from_genesis(&genesis)),
+            deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone()),
+            identities,
             signers: (0..count).map(create_signer).collect(),
             verifier,
             strict_verifier,
-            dealing: deal_keys::<C>(count, quorum, seed),
+            dealing,
             sign_message: C::sign_message,
             is_validly_signed: is_validly_signed::<C>,
         }
@@ -74,5 +99,46 @@ fn is_validly_signed<C: Curve>(transfer: TransferRef<'_>, network: &Network) -> 
         key,
         signature,
         message: &message,
+    })
+}
+
+fn create_epoch_dealer<C: Curve>(
+    genesis: Dealing,
+    identities: Arc<[SigningKey]>,
+) -> Box<EpochDealer> {
+    Box::new(move |change, sharing_seed| {
+        let count = change.members.len();
+        let dealing = sharing_seed.map_or_else(
+            || genesis.clone(),
+            |seed| genesis.reshare_keys::<C>(count, get_quorum(count), seed),
+        );
+        let create_signer = |index: usize| -> Arc<dyn Forger> {
+            let identity = &identities[usize::from(change.members[index].id.0)];
+            let signer = ShareSigner::<C>::new(
+                &dealing.public,
+                index as u16,
+                &dealing.shares[index],
+                identity,
+            );
+            Arc::new(
+                signer
+                    .expect("dealt keys are valid")
+                    .with_epoch(change.epoch),
+            )
+        };
+        let verifier = KeySet::<C>::new(&dealing.public, &change.get_identities());
+        EpochSecrets {
+            sharing_seed,
+            verifier: Arc::new(
+                verifier
+                    .expect("dealt keys are valid")
+                    .with_epoch(change.epoch),
+            ),
+            signers: (0..count).map(create_signer).collect(),
+            configuration: Arc::new(Configuration {
+                change,
+                threshold: dealing.public,
+            }),
+        }
     })
 }

@@ -11,6 +11,8 @@
 //! ```
 
 mod adversary;
+mod boundary_attack;
+mod ceremonies;
 mod check;
 mod html;
 mod keys;
@@ -38,7 +40,8 @@ pub use runtime::{RunOptions, run, run_with_options};
 pub use scenario::{
     BuiltinScenario, ChannelKind, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault,
     FaultKind, LinkFault, LoadSettings, LogKind, MachineSettings, NetworkSettings,
-    ProtocolSettings, Scenario, ScenarioError, Sharing, list_scenarios, list_sweep_scenarios,
+    ProtocolSettings, Scenario, ScenarioError, ScheduledChange, Sharing, list_scenarios,
+    list_sweep_scenarios,
 };
 pub use search::{Evaluation, SearchOptions, list_search_behaviors, search_strategies};
 pub use shrink::{Shrunk, shrink};

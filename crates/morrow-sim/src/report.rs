@@ -133,6 +133,8 @@ pub struct Counters {
     /// Records that were written and not synced when power failed.
     pub unsynced_records: u64,
     pub restarts: u64,
+    /// Epochs that have begun after the first.
+    pub handovers: u64,
     /// Starts at which a validator found that it had lost state.
     pub state_losses: u64,
     pub invalid_shares: u64,
@@ -156,6 +158,7 @@ impl Counters {
         self.retransmitted_messages += other.retransmitted_messages;
         self.unsynced_records += other.unsynced_records;
         self.restarts += other.restarts;
+        self.handovers += other.handovers;
         self.state_losses += other.state_losses;
         self.invalid_shares += other.invalid_shares;
         self.guarded_views += other.guarded_views;

@@ -143,7 +143,22 @@ impl<'a> Trace<'a> {
     }
 }
 
-/// Every name by which a link fault can select messages.
+/// Returns every name by which a link fault can select messages.
+pub(crate) fn list_message_labels() -> Vec<&'static str> {
+    [
+        &MESSAGE_LABELS[..],
+        &[
+            "epoch-status",
+            "get-package",
+            "package",
+            "get-handover",
+            "handover",
+        ],
+    ]
+    .concat()
+}
+
+/// The names of the messages within one epoch.
 pub(crate) const MESSAGE_LABELS: [&str; 35] = [
     "notarize",
     "nullify",

@@ -1,6 +1,6 @@
 //! Naive designs that replace one defence each, to show that its attack is real.
 
-use morrow_core::LaneLimits;
+use morrow_core::{BoundaryRules, LaneLimits};
 use morrow_types::{Network, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
@@ -50,9 +50,29 @@ pub enum Weakening {
     SmallReceiverWindow,
     /// The seed of a block's parent shuffles its lanes
     ParentLaneSeed,
+    /// The finalized descendants of a handover are sequenced
+    HandoverDescendants,
+    /// A handover gets stored votes before the lower blocks have their certificates
+    EarlyHandover,
+    /// A validator that lost its state votes in the next epoch as if it had not
+    ForgottenEpoch,
 }
 
 impl Weakening {
+    /// Returns the boundary rules, which differ from Morrow's if they are this weakening's seam.
+    pub(crate) fn to_boundary_rules(self) -> BoundaryRules {
+        let mut rules = BoundaryRules::default();
+        match self {
+            Self::HandoverDescendants => {
+                rules.get_next_parent = |_, proposal| (proposal.view, proposal.compute_digest())
+            }
+            Self::EarlyHandover => rules.max_uncertified_blocks = u64::MAX,
+            Self::ForgottenEpoch => rules.is_loss_resolved = |_, _| true,
+            _ => {}
+        }
+        rules
+    }
+
     /// Returns the lane limits of `validator`, which differ from Morrow's if they are this weakening's seam.
     pub(crate) fn to_lane_limits(self, network: &Network, validator: ValidatorIndex) -> LaneLimits {
         let mut limits = LaneLimits::new(network);

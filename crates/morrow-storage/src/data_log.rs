@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use morrow_types::{
     Batch, BatchId, DataRecord, DurableBlock, EpochRecord, Evidence, Height, encode,
-    get_base_index, get_index_epoch,
 };
 
 use crate::block_writer::write_block;
@@ -107,7 +106,7 @@ impl Writer {
         let start = self.segment.get_end();
         match record {
             DataRecord::Batch(batch) => {
-                if is_unordered(&batch.id, &self.lane_indexes)
+                if batch.id.is_unordered(&self.lane_indexes)
                     && !self.batches.contains_key(&batch.id)
                 {
                     self.append_batch(batch)?;
@@ -150,7 +149,7 @@ impl Writer {
             (self.store.get_catalog_mut()).pin_blocks(&self.store.network, &block.lane_indexes);
             self.lane_indexes.clone_from(&block.lane_indexes);
             self.batches
-                .retain(|id, _| is_unordered(id, &block.lane_indexes));
+                .retain(|id, _| id.is_unordered(&block.lane_indexes));
         }
         Ok(())
     }
@@ -218,15 +217,6 @@ impl Writer {
         manifest.write(&store.directory)?;
         self.pruner.delete_files(store, manifest.segment)
     }
-}
-
-pub(crate) fn is_unordered(id: &BatchId, lane_indexes: &[u64]) -> bool {
-    // A lane of an earlier epoch may have no entry, and the clock state may be at its position.
-    let epoch = lane_indexes
-        .first()
-        .map_or(0, |index| get_index_epoch(*index));
-    id.index > get_base_index(epoch)
-        && id.index > lane_indexes.get(id.lane.as_usize()).copied().unwrap_or(0)
 }
 
 fn follow_epoch(store: &Store, record: &EpochRecord) {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use morrow_types::{Batch, BatchId, Checkpoint, ClockState, Height, TransferKey, WindowBlock};
 
-use crate::data_log::is_unordered;
 use crate::directory::File;
 use crate::error::{Result, ignore_damage};
 use crate::frame::{FrameKind, Location};
@@ -127,7 +126,7 @@ fn apply_frame(
             let mut catalog = store.get_catalog_mut();
             if height > catalog.height {
                 let batches = &mut replay.batches;
-                batches.retain(|id, _| is_unordered(id, &head.lane_indexes));
+                batches.retain(|id, _| id.is_unordered(&head.lane_indexes));
                 catalog.pin_blocks(&store.network, &head.lane_indexes);
             }
             if catalog.is_retained(height) {
@@ -213,7 +212,7 @@ pub(crate) fn restore_batches(
 ) -> Result<Vec<Arc<Batch>>> {
     let mut batches = Vec::new();
     for (id, location) in std::mem::take(&mut replay.batches) {
-        if is_unordered(&id, lane_indexes)
+        if id.is_unordered(lane_indexes)
             && let Some(batch) = ignore_damage(store.read_batch(location))?
         {
             replay.batches.insert(id, location);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, hash_parts};
 
-use crate::{TransferKey, TransferList, ValidatorIndex, encode, hash_leaf};
+use crate::{
+    TransferKey, TransferList, ValidatorIndex, encode, get_base_index, get_index_epoch, hash_leaf,
+};
 
 /// The limit on the transfer bytes of one batch.
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
@@ -24,6 +26,16 @@ pub struct BatchId {
 }
 
 impl BatchId {
+    /// Returns whether a block after the one with `lane_indexes` can order the batch.
+    pub fn is_unordered(&self, lane_indexes: &[u64]) -> bool {
+        // A lane of an earlier epoch may have no entry, and the clock state may be at its position.
+        let epoch = lane_indexes
+            .first()
+            .map_or(0, |index| get_index_epoch(*index));
+        self.index > get_base_index(epoch)
+            && self.index > lane_indexes.get(self.lane.as_usize()).copied().unwrap_or(0)
+    }
+
     /// Returns the parent of the first batch of a chain. Its index counts as ordered.
     pub fn create_root(lane: ValidatorIndex) -> Self {
         Self {

@@ -17,8 +17,8 @@ pub const CHANGE_FORMAT_VERSION: u32 = 1;
 /// The limit on the name of a member that joins or is renamed.
 const MAX_NAME_BYTES: u64 = 256;
 const LANE_WEIGHTS: RangeInclusive<u64> = 1..=100;
-/// A quarter of a second at the lowest cap still holds the longest transfer.
-const LANE_RATE_CAPS: RangeInclusive<u64> = 32 << 10..=1 << 30;
+/// The valid rate caps. A quarter of a second at the lowest still holds the longest transfer.
+pub const LANE_RATE_CAPS: RangeInclusive<u64> = 32 << 10..=1 << 30;
 
 /// What one member's lane may use.
 #[derive(

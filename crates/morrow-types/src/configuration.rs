@@ -113,6 +113,11 @@ impl Configuration {
         }
     }
 
+    /// Returns whether the shares of `other` have no further use once this configuration is active.
+    pub fn retires_sharing(&self, other: &Self) -> bool {
+        other.change.epoch <= self.change.epoch && other.threshold != self.threshold
+    }
+
     /// Checks that `change` may follow this configuration.
     pub fn validate_change(&self, change: &Change) -> Result<(), ChangeError> {
         change.validate_successor(&self.change, self.compute_digest())

@@ -27,7 +27,9 @@ mod vote;
 
 pub use batch::{Batch, BatchId, Fragment, HashedBatch, MAX_BATCH_BYTES};
 pub use block::{BlockBody, BlockChunk, BlockPart, DurableBlock, Finality, MAX_CHUNK_BYTES};
-pub use change::{CHANGE_FORMAT_VERSION, Change, ChangeError, EpochMember, LanePolicy};
+pub use change::{
+    CHANGE_FORMAT_VERSION, Change, ChangeError, EpochMember, LANE_RATE_CAPS, LanePolicy,
+};
 pub use clock::{ClockState, MAX_CLOCK_STATE_WORDS};
 pub use configuration::{AdminSignature, Configuration, Handover, Package};
 pub use early_ranges::EarlyRanges;

@@ -79,7 +79,7 @@ class Connection:
                 self.close_channel(channel)
 
     def start_call(
-        self, method_name: str, message: bytes, timeout_s: float
+        self, method_name: str, message: bytes, timeout_s: float, service_path: str = SERVICE_PATH
     ) -> "grpc.Future[bytes]":
         """Starts a unary call, on a new connection if the shared one has stopped responding.
 
@@ -91,7 +91,7 @@ class Connection:
                 self._channel, self._dead_at = self.open_channel(), math.inf
             self._dead_at = min(self._dead_at, time.monotonic() + timeout_s)
             method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(
-                SERVICE_PATH + method_name
+                service_path + method_name
             )
             future = method.future(message, timeout=timeout_s)
         future.add_done_callback(lambda _: self._record_completion(future.code()))

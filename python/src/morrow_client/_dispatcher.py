@@ -43,6 +43,8 @@ class _Call:
     overdue_at: float
     # If set, the call asks for the validator's identity, on which this answer depends.
     expiry: proto.TransferResult | None
+    # If above 0, the identity is checked, and the call asks for the proof of this claimed epoch.
+    epoch: int
 
 
 @dataclass(eq=False)
@@ -119,8 +121,15 @@ class Dispatcher(Generic[Result]):
     def _handle_call(self, pending: _Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
-            if (answer := call.expiry) is not None:
-                connection.check_identity(proto.GetStatusResponse.FromString(call.future.result()))
+            if (answer := call.expiry) is not None and call.epoch:
+                response = proto.GetHandoverResponse.FromString(call.future.result())
+                request.membership.apply_handover(response.handover, call.epoch)
+            elif answer is not None:
+                status = proto.GetStatusResponse.FromString(call.future.result())
+                connection.check_identity(status)
+                if status.epoch > request.membership.epoch:
+                    self._start_call(pending, connection, now, expiry=answer, epoch=status.epoch)
+                    return
             elif (answer := proto.TransferResult.FromString(call.future.result())).HasField(
                 "expired"
             ):
@@ -212,13 +221,16 @@ class Dispatcher(Generic[Result]):
         connection: Connection,
         now: float,
         expiry: proto.TransferResult | None = None,
+        epoch: int = 0,
     ) -> None:
         timeout_s = max(_CALL_TIMEOUT_FACTOR * self._attempt_timeout_s, _MIN_CALL_TIMEOUT_S)
         if expiry is None:
             future = connection.start_call(self._method_name, pending.request.message, timeout_s)
+        elif epoch:
+            future = connection.start_call("GetHandover", b"", timeout_s, "/morrow.v1.Membership/")
         else:
             future = connection.start_call("GetStatus", b"", timeout_s)
-        pending.calls[connection] = _Call(future, now + self._attempt_timeout_s, expiry)
+        pending.calls[connection] = _Call(future, now + self._attempt_timeout_s, expiry, epoch)
         future.add_done_callback(lambda _: self._completed.put((pending, connection)))
 
     def _finish_request(self, pending: _Pending[Result], result: Result, now: float) -> None:

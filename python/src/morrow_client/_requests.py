@@ -7,9 +7,9 @@ from typing import Generic, TypeVar
 from uuid import UUID
 
 from ._connection import decode_receipt
+from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import ProofError
-from .network import Network
 from .outcome import (
     Acknowledged,
     Conflict,
@@ -39,11 +39,12 @@ class RetryAction(Enum):
 class Request(ABC, Generic[Result]):
     """One submission or lookup. It has ended once `result` is set."""
 
-    def __init__(self, network: Network, trusted: int | None, message: bytes) -> None:
+    def __init__(self, membership: Membership, trusted: int | None, message: bytes) -> None:
         self.message = message
         self.result: Result | None = None
         self.last_failure = Unknown(UnknownCause.NO_ANSWER)
-        self._network = network
+        self.membership = membership
+        self._network = membership.network
         self._trusted = trusted
         self._expired_by: set[int] = set()
 
@@ -69,7 +70,10 @@ class Request(ABC, Generic[Result]):
     def _confirm_expiry(self, validator: int) -> bool:
         self._expired_by.add(validator)
         self.last_failure = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
-        return validator == self._trusted or len(self._expired_by) >= self._network.honest_threshold
+        return validator == self._trusted or self._count_missing_claims() == 0
+
+    def _count_missing_claims(self) -> int:
+        return self.membership.count_missing_claims(self._expired_by)
 
     def _handle_refusal(self, answer: proto.TransferResult) -> RetryAction:
         match kind := answer.WhichOneof("result"):
@@ -84,14 +88,14 @@ class Request(ABC, Generic[Result]):
 
 
 class Submission(Request[Outcome]):
-    def __init__(self, network: Network, trusted: int | None, transfer: Transfer) -> None:
+    def __init__(self, membership: Membership, trusted: int | None, transfer: Transfer) -> None:
         message = proto.SubmitRequest(transfer=transfer.encode())
-        super().__init__(network, trusted, message.SerializeToString())
+        super().__init__(membership, trusted, message.SerializeToString())
         self._transfer = transfer
 
     def get_concurrency(self) -> int:
         if self._expired_by and self._may_have_expired():
-            return self._network.honest_threshold - len(self._expired_by)
+            return max(1, self._count_missing_claims())
         # The local clock may be wrong. Asking no more than have claimed it, one liar adds nothing.
         return max(1, len(self._expired_by))
 
@@ -128,17 +132,19 @@ class Submission(Request[Outcome]):
 
 class ReceiptLookup(Request[Lookup]):
     def __init__(
-        self, network: Network, trusted: int | None, sender: bytes, transfer_id: UUID
+        self, membership: Membership, trusted: int | None, sender: bytes, transfer_id: UUID
     ) -> None:
         message = proto.GetReceiptRequest(sender=sender, id=transfer_id.bytes)
-        super().__init__(network, trusted, message.SerializeToString())
+        super().__init__(membership, trusted, message.SerializeToString())
         self._sender = sender
         self._transfer_id = transfer_id
         self._not_yet_known_count = 0
 
     def get_concurrency(self) -> int:
-        denial_count = max(len(self._expired_by), self._not_yet_known_count)
-        return self._network.honest_threshold - denial_count if denial_count else 1
+        if not self._expired_by and not self._not_yet_known_count:
+            return 1
+        missing_count = self._network.honest_threshold - self._not_yet_known_count
+        return max(1, min(missing_count, self._count_missing_claims()))
 
     def handle_answer(self, validator: int, answer: proto.TransferResult) -> RetryAction:
         match answer.WhichOneof("result"):

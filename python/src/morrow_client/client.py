@@ -12,6 +12,7 @@ from ._connection import Connection, parse_target
 from ._dispatcher import Dispatcher
 from ._encoding import StrPath, check_bytes, check_integer
 from ._follower import Follower
+from ._membership import MAX_MEMBER_IDS, Membership
 from ._requests import ReceiptLookup, Submission
 from .chain import Block
 from .errors import FormatError
@@ -41,8 +42,9 @@ class Client:
         `trusted` is the index of a validator whose `expired` is believed alone. If that validator
         lies, the bank may pay twice.
         """
-        _check_nodes(network, nodes, {"preferred": preferred, "trusted": trusted})
+        _check_nodes(nodes, {"preferred": preferred, "trusted": trusted})
         self.network = network
+        self._membership = Membership(network)
         self._trusted = trusted
         shuffled = random.SystemRandom().sample(nodes, len(nodes))
         shuffled.sort(key=lambda node: (node.index != preferred, node.index != trusted))
@@ -101,7 +103,7 @@ class Client:
             self._connections, "Submit", attempt_timeout_s, _check_timeout(timeout_s)
         )
         return dispatcher.run_requests(
-            Submission(self.network, self._trusted, transfer) for transfer in transfers
+            Submission(self._membership, self._trusted, transfer) for transfer in transfers
         )
 
     def get_receipt(
@@ -115,7 +117,7 @@ class Client:
         dispatcher = Dispatcher[Lookup](
             self._connections, "GetReceipt", attempt_timeout_s, _check_timeout(timeout_s)
         )
-        lookup = ReceiptLookup(self.network, self._trusted, sender, check_transfer_id(transfer_id))
+        lookup = ReceiptLookup(self._membership, self._trusted, sender, check_transfer_id(transfer_id))
         return dispatcher.run_requests([lookup])[0]
 
     def follow(
@@ -144,15 +146,15 @@ def _check_timeout(timeout_s: float) -> float:
     return timeout_s
 
 
-def _check_nodes(network: Network, nodes: Sequence[Node], roles: dict[str, int | None]) -> None:
+def _check_nodes(nodes: Sequence[Node], roles: dict[str, int | None]) -> None:
     """No validator may count twice toward f + 1."""
     indexes = {node.index for node in nodes}
     if not nodes:
         raise FormatError("the node list is empty")
     if len(indexes) != len(nodes) or len(set(map(parse_target, nodes))) != len(nodes):
         raise FormatError("the node list has a validator index or an address more than once")
-    if unknown := indexes - set(range(network.validator_count)):
-        raise FormatError(f"genesis has no validators {sorted(unknown)}")
+    if unknown := indexes - set(range(MAX_MEMBER_IDS)):
+        raise FormatError(f"the indexes {sorted(unknown)} are not member ids below {MAX_MEMBER_IDS}")
     for role, index in roles.items():
         if index is not None and index not in indexes:
             raise FormatError(f"{role} is {index}, which is not in the node list")

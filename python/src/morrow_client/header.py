@@ -10,6 +10,7 @@ from .errors import ProofError
 from .network import Network
 
 _LAYOUT = struct.Struct("<QQQ32s32sQIQ32s32s")
+HEADER_BYTES = _LAYOUT.size
 _INTEGER_BITS = {
     "height": 64,
     "view": 64,
@@ -42,6 +43,11 @@ class Header:
             check_integer(name, getattr(self, name), bit_count)
         for name in _DIGEST_NAMES:
             check_bytes(name, getattr(self, name), 32)
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        """Reads the canonical encoding."""
+        return cls(*_LAYOUT.unpack(check_bytes("header", data, HEADER_BYTES)))
 
     def encode(self) -> bytes:
         """Returns the canonical encoding."""

@@ -83,14 +83,14 @@ class Network:
     @property
     def honest_threshold(self) -> int:
         """f + 1: the size of the smallest set that must contain an honest validator."""
-        return _get_fault_count(self.validator_count) + 1
+        return get_fault_count(self.validator_count) + 1
 
     def get_domain(self, kind: str) -> bytes:
         """Returns the prefix of every signed message of `kind`."""
         return encode_text(kind) + self.id + encode_integer(_EPOCH, 8)
 
 
-def _get_fault_count(validator_count: int) -> int:
+def get_fault_count(validator_count: int) -> int:
     return (validator_count - 1) // 3
 
 
@@ -120,7 +120,7 @@ def _read_threshold(genesis: Record, validator_count: int) -> tuple[list[bytes],
     record = genesis.get_record("threshold", "polynomial public_shares")
     polynomial = record.get_bytes_list("polynomial", 96)
     public_shares = record.get_bytes_list("public_shares", 48)
-    quorum = validator_count - _get_fault_count(validator_count)
+    quorum = validator_count - get_fault_count(validator_count)
     if (len(polynomial), len(public_shares)) != (quorum, validator_count):
         raise FormatError(
             f"genesis has {len(polynomial)} coefficients and {len(public_shares)} public shares, "

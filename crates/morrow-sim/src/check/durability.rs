@@ -6,7 +6,8 @@
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Checkpoint, DataRecord, DurableBlock, LogHeader, LogRecord, Restored, Subject, View,
+    Checkpoint, DataRecord, DurableBlock, EpochRecord, LogHeader, LogRecord, Restored, Subject,
+    View,
 };
 
 /// The synced records of one disk that matter to P2.
@@ -25,6 +26,7 @@ impl SyncedRecords {
             checkpoint: restored.checkpoint.clone(),
             missing: restored.missing.clone(),
             batches: restored.batches.clone(),
+            epochs: restored.epochs.clone(),
             ..Restored::default()
         };
         Self {
@@ -50,7 +52,8 @@ impl SyncedRecords {
         match record {
             DataRecord::Batch(batch) => self.restored.batches.push(batch),
             DataRecord::Block(block) => self.add_block(&block),
-            DataRecord::Evidence(_) | DataRecord::Epoch(_) => {}
+            DataRecord::Epoch(record) => self.restored.epochs.push(record),
+            DataRecord::Evidence(_) => {}
         }
     }
 
@@ -70,7 +73,7 @@ impl SyncedRecords {
         let lane_indexes = block.lane_indexes.clone();
         synced
             .batches
-            .retain(|batch| batch.id.index > lane_indexes[batch.id.lane.as_usize()]);
+            .retain(|batch| batch.id.is_unordered(&lane_indexes));
         synced.checkpoint = Some(Checkpoint {
             certified: block.certified,
             lane_indexes,
@@ -93,6 +96,15 @@ pub(crate) fn find_missing_part(restored: &Restored, block: &DurableBlock) -> Op
     {
         return None;
     }
+    if header.view == View::from_epoch(header.view.get_epoch()) {
+        let is_package = |record: &EpochRecord| matches!(record, EpochRecord::Package(package) if package.configuration.compute_digest() == header.proposal);
+        if !restored.epochs.iter().any(is_package) {
+            return Some("the next configuration");
+        }
+        if stored_height.unwrap_or_default().plus(1) < header.height {
+            return Some("the certificate of a block below the handover");
+        }
+    }
     let mut batch_ids = block.body.parts.iter().filter_map(|part| part.batch);
     if !batch_ids.all(|id| restored.batches.iter().any(|batch| batch.id == id)) {
         return Some("a batch");
@@ -111,16 +123,17 @@ pub(crate) fn find_missing_part(restored: &Restored, block: &DurableBlock) -> Op
 
 /// Returns whether `log` holds every proposal from `digest` down to the one of `header`.
 fn has_chain(log: &[LogRecord], mut view: View, mut digest: Digest, header: &LogHeader) -> bool {
-    while view >= header.view {
+    loop {
         let proposal = log.iter().find_map(|record| match record {
             LogRecord::Proposal(p) if p.view == view && p.compute_digest() == digest => Some(p),
             _ => None,
         });
         match proposal {
-            Some(_) if digest == header.proposal => return true,
+            Some(proposal) if proposal.get_handover().unwrap_or(digest) == header.proposal => {
+                return true;
+            }
             Some(proposal) => (view, digest) = (proposal.parent_view, proposal.parent),
-            None => break,
+            None => return false,
         }
     }
-    false
 }

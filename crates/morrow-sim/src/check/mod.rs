@@ -14,7 +14,7 @@ mod views;
 use std::collections::BTreeSet;
 
 use morrow_core::{BatchStage, Event};
-use morrow_types::{BatchId, Message, Subject, ValidatorIndex, ValidatorSet};
+use morrow_types::{BatchId, Message, Network, Subject, ValidatorIndex, ValidatorSet, View};
 
 pub(crate) use durability::{SyncedRecords, find_missing_part};
 pub(crate) use lanes::{BudgetChecker, HolderChecker, check_lane_order};
@@ -60,7 +60,14 @@ impl Violations {
 /// Routes observations to the checkers.
 pub(crate) struct Checkers<'a> {
     pub violations: Violations,
+    scenario: &'a Scenario,
+    /// For the latest epoch.
     pub views: ViewChecker<'a>,
+    earlier_views: Vec<ViewChecker<'a>>,
+    /// By validator, its current epoch.
+    pub member_epochs: Vec<u64>,
+    /// By validator, the highest view in which it has sent a vote, now and before its last wipe.
+    voted_views: Vec<(View, View)>,
     pub log: LogChecker<'a>,
     pub shares: ShareChecker<'a>,
     pub signals: SignalChecker<'a>,
@@ -85,7 +92,11 @@ impl<'a> Checkers<'a> {
         let stabilization = scenario.get_stabilization_time();
         Self {
             violations: Violations::default(),
+            scenario,
             views: ViewChecker::new(keys, scenario, keeps_timeline),
+            earlier_views: Vec::new(),
+            member_epochs: vec![0; scenario.validators],
+            voted_views: vec![Default::default(); scenario.validators],
             log: LogChecker::new(keys, stabilization),
             shares: ShareChecker::new(keys),
             signals: SignalChecker::new(scenario),
@@ -102,6 +113,52 @@ impl<'a> Checkers<'a> {
         }
     }
 
+    /// Starts the checks of the epoch of `network`, whose views are stable from `stabilization` on.
+    pub fn enter_epoch(&mut self, network: &Network, stabilization: Micros) {
+        let next = self
+            .views
+            .end_epoch(self.scenario, network.get_root().0, stabilization);
+        self.earlier_views
+            .push(std::mem::replace(&mut self.views, next));
+        self.holders = HolderChecker::new(network);
+    }
+
+    /// Returns the number of views in all epochs.
+    pub fn count_views(&self) -> u64 {
+        let checkers = (0..).zip(self.earlier_views.iter().chain([&self.views]));
+        checkers
+            .map(|(epoch, views)| views.highest_view.0 - View::from_epoch(epoch).0)
+            .sum()
+    }
+
+    /// Judges the remaining views, and leaves the results of all epochs in `views`.
+    pub fn finish_views(&mut self) {
+        self.views.finish(&mut self.violations);
+        for earlier in self.earlier_views.iter_mut().rev() {
+            earlier.finish(&mut self.violations);
+            self.views.merge_results(earlier);
+        }
+    }
+
+    /// Notes that `validator` has forgotten its votes.
+    pub fn observe_wipe(&mut self, validator: ValidatorIndex) {
+        let (highest, forgotten) = &mut self.voted_views[validator.as_usize()];
+        *forgotten = *highest;
+    }
+
+    /// A vote in a view with a forgotten vote could contradict it, whether or not this one does.
+    fn check_forgotten_vote(&mut self, now: Micros, sender: ValidatorIndex, view: View) {
+        let (highest, forgotten) = &mut self.voted_views[sender.as_usize()];
+        *highest = view.max(*highest);
+        if view <= *forgotten && view.get_epoch() == forgotten.get_epoch() {
+            let message = format!(
+                "validator {sender} votes in view {view}, and had voted in view {forgotten} before its wipe"
+            );
+            self.violations
+                .add(now, Promise::P1, "forgotten-vote", message);
+        }
+    }
+
     /// Notes that `validator` restarts from a backup without being told.
     pub fn observe_undeclared_rollback(&mut self, validator: ValidatorIndex) {
         self.unconfirmed_rollbacks.push(validator);
@@ -115,7 +172,13 @@ impl<'a> Checkers<'a> {
         message: &Message,
         counters: &mut Counters,
     ) {
-        match message {
+        let is_blameless = self.is_blameless(sender);
+        let epoch = self.member_epochs[sender.as_usize()];
+        let views = self
+            .earlier_views
+            .get_mut(epoch as usize)
+            .unwrap_or(&mut self.views);
+        match message.get_payload() {
             Message::Propose { proposal, .. } => {
                 let is_honest = self.roles[sender.as_usize()] == Role::Honest;
                 if is_honest {
@@ -123,24 +186,29 @@ impl<'a> Checkers<'a> {
                         .honest_proposals
                         .insert((proposal.view, proposal.compute_digest()));
                 }
-                self.views
-                    .observe_proposal(now, sender, is_honest, proposal.view);
+                views.observe_proposal(now, sender, is_honest, proposal.view);
             }
             Message::Vote(vote) => {
-                let conflict = self.views.observe_vote(sender, &vote.subject);
-                if let Some(message) = conflict.filter(|_| self.is_blameless(sender)) {
+                let conflict = views.observe_vote(sender, &vote.subject);
+                if let Some(message) = conflict.filter(|_| is_blameless) {
                     self.violations
                         .add(now, Promise::P1, "conflicting-votes", message);
                 }
                 if let Subject::Nullify { view } = vote.subject
                     && self.roles[sender.as_usize()] == Role::Honest
                 {
-                    self.views.observe_honest_nullify(view);
+                    views.observe_honest_nullify(view);
                 }
-                if self.roles[sender.as_usize()] == Role::Byzantine {
-                    let stable_view = self.views.get_stable_view();
+                // The share checker has only the keys of genesis.
+                if self.roles[sender.as_usize()] == Role::Byzantine
+                    && matches!(message, Message::Vote(_))
+                {
+                    let stable_view = views.get_stable_view();
                     let is_invalid = self.shares.observe_hostile_vote(sender, vote, stable_view);
                     counters.invalid_shares += u64::from(is_invalid);
+                }
+                if let Some(view) = vote.subject.get_view().filter(|_| is_blameless) {
+                    self.check_forgotten_vote(now, sender, view);
                 }
             }
             _ => {}
@@ -156,18 +224,21 @@ impl<'a> Checkers<'a> {
         counters: &mut Counters,
     ) {
         let violations = &mut self.violations;
+        let epoch = self.member_epochs[observer.as_usize()];
+        let views = self
+            .earlier_views
+            .get_mut(epoch as usize)
+            .unwrap_or(&mut self.views);
         match *event {
             Event::EnteredView {
                 view,
                 leader,
                 is_guarded,
             } => {
-                self.views
-                    .observe_entry(now, observer, view, leader, is_guarded, violations);
+                views.observe_entry(now, observer, view, leader, is_guarded, violations);
             }
             Event::Certified(ref certificate) => {
-                self.views
-                    .observe_certificate(now, observer, certificate, violations);
+                views.observe_certificate(now, observer, certificate, violations);
             }
             Event::Sequenced { ref header, .. } => {
                 self.log.observe_header(now, observer, header, violations);
@@ -175,7 +246,7 @@ impl<'a> Checkers<'a> {
             Event::Offense { validator, offense } => {
                 *counters.offenses.entry(offense.get_name()).or_default() += 1;
                 if self.attributed.insert(validator) {
-                    self.views.observe_blame(validator, offense);
+                    views.observe_blame(validator, offense);
                 }
                 if self.is_blameless(validator) {
                     let offense = offense.get_name();
@@ -191,8 +262,7 @@ impl<'a> Checkers<'a> {
                 view,
                 end,
             } => {
-                self.views
-                    .observe_listing(now, observer, proposer, view..end, violations);
+                views.observe_listing(now, observer, proposer, view..end, violations);
             }
             Event::StateLost => {
                 counters.state_losses += 1;
@@ -203,12 +273,12 @@ impl<'a> Checkers<'a> {
                 if self.unconfirmed_rollbacks.contains(&observer) {
                     self.undetected_rollbacks.insert(observer);
                 }
-                self.views.set_vote_floor(observer, Some(floor));
+                views.set_vote_floor(observer, Some(floor));
             }
             Event::Batch {
                 id,
                 stage: BatchStage::Created { .. },
-            } if self.views.first_stable_view.is_some() => {
+            } if views.first_stable_view.is_some() => {
                 self.stable_batches.insert(id);
             }
             Event::Batch {

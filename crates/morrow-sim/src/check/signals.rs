@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use morrow_core::Status;
-use morrow_types::Height;
+use morrow_types::{Configuration, Height};
 use rangemap::RangeInclusiveSet;
 
 use super::Violations;
@@ -62,10 +62,16 @@ impl<'a> SignalChecker<'a> {
     pub fn check_sample(
         &mut self,
         now: Micros,
+        configuration: &Configuration,
         observations: &[Observation],
         violations: &mut Violations,
     ) {
-        self.record_settled_height(now, observations);
+        let quorum = configuration.threshold.get_quorum();
+        self.record_settled_height(
+            now,
+            observations,
+            configuration.change.members.len() - quorum,
+        );
         let oldest_time = now.saturating_sub(self.max_signal_lag);
         let tip_heights = observations.iter().map(|observation| {
             observation
@@ -101,16 +107,17 @@ impl<'a> SignalChecker<'a> {
                 Some(_) => {}
             }
         }
-        let quorum = self.scenario.get_quorum();
+
         let whole_count = self
             .whole_times
             .iter()
             .filter(|time| **time >= oldest_time)
             .count();
         if whole_count <= quorum
-            && let Some(observation) = observations
-                .iter()
-                .find(|observation| observation.status.is_safe_to_stop(quorum))
+            && let Some(observation) = observations.iter().find(|observation| {
+                observation.status.epoch == configuration.change.epoch
+                    && observation.status.is_safe_to_stop(quorum)
+            })
         {
             let message = format!(
                 "validator {} reports is_safe_to_stop, and {whole_count} validators ran with every block since {} ms, expected more than {quorum}",
@@ -149,15 +156,18 @@ impl<'a> SignalChecker<'a> {
         self.tip_height.saturating_sub(block_count).max(1)
     }
 
-    fn record_settled_height(&mut self, now: Micros, observations: &[Observation]) {
+    fn record_settled_height(
+        &mut self,
+        now: Micros,
+        observations: &[Observation],
+        fault_count: usize,
+    ) {
         let mut heights: Vec<u64> = observations
             .iter()
             .map(|observation| observation.blocks.get_height())
             .collect();
         heights.sort_unstable();
-        let height = heights
-            .iter()
-            .nth_back(self.scenario.validators - self.scenario.get_quorum());
+        let height = heights.iter().nth_back(fault_count);
         if let Some(&height) = height.filter(|height| **height > self.get_settled_height(now)) {
             self.settled_heights.push_back((now, height));
         }

@@ -71,6 +71,8 @@ pub(crate) struct ViewChecker<'a> {
     /// The first view that opened after stabilization.
     pub first_stable_view: Option<View>,
     pub highest_finalized_view: View,
+    /// Liveness is not required of later views.
+    last_judged_view: View,
     /// By validator, the view above which it votes. `None` unless it is honest and has resumed.
     vote_floors: Vec<Option<View>>,
     listings: ExcusedListings,
@@ -93,13 +95,49 @@ impl<'a> ViewChecker<'a> {
             highest_view: View(0),
             first_stable_view: None,
             highest_finalized_view: View(0),
-            vote_floors: vec![None; keys.network.validator_count],
-            listings: ExcusedListings::new(keys.network.validator_count),
+            last_judged_view: View(u64::MAX),
+            vote_floors: vec![None; scenario.validators],
+            listings: ExcusedListings::new(scenario.validators),
             failed_view_count: 0,
             views_to_finalize: BTreeMap::new(),
             view_durations: Distribution::default(),
             guarded_view_count: 0,
         }
+    }
+
+    /// Ends the epoch, and returns the checker of the one after `base_view`. Validators leave an epoch
+    /// at different times, so its last views need not finalize. They must still be safe.
+    pub fn end_epoch(
+        &mut self,
+        scenario: &Scenario,
+        base_view: View,
+        stabilization: Micros,
+    ) -> Self {
+        (self.last_judged_view, self.stabilization) = (self.highest_finalized_view, Micros::MAX);
+        Self {
+            stabilization,
+            first_view: base_view.plus(1),
+            highest_view: base_view,
+            highest_finalized_view: base_view,
+            ..Self::new(self.keys, scenario, self.timeline.is_some())
+        }
+    }
+
+    /// Adds the results of the finished checker of an `earlier` epoch.
+    pub fn merge_results(&mut self, earlier: &mut Self) {
+        self.guarded_view_count += earlier.guarded_view_count;
+        self.view_durations.merge(&earlier.view_durations);
+        for (view_count, block_count) in &earlier.views_to_finalize {
+            *self.views_to_finalize.entry(*view_count).or_default() += block_count;
+        }
+        if let Some((timeline, records)) = self.timeline.as_mut().zip(earlier.timeline.take()) {
+            timeline.splice(..0, records);
+        }
+    }
+
+    fn is_judged(&self, view: View) -> bool {
+        self.first_stable_view
+            .is_some_and(|first| (first..=self.last_judged_view).contains(&view))
     }
 
     /// Returns the highest view, if it opened after stabilization.
@@ -124,7 +162,7 @@ impl<'a> ViewChecker<'a> {
         violations: &mut Violations,
     ) {
         let view = views.start;
-        let is_stable = self.first_stable_view.is_some_and(|first| view >= first);
+        let is_stable = self.is_judged(view);
         let may_vote = self.vote_floors[proposer.as_usize()].is_some_and(|floor| view > floor);
         if !is_stable || !may_vote || self.has_packet_loss {
             self.listings.insert_listing(observer, proposer, views.end);
@@ -296,10 +334,7 @@ impl<'a> ViewChecker<'a> {
         {
             self.first_view = self.first_view.plus(1);
             self.guarded_view_count += u64::from(record.is_guarded);
-            if self
-                .first_stable_view
-                .is_some_and(|first| record.view >= first)
-            {
+            if self.is_judged(record.view) {
                 self.judge_stable_view(&record, violations);
             }
             if let Some(timeline) = &mut self.timeline {

@@ -2,7 +2,7 @@
 
 use morrow_core::{Event, Input, Output};
 use morrow_storage::StorageError;
-use morrow_types::{DurableBlock, Height, Message, Subject, ValidatorIndex};
+use morrow_types::{Configuration, DurableBlock, Height, Message, Subject, ValidatorIndex};
 
 use super::process::Process;
 use super::queue::TICK;
@@ -70,7 +70,11 @@ impl World<'_, '_> {
             Output::Broadcast(message) => self.send_message(process, None, message),
             Output::WriteLog(record) => self.write_record(process, Record::Vote(record)),
             Output::WriteData(record) => self.write_record(process, Record::Data(record)),
-            Output::Peers(_) => {}
+            Output::Peers(table) => {
+                self.checkers.member_epochs[usize::from(process)] =
+                    table.configuration.change.epoch;
+                self.get_process(process).peers = Some(table);
+            }
             Output::Job(job) => self.submit_job(process, job),
             Output::ServeBlock {
                 to,
@@ -122,7 +126,9 @@ impl World<'_, '_> {
         let (packet, mut copy_count) = (self.packets.vacant_key() as u32, 0);
         for receiver in self.list_receivers(to) {
             let validator = self.running[usize::from(receiver)];
-            if validator.is_some_and(|v| v != from && to.is_none_or(|to| to == v)) {
+            if validator.is_some_and(|v| v != from && to.is_none_or(|to| to == v))
+                && self.is_recipient(process, to, receiver)
+            {
                 self.links
                     .route_copy(&transmission, receiver, &mut self.counters, |arrival| {
                         self.queue.push(
@@ -264,31 +270,52 @@ impl World<'_, '_> {
             .log
             .observe_durable(self.now, state.validator, block, &mut checkers.violations)
         {
-            check_lane_order(self.now, self.keys, block, &mut checkers.violations);
+            // A handover's view belongs to the epoch after the one that made it.
+            let configuration =
+                self.epochs.configurations[header.view.minus(1).get_epoch() as usize].clone();
+            check_lane_order(
+                self.now,
+                self.keys,
+                configuration.change.members.len(),
+                block,
+                &mut checkers.violations,
+            );
             checkers
                 .stable_batches
-                .retain(|id| id.index > block.lane_indexes[id.lane.as_usize()]);
-            self.check_durability(state.validator, block);
+                .retain(|id| id.is_unordered(&block.lane_indexes));
+            self.check_durability(state.validator, &configuration, block);
         }
     }
 
     /// Returns the processes whose attestations are true, and how many of them any quorum includes.
-    pub(super) fn list_trusted_disks(&self) -> (Vec<usize>, usize) {
+    pub(super) fn list_trusted_disks(&self, configuration: &Configuration) -> (Vec<usize>, usize) {
         let is_trusted = |state: &Process| state.role == Role::Honest && !state.has_lost_state;
-        let (trusted, faulty): (Vec<_>, Vec<_>) = (0..self.scenario.validators)
+        let (trusted, faulty): (Vec<_>, Vec<_>) = configuration
+            .change
+            .members
+            .iter()
+            .map(|member| usize::from(member.id.0))
             .filter(|index| self.processes[*index].role != Role::Crashed)
             .partition(|index| is_trusted(&self.processes[*index]));
         (
             trusted,
-            self.keys.network.quorum.saturating_sub(faulty.len()),
+            configuration
+                .threshold
+                .get_quorum()
+                .saturating_sub(faulty.len()),
         )
     }
 
     /// Checks P2 at the first moment at which an honest validator can issue a receipt for `block`.
-    fn check_durability(&mut self, observer: ValidatorIndex, block: &DurableBlock) {
+    fn check_durability(
+        &mut self,
+        observer: ValidatorIndex,
+        configuration: &Configuration,
+        block: &DurableBlock,
+    ) {
         let height = block.certified.header.height;
         let reopens_disks = height.0 >= 4 && height.0.is_power_of_two();
-        let (trusted, required_count) = self.list_trusted_disks();
+        let (trusted, required_count) = self.list_trusted_disks(configuration);
         let (mut copy_count, mut example) = (0, None);
         for state in trusted.into_iter().map(|index| &self.processes[index]) {
             let missing_part = find_missing_part(&state.synced.restored, block).or_else(|| {

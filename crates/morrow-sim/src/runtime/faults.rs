@@ -155,7 +155,10 @@ impl<'a> World<'a, '_> {
             }
             FaultKind::Rollback { recover: true, .. } => state.recover = true,
             FaultKind::Rollback { .. } => state.is_on_backup = true,
-            FaultKind::Wipe {} => state.disk.wipe(),
+            FaultKind::Wipe {} => {
+                state.disk.wipe();
+                self.checkers.observe_wipe(state.validator);
+            }
             FaultKind::Corruption { bit_count } => {
                 for _ in 0..bit_count {
                     let prefix = FILE_PREFIXES[random.usize(..FILE_PREFIXES.len())];

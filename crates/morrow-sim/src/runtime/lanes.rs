@@ -13,10 +13,13 @@ use crate::time::{MILLISECOND, to_milliseconds};
 impl World<'_, '_> {
     /// A validator logs a proposal before its vote leaves.
     pub(super) fn check_logged_proposal(&mut self, proposal: &Arc<Proposal>) {
-        if !self.checkers.holders.register_proposal(proposal) {
+        let configuration = self.epochs.get_latest();
+        if proposal.view.get_epoch() != configuration.change.epoch
+            || !self.checkers.holders.register_proposal(proposal)
+        {
             return;
         }
-        let (trusted, required_count) = self.list_trusted_disks();
+        let (trusted, required_count) = self.list_trusted_disks(configuration);
         let disks: Vec<_> = trusted
             .iter()
             .map(|index| &self.processes[*index].synced.restored)
@@ -60,6 +63,7 @@ impl World<'_, '_> {
         let draw = usize::from(process) + usize::from(batch.id.digest.0[0]);
         let is_checked = draw.is_multiple_of(self.scenario.validators / 4)
             && is_honest(process)
+            && self.scenario.changes.is_empty()
             && self.checkers.stable_batches.contains(&batch.id);
         let before = is_checked.then(|| self.get_status(process)).flatten();
         let message = Message::Batch(batch.clone());

@@ -115,6 +115,9 @@ impl World<'_, '_> {
             retention_ms: self.scenario.protocol.retention_ms,
         };
         let now = state.read_clocks(self.now);
+        if !self.scenario.changes.is_empty() {
+            return self.create_manager(state.role, config, restored, now);
+        }
         if let Some(adversary) = self
             .adversary
             .as_ref()

@@ -4,6 +4,7 @@ mod block_store;
 mod clients;
 mod cost;
 mod driver;
+mod epochs;
 mod faults;
 mod hardware;
 mod job_cache;
@@ -23,6 +24,7 @@ mod work;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use self::epochs::Epochs;
 use fastrand::Rng;
 use morrow_core::{Input, JobOutput};
 use morrow_storage::MemoryDisk;
@@ -136,6 +138,7 @@ struct World<'a, 'sink> {
     scenario: &'a Scenario,
     keys: &'a Keys,
     adversary: Option<Adversary>,
+    epochs: Epochs,
     now: Micros,
     phase: Phase,
     queue: EventQueue<Action>,
@@ -184,13 +187,15 @@ impl<'a, 'sink> World<'a, 'sink> {
             scenario,
             keys,
             adversary: Adversary::new(scenario, keys),
+            epochs: Epochs::new(keys),
             now: 0,
             phase: Phase::Loading,
             queue: EventQueue::new(),
             links: Links::new(scenario),
             packets: Slab::new(),
             job_outputs: Slab::new(),
-            job_cache: (scenario.sharing != Some(Sharing::None)).then(|| SharedJobCache::new(keys)),
+            job_cache: (scenario.sharing != Some(Sharing::None) && scenario.changes.is_empty())
+                .then(|| SharedJobCache::new(keys)),
             client_actions: Slab::new(),
             processes: processes.collect(),
             running: vec![None; scenario.count_processes()],
@@ -222,7 +227,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             }
             self.trace_violations();
         }
-        self.checkers.views.finish(&mut self.checkers.violations);
+        self.checkers.finish_views();
         self.checkers.check_attribution(self.now);
         self.trace_violations();
     }

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Job, Machine, Now};
+use morrow_core::{Job, Machine, Now, PeerTable};
 use morrow_storage::MemoryDisk;
 use morrow_types::{ValidatorIndex, View};
 
@@ -69,6 +70,8 @@ pub(super) struct Process {
     pub is_on_backup: bool,
     /// The last view entered.
     pub view: View,
+    /// `None` in a scenario without changes.
+    pub peers: Option<Arc<PeerTable>>,
 }
 
 impl Process {
@@ -102,6 +105,7 @@ impl Process {
             recover: false,
             is_on_backup: false,
             view: View(0),
+            peers: None,
         }
     }
 

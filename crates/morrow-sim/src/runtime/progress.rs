@@ -5,7 +5,6 @@ use morrow_types::Height;
 
 use super::{Action, World};
 use crate::report::{Promise, Report};
-use crate::scenario::Role;
 use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds};
 
 const CHECK_INTERVAL: Micros = 500 * MILLISECOND;
@@ -42,11 +41,11 @@ impl World<'_, '_> {
         if let Some(cache) = &mut self.job_cache {
             cache.evict_entries(self.now);
         }
-        let honest = self
-            .processes
-            .iter()
-            .filter(|state| state.role == Role::Honest);
-        let lowest_view = honest.map(|state| state.view).min().unwrap_or_default();
+        let honest = self.list_honest_members().into_iter();
+        let lowest_view = honest
+            .map(|id| self.processes[usize::from(id)].view)
+            .min()
+            .unwrap_or_default();
         let checkers = &mut self.checkers;
         checkers
             .views
@@ -57,6 +56,9 @@ impl World<'_, '_> {
         let timeout = timeout_ms * MILLISECOND;
         if self.now > checkers.log.last_block_time + timeout {
             return self.report_stall();
+        }
+        if !self.run_operators(timeout) {
+            self.phase = Phase::Finished;
         }
         match self.phase {
             // Every later check would compare against one arbitrary branch.
@@ -75,19 +77,20 @@ impl World<'_, '_> {
 
     fn has_enough_views(&self) -> bool {
         let views = &self.checkers.views;
-        let stable_count = if self.scenario.faults.is_empty() {
+        let stable_count = if self.scenario.faults.is_empty() && self.scenario.changes.is_empty() {
             0
         } else {
             MIN_STABLE_VIEW_COUNT
         };
-        views.highest_view.0 >= self.scenario.views
+        self.checkers.count_views() >= self.scenario.views
+            && self.get_next_change().is_none()
             && views
                 .first_stable_view
                 .is_some_and(|v| views.highest_view >= v.plus(stable_count))
     }
 
     fn check_drained(&mut self, height: Height, is_overdue: bool) {
-        let honest = self.scenario.list_honest();
+        let honest = self.list_honest_members();
         let unanswered = self.clients.describe_unanswered(&honest);
         if unanswered.is_some() && !is_overdue {
             return;
@@ -125,7 +128,7 @@ impl World<'_, '_> {
         let log = &mut self.checkers.log;
         let gap = self.now - log.last_block_time;
         log.max_block_gap = gap;
-        let honest = self.scenario.list_honest().into_iter();
+        let honest = self.list_honest_members().into_iter();
         let statuses: Vec<_> = honest
             .take(7)
             .map(|process| self.describe_status(process))
@@ -191,7 +194,7 @@ impl World<'_, '_> {
             crypto: scenario.crypto,
             weaken: scenario.weaken,
             trace_hash: self.trace.get_hash(),
-            views: checkers.views.highest_view.0,
+            views: checkers.count_views(),
             finalized_height: checkers.log.finalized_height.0,
             duration_ms: to_milliseconds(self.now),
             stabilization_ms: to_milliseconds(scenario.get_stabilization_time()),

@@ -3,21 +3,31 @@
 use super::World;
 use crate::check::Observation;
 use crate::time::{Micros, to_milliseconds};
+use morrow_core::VotingState;
 
 impl World<'_, '_> {
     /// Takes the sample that stands for `interval`.
     pub(super) fn sample_validators(&mut self, interval: Micros) {
-        let honest_count = self.scenario.list_honest().len();
+        let honest_count = self.list_honest_members().len();
         let (observations, checkers) = (self.observe_validators(), &mut self.checkers);
-        checkers
-            .signals
-            .check_sample(self.now, &observations, &mut checkers.violations);
+        checkers.signals.check_sample(
+            self.now,
+            self.epochs.get_latest(),
+            &observations,
+            &mut checkers.violations,
+        );
         for Observation { status, .. } in &observations {
             let index = status.index.as_usize();
             let (state, budget) = (&mut self.processes[index], &mut checkers.budgets[index]);
             state.has_lost_state &= state.has_undeclared_loss || !status.is_whole;
-            budget.check_costs(self.now, status, &mut checkers.violations);
-            if checkers.views.first_stable_view.is_some() {
+            // The budget checker takes lanes for member ids, which holds only in epoch 0.
+            let is_checked = status.epoch == 0
+                && status.voting != VotingState::Following
+                && budget.durable_view.get_epoch() == 0;
+            if is_checked {
+                budget.check_costs(self.now, status, &mut checkers.violations);
+            }
+            if is_checked && checkers.views.first_stable_view.is_some() {
                 let (oldest_ticket, pending_bytes) = self.clients.measure_backlog(index);
                 budget.check_share(
                     self.now,
@@ -46,8 +56,7 @@ impl World<'_, '_> {
                 status: self.get_status(process)?,
             })
         };
-        self.scenario
-            .list_honest()
+        self.list_honest_members()
             .into_iter()
             .filter_map(observe_validator)
             .collect()

@@ -100,6 +100,9 @@ impl World<'_, '_> {
                 describe_record(&record)
             });
         match &record {
+            Record::Data(DataRecord::Epoch(EpochRecord::Handover(handover))) => {
+                self.observe_handover(handover)
+            }
             _ if self.get_process(process).role != Role::Honest => {}
             Record::Vote(LogRecord::Proposal(proposal)) => self.check_logged_proposal(proposal),
             Record::Data(DataRecord::Batch(batch)) => self.checkers.budgets[usize::from(process)]

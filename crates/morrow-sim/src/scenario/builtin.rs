@@ -26,7 +26,7 @@ const BURST_PERIOD_SECONDS: u64 = 12;
 
 type Generator = fn(&mut ScheduleBuilder);
 
-const GENERATORS: [(&str, &str, Generator); 11] = [
+const GENERATORS: [(&str, &str, Generator); 12] = [
     ("honest", "no faults", |_| {}),
     ("crashed", "f validators never start", generate_crashed),
     (
@@ -68,6 +68,11 @@ const GENERATORS: [(&str, &str, Generator); 11] = [
         "rolling-wipe",
         "validators are wiped in turn, each once it reports that it is safe to stop",
         operations::generate_rolling_wipe,
+    ),
+    (
+        "reconfigure",
+        "members join and leave, under attacks on each handover",
+        super::change::generate_reconfigure,
     ),
     (
         "chaos",

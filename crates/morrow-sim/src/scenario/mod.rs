@@ -1,6 +1,7 @@
 //! A scenario: every input of a run. It is also the schema of a scenario file.
 
 mod builtin;
+mod change;
 mod fault;
 mod operations;
 mod schedule;
@@ -12,6 +13,7 @@ use morrow_types::{Parameters, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
 pub use builtin::{BuiltinScenario, list_scenarios, list_sweep_scenarios};
+pub use change::ScheduledChange;
 pub use fault::{ChannelKind, Fault, FaultKind, LinkFault, LogKind};
 pub use validate::ScenarioError;
 
@@ -71,7 +73,7 @@ pub struct Scenario {
     pub name: String,
     /// Derives the keys and every random draw.
     pub seed: u64,
-    /// n.
+    /// n, or with `changes` the number of validators that are ever members.
     pub validators: usize,
     /// Clients stop once this view is reached and the network has been stable for some views.
     pub views: u64,
@@ -108,6 +110,9 @@ pub struct Scenario {
     pub load: LoadSettings,
     /// The fault schedule, in any order.
     pub faults: Vec<Fault>,
+    /// The reconfigurations, in order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<ScheduledChange>,
 }
 
 /// The protocol's settings, with the meanings that they have in genesis.
@@ -215,6 +220,7 @@ impl Default for Scenario {
             machine: MachineSettings::default(),
             load: LoadSettings::default(),
             faults: Vec::new(),
+            changes: Vec::new(),
         }
     }
 }
@@ -347,14 +353,16 @@ impl Scenario {
     pub(crate) fn shares_blocks(&self) -> bool {
         let is_large =
             self.validators >= MIN_SHARING_VALIDATOR_COUNT || self.load.rate >= MIN_SHARING_RATE;
-        self.sharing
-            .map_or(is_large, |sharing| sharing == Sharing::Blocks)
+        self.changes.is_empty()
+            && self
+                .sharing
+                .map_or(is_large, |sharing| sharing == Sharing::Blocks)
     }
 
     pub(crate) fn get_quorum(&self) -> usize {
         match self.weaken {
-            Some(Weakening::Quorum2fPlus1) => 2 * get_fault_count(self.validators) + 1,
-            _ => get_quorum(self.validators),
+            Some(Weakening::Quorum2fPlus1) => 2 * get_fault_count(self.count_founders()) + 1,
+            _ => get_quorum(self.count_founders()),
         }
     }
 

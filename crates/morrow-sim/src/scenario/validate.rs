@@ -7,7 +7,7 @@ use morrow_adversary::{Strategy, StrategyError};
 use morrow_types::{GenesisError, MAX_MEMO_BYTES, MAX_VALIDATORS, MIN_VALIDATORS};
 
 use super::{Fault, FaultKind, Scenario};
-use crate::trace::MESSAGE_LABELS;
+use crate::trace::list_message_labels;
 
 /// One year, which keeps every sum of times far from overflow.
 const MAX_TIME_MS: u64 = 365 * 24 * 3_600_000;
@@ -62,6 +62,7 @@ impl Scenario {
         self.validate_roles()?;
         self.validate_environment()?;
         self.validate_load()?;
+        self.validate_changes(MAX_TIME_MS)?;
         check_range(
             "the number of faults",
             self.faults.len() as u64,
@@ -126,7 +127,7 @@ impl Scenario {
                 .try_for_each(|ms| check_range("round_trip_ms", *ms, 0..=60_000))?;
         }
         for label in &self.network.disabled_messages {
-            check_name("disabled_messages", label, &MESSAGE_LABELS)?;
+            check_name("disabled_messages", label, &list_message_labels())?;
         }
         check_range("jitter_us", self.network.jitter_us, 0..=10_000_000)?;
         check_range(
@@ -225,13 +226,14 @@ impl Scenario {
                 check_range("duplicate_percent", link.duplicate_percent.into(), 0..=100)?;
                 check_time("delay_ms", link.delay_ms)?;
                 check_time("jitter_ms", link.jitter_ms)?;
-                let check_label = |label: &String| check_name("messages", label, &MESSAGE_LABELS);
+                let check_label =
+                    |label: &String| check_name("messages", label, &list_message_labels());
                 link.messages.iter().try_for_each(check_label)
             }
             FaultKind::PowerLoss {
                 after_message: Some(label),
                 ..
-            } => check_name("after_message", label, &MESSAGE_LABELS),
+            } => check_name("after_message", label, &list_message_labels()),
             FaultKind::Rollback { backup_age_ms, .. } => {
                 check_range("backup_age_ms", *backup_age_ms, 0..=fault.at_ms)
             }
@@ -244,7 +246,7 @@ impl Scenario {
     }
 }
 
-fn check_range(
+pub(super) fn check_range(
     name: &'static str,
     value: u64,
     range: RangeInclusive<u64>,

@@ -1,17 +1,24 @@
 //! `morrow evidence`.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::{Bls, Digest, KeySet};
+use morrow_crypto::{Bls, Digest, GroupVerifier, KeySet};
 use morrow_node::Config;
-use morrow_storage::{FileDisk, read_evidence};
-use morrow_types::{Evidence, Genesis, Network, ValidatorIndex, encode, read_text_file};
+use morrow_storage::{FileDisk, read_epochs, read_evidence};
+use morrow_types::{
+    Configuration, EpochMember, EpochRecord, Evidence, Genesis, Handover, MemberId, Network,
+    encode, read_text_file,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::output::{print_json, print_line};
 
-const EVIDENCE_FORMAT_VERSION: u32 = 1;
+/// Version 2 adds `handover`. A proof from epoch 0 needs none, and is exported as version 1.
+const EVIDENCE_FORMAT_VERSIONS: RangeInclusive<u32> = 1..=2;
 
 /// Export and verify proofs that a validator misbehaved
 #[derive(clap::Args)]
@@ -47,21 +54,61 @@ enum Step {
 struct Record {
     format_version: u32,
     network_id: Digest,
-    validator: ValidatorIndex,
+    validator: MemberId,
     offense: String,
     #[serde(with = "hex")]
     proof: Vec<u8>,
+    /// Proves the keys of the epoch in which the votes were signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    handover: Option<Arc<Handover>>,
 }
 
-impl Record {
-    fn new(network: &Network, evidence: &Evidence) -> Self {
-        Self {
-            format_version: EVIDENCE_FORMAT_VERSION,
-            network_id: network.id,
-            validator: evidence.get_signer(),
+/// Verifies evidence against the keys of any epoch.
+struct EvidenceVerifier {
+    network: Network,
+    genesis: Configuration,
+    group_verifier: GroupVerifier,
+    keys_by_epoch: BTreeMap<u64, KeySet<Bls>>,
+}
+
+impl EvidenceVerifier {
+    fn load(genesis_path: &Path) -> Result<Self> {
+        let (genesis, group_verifier) = Genesis::load(genesis_path)?;
+        Ok(Self {
+            network: genesis.to_network(),
+            genesis: Configuration::from_genesis(&genesis),
+            group_verifier,
+            keys_by_epoch: BTreeMap::new(),
+        })
+    }
+
+    /// Checks `evidence` in the epoch that `handover` starts. Returns its record and the offender.
+    fn verify_evidence(
+        &mut self,
+        evidence: &Evidence,
+        handover: Option<&Arc<Handover>>,
+    ) -> Result<(Record, EpochMember)> {
+        if let Some(handover) = handover {
+            handover.verify(&self.network, &self.group_verifier)?;
+        }
+        let Configuration { change, threshold } =
+            handover.map_or(&self.genesis, |handover| &handover.configuration);
+        let keys = match self.keys_by_epoch.entry(change.epoch) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry
+                .insert(KeySet::new(threshold, &change.get_identities())?.with_epoch(change.epoch)),
+        };
+        evidence.verify(&self.network, keys)?;
+        let member = change.members[evidence.get_signer().as_usize()].clone();
+        let record = Record {
+            format_version: if handover.is_some() { 2 } else { 1 },
+            network_id: self.network.id,
+            validator: member.id,
             offense: evidence.get_offense().get_name().to_owned(),
             proof: encode(evidence),
-        }
+            handover: handover.cloned(),
+        };
+        Ok((record, member))
     }
 }
 
@@ -78,16 +125,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 fn export_evidence(config_path: &Path) -> Result<()> {
     let config = Config::load(config_path)?;
-    let network = Genesis::load(&config.genesis)?.0.to_network();
-    let stored = read_evidence(FileDisk::open_read_only(&config.data_directory)?, &network)?;
+    let mut verifier = EvidenceVerifier::load(&config.genesis)?;
+    let disk = Arc::new(FileDisk::open_read_only(&config.data_directory)?);
+    let stored = read_evidence(disk.clone(), &verifier.network)?;
+    let epochs = read_epochs(disk, &verifier.network)?;
     tracing::info!(proof_count = stored.len(), "exporting evidence");
-    (stored.iter()).try_for_each(|evidence| print_json(&Record::new(&network, evidence)))
+    for evidence in &stored {
+        // A stored vote does not name its epoch, but its identity signature is valid in only one.
+        let handovers = epochs.iter().rev().filter_map(EpochRecord::get_handover);
+        match handovers
+            .map(Some)
+            .chain([None])
+            .find_map(|handover| verifier.verify_evidence(evidence, handover).ok())
+        {
+            Some((record, _)) => print_json(&record)?,
+            None => {
+                tracing::warn!(subject = ?evidence.get_subject(), "skipping a proof whose epoch is not in the epoch log")
+            }
+        }
+    }
+    Ok(())
 }
 
 fn verify_file(genesis_path: &Path, path: &Path, is_json: bool) -> Result<()> {
-    let (genesis, _) = Genesis::load(genesis_path)?;
-    let network = genesis.to_network();
-    let keys = KeySet::<Bls>::new(&genesis.threshold, &genesis.get_identities())?;
+    let mut verifier = EvidenceVerifier::load(genesis_path)?;
     let text = read_text_file(path)?;
     if text.trim().is_empty() && !is_json {
         return print_line(format_args!("{} holds no proof", path.display()));
@@ -96,11 +157,14 @@ fn verify_file(genesis_path: &Path, path: &Path, is_json: bool) -> Result<()> {
         .zip(text.lines())
         .filter(|(_, line)| !line.trim().is_empty())
     {
-        let Record {
-            validator, offense, ..
-        } = verify_record(line, &network, &keys)
+        let (
+            Record {
+                validator, offense, ..
+            },
+            member,
+        ) = verify_record(line, &mut verifier)
             .with_context(|| format!("line {number} of {} proves nothing", path.display()))?;
-        let member = &genesis.validators[validator.as_usize()];
+
         if is_json {
             let identity = member.identity;
             print_json(
@@ -116,24 +180,24 @@ fn verify_file(genesis_path: &Path, path: &Path, is_json: bool) -> Result<()> {
     Ok(())
 }
 
-fn verify_record(line: &str, network: &Network, keys: &KeySet<Bls>) -> Result<Record> {
+fn verify_record(line: &str, verifier: &mut EvidenceVerifier) -> Result<(Record, EpochMember)> {
     let record: Record = serde_json::from_str(line)?;
     ensure!(
-        record.format_version == EVIDENCE_FORMAT_VERSION,
-        "format_version is {}, expected {EVIDENCE_FORMAT_VERSION}",
+        EVIDENCE_FORMAT_VERSIONS.contains(&record.format_version),
+        "format_version is {}, expected 1 or 2",
         record.format_version
     );
     ensure!(
-        record.network_id == network.id,
+        record.network_id == verifier.network.id,
         "network_id is {}, expected {}",
         record.network_id,
-        network.id
+        verifier.network.id
     );
     let evidence: Evidence = borsh::from_slice(&record.proof).context("proof is malformed")?;
-    evidence.verify(network, keys)?;
+    let (expected, member) = verifier.verify_evidence(&evidence, record.handover.as_ref())?;
     ensure!(
-        record == Record::new(network, &evidence),
+        record == expected,
         "validator and offense differ from those in proof"
     );
-    Ok(record)
+    Ok((record, member))
 }

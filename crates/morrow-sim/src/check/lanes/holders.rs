@@ -65,7 +65,7 @@ impl HolderChecker {
             for id in std::iter::successors(Some(*tip), get_parent) {
                 let checkpoints = disks.iter().filter_map(|disk| disk.checkpoint.as_ref());
                 let count = checkpoints
-                    .filter(|checkpoint| checkpoint.lane_indexes[lane] >= id.index)
+                    .filter(|checkpoint| !id.is_unordered(&checkpoint.lane_indexes))
                     .count()
                     + holders.get(&id).map_or(0, |(count, _)| *count);
                 if count < required_count {

@@ -12,6 +12,7 @@ use crate::time::Micros;
 pub(crate) fn check_lane_order(
     now: Micros,
     keys: &Keys,
+    lane_count: usize,
     block: &DurableBlock,
     violations: &mut Violations,
 ) {
@@ -31,7 +32,7 @@ pub(crate) fn check_lane_order(
         .filter_map(|part| Some(part.batch?.lane))
         .collect();
     lanes.dedup();
-    let mut expected = shuffle_lanes(&seed, keys.network.validator_count).into_iter();
+    let mut expected = shuffle_lanes(&seed, lane_count).into_iter();
     if !lanes
         .iter()
         .all(|lane| expected.any(|other| other == *lane))

@@ -1,0 +1,121 @@
+//! What a hostile member does across epochs, beside its behavior within each.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_core::{EpochManager, Input, Machine, Now, Output, Status};
+use morrow_types::{CertifiedHeader, Configuration, EpochMessage, EpochStatus, Handover, Message};
+
+/// How many recent messages are replayed into a new epoch.
+const HISTORY_LENGTH: usize = 48;
+
+/// Replays messages under other epochs, claims an epoch that does not exist, and forges handovers.
+pub(crate) struct BoundaryAttacker {
+    manager: EpochManager,
+    configuration: Arc<Configuration>,
+    latest_header: Option<CertifiedHeader>,
+    history: VecDeque<Message>,
+    outputs: VecDeque<Output>,
+}
+
+impl BoundaryAttacker {
+    pub fn new(manager: EpochManager, genesis: Arc<Configuration>) -> Self {
+        Self {
+            manager,
+            configuration: genesis,
+            latest_header: None,
+            history: VecDeque::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    fn broadcast_in_epoch(&mut self, epoch: u64, message: Message) {
+        let message = Message::InEpoch(EpochMessage {
+            epoch: epoch as u16,
+            message: Box::new(message),
+        });
+        self.outputs.push_back(Output::Broadcast(message));
+    }
+
+    fn observe_output(&mut self, output: &Output) {
+        let epoch = self.configuration.change.epoch;
+        match output {
+            Output::Broadcast(message) | Output::Send { message, .. }
+                if !self.history.contains(message.get_payload()) =>
+            {
+                let payload = message.get_payload();
+                // A certificate of this epoch is also valid for a validator that is still in the last.
+                if epoch > 0 && matches!(payload, Message::Certificate(_)) {
+                    self.broadcast_in_epoch(epoch - 1, payload.clone());
+                }
+                if matches!(
+                    payload,
+                    Message::Certificate(_)
+                        | Message::Vote(_)
+                        | Message::Propose { .. }
+                        | Message::Batch(_)
+                        | Message::Report(_)
+                ) {
+                    self.history.truncate(HISTORY_LENGTH - 1);
+                    self.history.push_front(payload.clone());
+                }
+            }
+            Output::Durable { block, .. } => {
+                self.latest_header = Some(block.certified);
+                let status = EpochStatus {
+                    epoch: epoch + 2,
+                    packages: Vec::new(),
+                };
+                self.outputs
+                    .push_back(Output::Broadcast(Message::EpochStatus(Arc::new(status))));
+            }
+            Output::Peers(table) if table.configuration.change.epoch > epoch => {
+                self.configuration = table.configuration.clone();
+                while let Some(message) = self.history.pop_back() {
+                    self.broadcast_in_epoch(table.configuration.change.epoch, message);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Machine for BoundaryAttacker {
+    fn handle(&mut self, now: Now, input: Input) {
+        match (input, self.latest_header) {
+            (
+                Input::Message {
+                    from,
+                    message: Message::GetHandover,
+                },
+                Some(certified),
+            ) => {
+                let mut configuration = self.configuration.clone();
+                Arc::make_mut(&mut configuration).change.epoch += 2;
+                let message = Message::Handover(Arc::new(Handover {
+                    certified,
+                    configuration,
+                }));
+                self.outputs.push_back(Output::Send { to: from, message });
+            }
+            (input, _) => self.manager.handle(now, input),
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front().or_else(|| {
+            self.manager
+                .poll_output()
+                .inspect(|output| self.observe_output(output))
+        })
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.manager.get_deadline()
+    }
+
+    fn get_status(&self, now: Now) -> Status {
+        self.manager.get_status(now)
+    }
+}

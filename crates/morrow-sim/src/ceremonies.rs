@@ -1,0 +1,116 @@
+//! The results of a run's key ceremonies, and each member's access to them. A dealer stands in for
+//! the resharing. Key files are apart from the data directory, so they survive its loss.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use morrow_core::{EpochKeys, Keyring};
+use morrow_types::{Configuration, MemberId};
+
+use crate::keys::{EpochSecrets, Keys};
+
+struct Ceremony {
+    secrets: Arc<EpochSecrets>,
+    /// The members that do not have their share yet, or have erased it.
+    without_share: Vec<MemberId>,
+}
+
+impl Ceremony {
+    fn is_held_by(&self, member: MemberId) -> bool {
+        self.secrets
+            .configuration
+            .change
+            .find_index(member)
+            .is_some()
+            && !self.without_share.contains(&member)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Ceremonies(Arc<Mutex<Vec<Ceremony>>>);
+
+impl Ceremonies {
+    pub fn new(keys: &Keys) -> Self {
+        let genesis = EpochSecrets {
+            configuration: keys.genesis.clone(),
+            sharing_seed: None,
+            verifier: keys.verifier.clone(),
+            signers: keys.signers.clone(),
+        };
+        let ceremonies = Self(Arc::default());
+        ceremonies.add_secrets(genesis, &[]);
+        ceremonies
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<Ceremony>> {
+        self.0.lock().expect("a run has one thread")
+    }
+
+    pub fn add_secrets(&self, secrets: EpochSecrets, absent: &[u16]) {
+        let without_share = absent.iter().copied().map(MemberId).collect();
+        self.lock().push(Ceremony {
+            secrets: Arc::new(secrets),
+            without_share,
+        });
+    }
+
+    /// Gives the absent members their shares of `epoch`.
+    pub fn deliver_shares(&self, epoch: u64, absent: &[u16]) {
+        for ceremony in self
+            .lock()
+            .iter_mut()
+            .filter(|ceremony| ceremony.secrets.configuration.change.epoch == epoch)
+        {
+            ceremony
+                .without_share
+                .retain(|member| !absent.contains(&member.0));
+        }
+    }
+
+    pub fn get_secrets(&self, is_selected: impl Fn(&Configuration) -> bool) -> Arc<EpochSecrets> {
+        let ceremonies = self.lock();
+        let mut secrets = ceremonies.iter().map(|ceremony| &ceremony.secrets);
+        secrets
+            .find(|secrets| is_selected(&secrets.configuration))
+            .expect("only an approved configuration passes verification")
+            .clone()
+    }
+
+    /// Returns whether `member` holds a share of a configuration after `epoch` that lists `peer`.
+    pub fn has_later_peer(&self, member: MemberId, epoch: u64, peer: MemberId) -> bool {
+        self.lock().iter().any(|ceremony| {
+            let change = &ceremony.secrets.configuration.change;
+            change.epoch > epoch && ceremony.is_held_by(member) && change.find_index(peer).is_some()
+        })
+    }
+}
+
+pub(crate) struct MemberKeyring {
+    pub ceremonies: Ceremonies,
+    pub member: MemberId,
+}
+
+impl Keyring for MemberKeyring {
+    fn load_keys(&self, configuration: &Configuration) -> Option<EpochKeys> {
+        let secrets = self.ceremonies.get_secrets(|other| other == configuration);
+        let has_share = self.ceremonies.lock().iter().any(|ceremony| {
+            ceremony.secrets.sharing_seed == secrets.sharing_seed
+                && ceremony.is_held_by(self.member)
+        });
+        let index = configuration
+            .change
+            .find_index(self.member)
+            .filter(|_| has_share);
+        Some(EpochKeys {
+            verifier: secrets.verifier.clone(),
+            signer: index.map(|index| secrets.signers[index.as_usize()].clone() as _),
+        })
+    }
+
+    fn erase_retired_keys(&self, current: &Configuration) {
+        for ceremony in self.ceremonies.lock().iter_mut() {
+            if current.retires_sharing(&ceremony.secrets.configuration) {
+                ceremony.without_share.push(self.member);
+            }
+        }
+    }
+}
