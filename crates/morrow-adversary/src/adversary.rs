@@ -108,7 +108,9 @@ impl Adversary {
                 scheduler.observe_event(member, &event);
                 member.outputs.push_back(Output::Event(event));
             }
-            Output::Durable { ref block, .. } => {
+            Output::Durable { ref block, .. }
+                if block.certified.header.view.get_epoch() == member.network.get_epoch() =>
+            {
                 member.tips.remove_ordered(&block.lane_indexes);
                 scheduler.observe_block(member, block);
                 member.outputs.push_back(output);

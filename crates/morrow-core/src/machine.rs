@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use morrow_types::{Configuration, Transfer};
+use morrow_types::{Configuration, Handover, Transfer};
 
 use crate::consensus::NextEpoch;
 use crate::io::{Input, Io, Now, Output, Ticket};
@@ -35,6 +35,7 @@ pub struct Inheritance {
 /// The first thing that an [`EpochMachine`] is told.
 pub struct EpochStart<'a> {
     pub(crate) configuration: &'a Configuration,
+    pub(crate) handover: Option<&'a Handover>,
     pub(crate) rules: BoundaryRules,
     /// The previous machine's log. The first machine of a run restores its own.
     pub(crate) log: Option<Log>,
@@ -47,7 +48,9 @@ impl EpochStart<'_> {
             log.enter_epoch(io);
         }
         log.rules = self.rules;
-        log.require_handover(io);
+        if let Some(handover) = self.handover {
+            log.add_handover(io, handover);
+        }
     }
 }
 

@@ -38,7 +38,7 @@ pub struct PackageStatus {
     pub digest: Digest,
     /// The earliest time of the handover.
     pub activation_ms: u64,
-    /// The next members that lack their share, the recent blocks or the protocol version, or are silent.
+    /// The next members that lack their share, the history or the protocol version, or are silent.
     pub unprepared: Vec<MemberId>,
     /// The current members that would vote for the handover.
     pub reported: Vec<MemberId>,

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::check_equal;
 use crate::{
-    CHANGE_FORMAT_VERSION, CertifiedHeader, Change, ChangeError, EpochMember, EpochOrigin, Genesis,
-    LanePolicy, MemberId, Network, encode, get_quorum, hash_value,
+    BlockBody, CHANGE_FORMAT_VERSION, CertifiedHeader, Change, ChangeError, DurableBlock,
+    EpochMember, EpochOrigin, Genesis, LanePolicy, MemberId, MerkleTree, Network, encode,
+    get_quorum, hash_lane_indexes, hash_value,
 };
 
 /// The version of the peer protocol in epoch 0, which genesis does not name.
@@ -58,6 +59,8 @@ pub struct Package {
 pub struct Handover {
     /// The empty block between two epochs, which the earlier one's members have certified.
     pub certified: CertifiedHeader,
+    /// The rest of that block. A departing member may be the only one to have stored it.
+    pub lane_indexes: Vec<u64>,
     /// The configuration of the later epoch.
     pub configuration: Arc<Configuration>,
 }
@@ -218,12 +221,28 @@ impl Handover {
         verifier: &dyn CertificateVerifier,
     ) -> Result<(), ChangeError> {
         // No proposal has a configuration's digest, because their hash domains differ.
-        if self.certified.header.proposal != self.configuration.compute_digest() {
+        if self.certified.header.proposal != self.configuration.compute_digest()
+            || self.certified.header.lanes_digest != hash_lane_indexes(&self.lane_indexes)
+        {
             return Err(ChangeError::InvalidHandover);
         }
         self.certified
             .verify(network, verifier)
             .map_err(|_| ChangeError::InvalidHandover)
+    }
+
+    /// Returns the handover's block.
+    pub fn to_block(&self) -> DurableBlock {
+        DurableBlock {
+            certified: self.certified,
+            lane_indexes: self.lane_indexes.clone(),
+            body: BlockBody {
+                parts: Vec::new(),
+                keys: Vec::new(),
+                tree: MerkleTree::new(Vec::new()),
+            },
+            finality: None,
+        }
     }
 
     /// Returns the values of the epoch that the handover starts. `network` may describe any epoch.

@@ -9,7 +9,7 @@ from .header import HEADER_BYTES, CertifiedHeader, Header
 from .network import Network, get_fault_count
 
 MAX_MEMBER_IDS = 512
-_CERTIFICATE_BYTES = 48
+_LANE_COUNT_OFFSET = HEADER_BYTES + 48
 # A configuration up to its first member. Only the epoch and the member count are read.
 _CONFIGURATION_PREFIX = struct.Struct("<36xQ87xI")
 # A member's id and the length of its name.
@@ -35,13 +35,15 @@ class Membership:
 
     def apply_handover(self, handover: bytes, min_epoch: int) -> None:
         """Raises `FormatError` or `ProofError` unless `handover` proves at least `min_epoch`."""
-        configuration = handover[HEADER_BYTES + _CERTIFICATE_BYTES :]
+        lanes_offset = _LANE_COUNT_OFFSET + 4
+        lane_count = int.from_bytes(handover[_LANE_COUNT_OFFSET:lanes_offset], "little")
+        configuration = handover[lanes_offset + 8 * lane_count :]
         if not configuration:
             raise FormatError(f"the validator has no handover into its epoch {min_epoch}")
         header = Header.decode(handover[:HEADER_BYTES])
         if header.proposal != hash_value("morrow/v1/configuration", configuration):
             raise ProofError("the handover's header does not name its configuration")
-        CertifiedHeader(header, handover[HEADER_BYTES : -len(configuration)]).verify(self.network)
+        CertifiedHeader(header, handover[HEADER_BYTES:_LANE_COUNT_OFFSET]).verify(self.network)
         epoch, members = _decode_members(configuration)
         if epoch < min_epoch:
             raise ProofError(f"the handover starts epoch {epoch}, expected at least {min_epoch}")

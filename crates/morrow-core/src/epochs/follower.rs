@@ -178,6 +178,8 @@ impl Machine for Follower {
         let max_age = io.get_block_interval() + get_inactivity_timeout(&io.network);
         let is_caught_up = log.is_caught_up() && durable_age.is_some_and(|age| age <= max_age);
         let Height(lag) = log.sync.network_height.minus(log.get_synced_height().0);
+        let missing_block_count =
+            log.sync.history.count_missing() + if is_caught_up { 0 } else { lag.max(1) };
         Status {
             index: io.index,
             epoch: io.network.get_epoch(),
@@ -199,8 +201,8 @@ impl Machine for Follower {
             // No quorum confirms a follower's height.
             is_network_height_known: false,
             is_caught_up,
-            is_whole: false,
-            missing_block_count: (log.sync.history.count_missing() + lag).max(1),
+            is_whole: missing_block_count == 0,
+            missing_block_count,
             unavailable_block_count: log.sync.history.count_refused(io.network.quorum - 1),
             pruned_block_count: log.sync.history.get_pruned_count(),
             healthy_peer_count: 0,

@@ -20,6 +20,7 @@ use crate::io::{Input, Job, Now, Output, PeerTable, Priority, Worker};
 use crate::machine::EpochMachine;
 use crate::policy::BoundaryRules;
 use crate::policy::delays::{DEPARTURE_PERIOD, EPOCH_STEP_PERIOD, get_heartbeat_period};
+use crate::status::Status;
 use crate::validator::Config;
 
 /// Creates the validator of one epoch.
@@ -371,8 +372,8 @@ impl EpochManager {
             current: &epoch.configuration.change,
             now: self.now,
             synced_count: self.data_records.get_synced_count(),
-            is_caught_up: !epoch.packages.pending.is_empty()
-                && machine.get_status(self.now).is_caught_up,
+            has_history: !epoch.packages.pending.is_empty()
+                && has_history(&machine.get_status(self.now)),
         };
         let status = epoch.packages.update_claims(&local);
         let next_epochs = epoch.packages.list_next_epochs(&status, &local);
@@ -387,4 +388,8 @@ impl EpochManager {
             self.pass_input(Input::Tick);
         }
     }
+}
+
+fn has_history(status: &Status) -> bool {
+    status.is_whole || (status.is_caught_up && status.has_all_available_blocks())
 }

@@ -38,7 +38,8 @@ pub(super) struct LocalState<'a> {
     pub current: &'a Change,
     pub now: Now,
     pub synced_count: u64,
-    pub is_caught_up: bool,
+    /// Without it, a few changes in a row could remove every copy of an old block.
+    pub has_history: bool,
 }
 
 #[derive(Default)]
@@ -131,7 +132,7 @@ impl Packages {
                 || reported.len() >= network.get_honest_threshold();
             packages.push(PackageClaim {
                 digest,
-                is_prepared: local.is_caught_up
+                is_prepared: local.has_history
                     && pending.keys.get_signer().is_some()
                     && PROTOCOL_VERSIONS.contains(&next.protocol_version),
                 is_reported: pending.is_reported,

@@ -188,7 +188,7 @@ impl EpochManager {
                     certified: block.certified,
                     lane_indexes: block.lane_indexes.clone(),
                 });
-                self.observe_header(block.certified);
+                self.observe_block(block);
             }
             _ => {}
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::hash_parts;
-use morrow_types::{CertifiedHeader, EpochRecord, Handover, Transfer};
+use morrow_types::{DurableBlock, EpochRecord, Handover, Transfer};
 
 use super::follower::Follower;
 use super::manager::{Epoch, EpochManager};
@@ -24,12 +24,14 @@ pub(super) struct Transition {
 }
 
 impl EpochManager {
-    /// Begins the handover if `certified` activates a pending package.
-    pub(super) fn observe_header(&mut self, certified: CertifiedHeader) {
+    /// Begins the handover if `block` activates a pending package.
+    pub(super) fn observe_block(&mut self, block: &DurableBlock) {
+        let certified = block.certified;
         if let Some(pending) = self.epoch.packages.pending.get(&certified.header.proposal) {
             let configuration = Arc::clone(&pending.package.configuration);
             self.begin_handover(Arc::new(Handover {
                 certified,
+                lane_indexes: block.lane_indexes.clone(),
                 configuration,
             }));
         }
@@ -137,6 +139,7 @@ impl EpochManager {
         };
         machine.start_epoch(EpochStart {
             configuration: &self.epoch.configuration,
+            handover: self.epoch.handover.as_deref(),
             rules,
             log,
         });

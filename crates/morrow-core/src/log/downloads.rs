@@ -25,6 +25,8 @@ const MAX_ATTEMPTS: usize = 2;
 pub(crate) struct Downloads {
     downloads: BTreeMap<Height, Download>,
     sources: Sources,
+    /// The block that starts the current epoch, which needs no peer.
+    pub(super) handover: Option<Arc<DurableBlock>>,
 }
 
 impl Downloads {
@@ -32,6 +34,7 @@ impl Downloads {
         Self {
             downloads: BTreeMap::new(),
             sources: Sources::new(network),
+            handover: None,
         }
     }
 
@@ -76,7 +79,15 @@ impl Downloads {
         let (mut refusals, mut is_urgent) = (Vec::new(), true);
         for &height in heights {
             if may_start {
-                self.downloads.entry(height).or_default();
+                let download = self.downloads.entry(height).or_default();
+                if let Some(block) = self
+                    .handover
+                    .as_ref()
+                    .filter(|block| block.certified.header.height == height)
+                {
+                    (download.verified, download.block) =
+                        (Some(block.certified), Some(Arc::clone(block)));
+                }
             }
             self.run_steps(io, height);
             if self.is_attempt_due(io, height, is_urgent) {

@@ -1,7 +1,9 @@
 //! The log at an epoch boundary.
 
+use std::sync::Arc;
+
 use morrow_crypto::Digest;
-use morrow_types::{Finality, get_base_index};
+use morrow_types::{Finality, Handover, get_base_index};
 
 use super::block_sync::get_max_live_lag;
 use super::downloads::Downloads;
@@ -41,8 +43,9 @@ impl Log {
         self.sync.max_live_lag = get_max_live_lag(io);
     }
 
-    /// Makes the handover into the epoch of `io`, which is certified, a target of catch-up.
-    pub fn require_handover(&mut self, io: &Io) {
+    /// Makes the verified `handover` into the epoch of `io` a target of catch-up.
+    pub fn add_handover(&mut self, io: &Io, handover: &Handover) {
+        self.sync.downloads.handover = Some(Arc::new(handover.to_block()));
         self.sync.raise_target(
             io,
             self.get_durable_height(),

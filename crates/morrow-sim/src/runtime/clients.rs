@@ -175,7 +175,9 @@ impl World<'_, '_> {
         self.clients.requests[usize::from(process)].clear();
         let from = ValidatorIndex(process);
         for bank in 0..self.scenario.validators as u16 {
-            if self.keys.network.contains(from) && self.clients.banks[usize::from(bank)].is_some() {
+            if from.as_usize() < self.scenario.validators
+                && self.clients.banks[usize::from(bank)].is_some()
+            {
                 let input = match is_running {
                     true => ClientInput::Heartbeat {
                         from,
@@ -185,6 +187,16 @@ impl World<'_, '_> {
                 };
                 self.send_reply(process, bank, input);
             }
+        }
+    }
+
+    /// Tells every client the members of the latest epoch.
+    pub(super) fn announce_epoch_to_clients(&mut self) {
+        for bank in self.clients.banks.iter_mut().flatten() {
+            bank.submitter.handle(
+                Duration::from_micros(self.now),
+                ClientInput::Epoch(self.epochs.get_latest().clone()),
+            );
         }
     }
 
@@ -324,13 +336,18 @@ impl World<'_, '_> {
         let (keys, now) = (self.keys, Duration::from_micros(self.now));
         self.clients.banks[usize::from(bank)].get_or_insert_with(|| {
             let mut config = SubmitterConfig {
+                validators: (0..self.scenario.validators as u16)
+                    .map(ValidatorIndex)
+                    .collect(),
                 timeout: Duration::MAX,
                 silence_timeout: Duration::MAX,
                 is_validly_signed: keys.is_validly_signed,
                 ..SubmitterConfig::new(&keys.network)
             };
             config.shuffle_validators(self.scenario.seed ^ u64::from(bank) << 48);
-            let submitter = Submitter::new(keys.network, keys.strict_verifier.clone(), config, now);
+            let mut submitter =
+                Submitter::new(keys.network, keys.strict_verifier.clone(), config, now);
+            submitter.handle(now, ClientInput::Epoch(self.epochs.get_latest().clone()));
             Bank {
                 submitter,
                 has_timer: false,

@@ -175,6 +175,7 @@ impl<'a> World<'a, '_> {
             self.checkers
                 .enter_epoch(&handover.to_network(&self.keys.network), stabilization);
             self.counters.handovers += 1;
+            self.announce_epoch_to_clients();
         }
     }
 

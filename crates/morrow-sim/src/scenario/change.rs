@@ -105,6 +105,11 @@ pub(super) fn generate_reconfigure(builder: &mut ScheduleBuilder) {
         builder.scenario.behavior = builder.random.choice(behaviors).map(Behavior::to_string);
         builder.scenario.byzantine = byzantine;
     }
+    for change in &mut builder.scenario.changes {
+        if builder.random.u8(..5) == 0 {
+            change.absent.clone_from(&victims);
+        }
+    }
     for change in builder.scenario.changes.clone() {
         for _ in 0..builder.random.u8(..3) {
             add_boundary_fault(builder, change.at_ms, &victims);
@@ -147,11 +152,11 @@ fn draw_changes(builder: &mut ScheduleBuilder) -> usize {
         members.retain(|id| !removed.contains(id));
         members.extend(next_id..next_id + join_count);
         (next_id, min_count) = (next_id + join_count, min_count.min(members.len()));
-        let absent_count = usize::from(random.u8(..10) == 0);
+
         scenario.changes.push(ScheduledChange {
             at_ms,
             join_count,
-            absent: draw_subset(random, &members, absent_count),
+            absent: Vec::new(),
             has_rival: random.u8(..5) == 0,
             keeps_shares: join_count == 0 && removed.is_empty() && random.bool(),
             removed,
