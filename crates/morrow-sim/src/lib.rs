@@ -41,7 +41,6 @@ pub use scenario::{
     BuiltinScenario, ChannelKind, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault,
     FaultKind, LinkFault, LoadSettings, LogKind, MachineSettings, NetworkSettings,
     ProtocolSettings, Scenario, ScenarioError, ScheduledChange, Sharing, list_scenarios,
-    list_sweep_scenarios,
 };
 pub use search::{Evaluation, SearchOptions, list_search_behaviors, search_strategies};
 pub use shrink::{Shrunk, shrink};

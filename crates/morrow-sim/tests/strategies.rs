@@ -94,6 +94,36 @@ fn muting_phase_keeps_hostile_views_from_finalizing() {
     assert!(get_max_views(true) > 1);
 }
 
+#[test]
+fn fallback_runs_while_the_conditions_of_a_phase_are_not_met() {
+    let count_cuts = |condition: &str| {
+        let report = run_strategy(&format!(
+            "[[strategy.phases]]
+            view_count = 1
+            leaders = ['deadline-cut']
+            fallback = 'censor-stale'
+            {condition}"
+        ));
+        ["proposal-to-minimal-quorum", "stale-cut"].map(|action| count_actions(&report, action))
+    };
+    assert!(matches!(count_cuts(""), [(1..), 0]));
+    assert!(matches!(
+        count_cuts("min_hostile_leader_count = 100"),
+        [0, (1..)]
+    ));
+    assert!(matches!(
+        count_cuts("waits_for_full_interval = true"),
+        [(1..), (1..)]
+    ));
+}
+
+/// The wrapped validators then broadcast reports, which their colluders must not relay in a loop.
+#[test]
+fn withheld_batches_run_beside_members_that_follow_the_protocol() {
+    let report = run_strategy("phases = [{ view_count = 1, lanes = ['withhold-partial'] }]");
+    assert!(count_actions(&report, "false-report") > 0);
+}
+
 /// A window of one transfer per member is refilled only after an answer.
 #[test]
 fn saturating_lanes_get_receipts_beside_a_withholding_behavior() {

@@ -40,3 +40,72 @@ impl Lanes {
         self.producer.into_submissions()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use morrow_crypto::{Model, ShareSigner};
+    use morrow_types::{BatchId, Genesis, LanePolicy, Parameters, ValidatorIndex, View};
+
+    use super::*;
+    use crate::io::Now;
+    use crate::lanes::LaneLimits;
+
+    /// Returns how many KiB validator 0 admits at once from lane 1, and from a lane with the default policy.
+    fn measure_admissions(policy: LanePolicy) -> [usize; 2] {
+        let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let (network, mut configuration) =
+            (genesis.to_network(), Configuration::from_genesis(&genesis));
+        configuration.change.members[1].lane = policy;
+        let signer =
+            ShareSigner::<Model>::new(&genesis.threshold, 0, &keys.shares[0], &keys.identities[0]);
+        let Ok(signer) = signer else {
+            unreachable!("dealt keys are valid")
+        };
+        let mut io = Io::new(
+            network,
+            ValidatorIndex(0),
+            Arc::new(signer),
+            [0; 32],
+            Duration::ZERO,
+            Now::default(),
+        );
+        let mut lanes = Lanes::new(&mut io, LaneLimits::new(&network), None, &[]);
+        lanes.apply_policies(&io, &configuration);
+        [1, 2].map(|lane| {
+            let ids = (1..).map(|index| BatchId {
+                index,
+                ..BatchId::create_root(ValidatorIndex(lane))
+            });
+            128 * ids
+                .take_while(|id| lanes.admit_batch(&io, View(1), *id, 128 << 10))
+                .count()
+        })
+    }
+
+    #[test]
+    fn receiver_divides_the_windows_by_weight() {
+        assert_eq!(measure_admissions(LanePolicy::default()), [2048, 2048]);
+        assert_eq!(
+            measure_admissions(LanePolicy {
+                weight: 5,
+                max_bytes_per_second: None
+            }),
+            [5120, 1024]
+        );
+    }
+
+    #[test]
+    fn receiver_refuses_a_lane_above_its_rate_cap() {
+        // Four seconds at nine eighths of the cap, and the batch that exceeds them.
+        assert_eq!(
+            measure_admissions(LanePolicy {
+                weight: 1,
+                max_bytes_per_second: Some(128 << 10)
+            }),
+            [640, 2048]
+        );
+    }
+}

@@ -20,7 +20,13 @@ use crate::io::{BatchStage, Event, Io};
 
 impl Lanes {
     /// Gives an owner's batch a slot if its lane has room, and returns whether it has one.
-    fn admit_batch(&mut self, io: &Io, view: View, id: BatchId, byte_count: usize) -> bool {
+    pub(super) fn admit_batch(
+        &mut self,
+        io: &Io,
+        view: View,
+        id: BatchId,
+        byte_count: usize,
+    ) -> bool {
         if !self.table.is_unordered(&id)
             || id.index > get_max_index(view)
             || io

@@ -1,0 +1,301 @@
+//! Which changes a network accepts, and what stays valid across epochs.
+
+use std::sync::Arc;
+
+use morrow_crypto::{Bls, Dealing, Digest, KeySet, ShareSigner, Signer, SigningKey, deal_keys};
+use morrow_types::{
+    AdminSignature, CertifiedHeader, Change, ChangeError, ClockState, Configuration, EpochMember,
+    EpochMessage, Evidence, EvidenceError, Genesis, Handover, Height, LanePolicy, LogHeader,
+    MAX_EPOCH, MemberId, Message, Package, Parameters, Subject, ValidatorIndex, View, Vote, encode,
+    get_base_index, get_first_index, get_index_epoch, hash_lane_indexes,
+};
+
+use crate::fixture::Fixture;
+
+/// Member 4 replaces member 0, so that every index shifts.
+struct Replacement {
+    current: Configuration,
+    next: Configuration,
+    dealing: Dealing,
+    keys: Vec<SigningKey>,
+}
+
+impl Replacement {
+    fn new() -> Self {
+        let (genesis, secrets) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+        let (current, mut keys) = (Configuration::from_genesis(&genesis), secrets.identities);
+        keys.push(SigningKey::from_seed([4; 32]));
+        let (mut change, identity) = (current.create_change(), keys[4].public_key());
+        change.members.remove(0);
+        change.members[1].lane = LanePolicy {
+            weight: 3,
+            max_bytes_per_second: Some(1 << 20),
+        };
+        change.members.push(EpochMember {
+            id: MemberId(4),
+            name: "joiner".to_owned(),
+            identity,
+            admin_key: identity,
+            lane: LanePolicy::default(),
+        });
+        (change.next_member_id, change.reshares) = (MemberId(5), true);
+        let dealing = deal_keys::<Bls>(4, 3, [1; 32]).reshare_keys::<Bls>(4, 3, [2; 32]);
+        let next = Configuration {
+            change,
+            threshold: dealing.public.clone(),
+        };
+        Self {
+            current,
+            next,
+            dealing,
+            keys,
+        }
+    }
+
+    fn sign_package(&self, next: Configuration) -> Package {
+        let sign = |message: Vec<u8>| {
+            let sign_as = |id: u16| AdminSignature {
+                member: MemberId(id),
+                signature: self.keys[usize::from(id)].sign(&message),
+            };
+            [1, 2, 3].map(sign_as).to_vec()
+        };
+        Package {
+            approvals: sign(next.change.get_approval_message()),
+            readiness: sign(next.get_readiness_message()),
+            configuration: Arc::new(next),
+        }
+    }
+
+    fn assert_refused(&self, package: &Package, expected: &str) {
+        let error = package.verify(&self.current).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+type Case<T> = (fn(&mut T), &'static str);
+
+#[test]
+fn package_needs_a_quorum_of_distinct_signers_from_each_epoch() {
+    let replacement = Replacement::new();
+    let valid = replacement.sign_package(replacement.next.clone());
+    assert_eq!(valid.verify(&replacement.current), Ok(()));
+    let cases: [Case<Package>; 6] = [
+        (
+            |package| package.approvals.truncate(2),
+            "2 approval signatures",
+        ),
+        (
+            |package| package.readiness.truncate(2),
+            "2 readiness signatures",
+        ),
+        (
+            |package| package.approvals[2] = package.approvals[0],
+            "approval signature of member 1",
+        ),
+        (
+            |package| package.readiness.clone_from(&package.approvals),
+            "readiness signature of member 1",
+        ),
+        (
+            |package| package.approvals[0].member = MemberId(4),
+            "approval signature of member 4",
+        ),
+        (
+            |package| {
+                Arc::make_mut(&mut package.configuration)
+                    .change
+                    .activation_ms += 1
+            },
+            "approval signature",
+        ),
+    ];
+    for (alter, expected) in cases {
+        let mut package = valid.clone();
+        alter(&mut package);
+        replacement.assert_refused(&package, expected);
+    }
+    assert!(matches!(
+        valid.verify(&replacement.next),
+        Err(ChangeError::WrongEpoch { .. })
+    ));
+}
+
+#[test]
+fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
+    let replacement = Replacement::new();
+    let cases: [Case<Change>; 12] = [
+        (|change| change.parent = Digest::ZERO, "parent"),
+        (|change| change.network = Digest::ZERO, "network"),
+        (
+            |change| change.parameters.transfer_lifetime_ms += 1,
+            "transfer_lifetime_ms",
+        ),
+        (
+            |change| change.parameters.block_interval_ms = 0,
+            "block_interval_ms",
+        ),
+        (|change| change.protocol_version = 2, "protocol_version"),
+        (|change| change.reshares = false, "`reshares` must be true"),
+        (|change| change.members.swap(0, 1), "member id 1"),
+        (|change| change.members[3].id = MemberId(5), "member id 5"),
+        (|change| change.members.truncate(3), "member count"),
+        (
+            |change| change.members[3].admin_key = change.members[0].identity,
+            "more than one member",
+        ),
+        (|change| change.members[0].lane.weight = 0, "lane weight"),
+        (
+            |change| {
+                (
+                    change.members[2].id,
+                    change.members[3].id,
+                    change.next_member_id,
+                ) = (MemberId(4), MemberId(5), MemberId(6))
+            },
+            "removes 2 members",
+        ),
+    ];
+    for (alter, expected) in cases {
+        let mut next = replacement.next.clone();
+        alter(&mut next.change);
+        replacement.assert_refused(&replacement.sign_package(next), expected);
+    }
+    for (threshold, expected) in [
+        (deal_keys::<Bls>(4, 3, [9; 32]).public, "group key"),
+        (deal_keys::<Bls>(4, 2, [1; 32]).public, "threshold is 2"),
+        (replacement.current.threshold.clone(), "must differ"),
+    ] {
+        let change = replacement.next.change.clone();
+        replacement.assert_refused(
+            &replacement.sign_package(Configuration { change, threshold }),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn honest_vote_is_evidence_in_no_epoch() {
+    let (
+        fixture,
+        Replacement {
+            next,
+            dealing,
+            keys,
+            ..
+        },
+    ) = (Fixture::new(), Replacement::new());
+    let subject = Subject::Stored {
+        height: Height(9),
+        header: Digest::ZERO,
+    };
+    // After a refresh, the index and the identity are those of genesis, and only the share differs.
+    let signer = ShareSigner::<Bls>::new(&next.threshold, 1, &dealing.shares[1], &keys[1]);
+    let shares = Arc::new(
+        signer
+            .unwrap()
+            .with_epoch(1)
+            .sign(&subject.to_vote_statement(&fixture.network)),
+    );
+    let signer = ValidatorIndex(1);
+    let evidence = Evidence::InvalidShare {
+        signer,
+        vote: Vote { subject, shares },
+    };
+    let verify = |threshold, epoch| {
+        let keys = KeySet::<Bls>::new(threshold, &fixture.genesis.get_identities());
+        evidence.verify(&fixture.network, &keys.unwrap().with_epoch(epoch))
+    };
+    assert_eq!(
+        verify(&next.threshold, 1),
+        Err(EvidenceError::ValidShares(signer))
+    );
+    for epoch in [0, 2] {
+        assert_eq!(
+            verify(&fixture.genesis.threshold, epoch),
+            Err(EvidenceError::NotSigned(signer))
+        );
+    }
+}
+
+#[test]
+fn handover_binds_its_configuration_and_its_lanes() {
+    let (fixture, configuration) = (Fixture::new(), Arc::new(Replacement::new().next));
+    let lane_indexes = vec![get_base_index(1); 4];
+    let header = LogHeader {
+        height: Height(9),
+        view: View::from_epoch(1),
+        timestamp_ms: 1,
+        proposal: configuration.compute_digest(),
+        previous: Digest::ZERO,
+        first_sequence: 1,
+        transfer_count: 0,
+        transfer_bytes: 0,
+        transfers_root: Digest::ZERO,
+        lanes_digest: hash_lane_indexes(&lane_indexes),
+    };
+    let certificate = fixture.certify(header.to_subject()).signature.vote;
+    let valid = Handover {
+        certified: CertifiedHeader {
+            header,
+            certificate,
+        },
+        lane_indexes,
+        configuration,
+    };
+    assert_eq!(valid.verify(&fixture.network, &fixture.keys), Ok(()));
+    let alterations: [fn(&mut Handover); 3] = [
+        |handover| handover.lane_indexes.push(0),
+        |handover| handover.certified.header.height = Height(8),
+        |handover| Arc::make_mut(&mut handover.configuration).change.epoch = 2,
+    ];
+    for alter in alterations {
+        let mut handover = valid.clone();
+        alter(&mut handover);
+        assert_eq!(
+            handover.verify(&fixture.network, &fixture.keys),
+            Err(ChangeError::InvalidHandover)
+        );
+    }
+}
+
+/// The Python client's tests decode the same file.
+#[test]
+fn configuration_has_the_pinned_encoding() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/configuration-v1.bin");
+    std::fs::write(path, encode(&Replacement::new().next)).unwrap();
+    assert_eq!(
+        encode(&Replacement::new().next),
+        std::fs::read(path).unwrap()
+    );
+}
+
+#[test]
+fn genesis_alone_finds_the_clock_state_behind_any_number_of_lanes() {
+    let (network, mut clock) = (Fixture::new().network, ClockState::default());
+    clock.lag_ms = 5;
+    for (epoch, lane_count) in [(0, 4), (1, 4), (1, 30), (MAX_EPOCH, 300)] {
+        let mut words = vec![get_base_index(epoch); lane_count];
+        assert_eq!(ClockState::decode(&network, &words), ClockState::default());
+        clock.encode(&mut words);
+        assert_eq!(ClockState::decode(&network, &words), clock);
+        let last_view = View::from_epoch(epoch + 1).minus(1);
+        assert_eq!(get_index_epoch(get_first_index(last_view)), epoch);
+    }
+}
+
+#[test]
+fn message_names_at_most_one_epoch() {
+    let add_epoch = |message| {
+        Message::InEpoch(EpochMessage {
+            epoch: 1,
+            message: Box::new(message),
+        })
+    };
+    let message = add_epoch(Message::Ready(View(7)));
+    assert_eq!(
+        borsh::from_slice::<Message>(&encode(&message)).unwrap(),
+        message
+    );
+    assert!(borsh::from_slice::<Message>(&encode(&add_epoch(message))).is_err());
+}
