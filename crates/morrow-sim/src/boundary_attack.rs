@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{EpochManager, Input, Machine, Now, Output, Status};
-use morrow_types::{CertifiedHeader, Configuration, EpochMessage, EpochStatus, Handover, Message};
+use morrow_types::{Configuration, DurableBlock, EpochMessage, EpochStatus, Handover, Message};
 
 /// How many recent messages are replayed into a new epoch.
 const HISTORY_LENGTH: usize = 48;
@@ -14,7 +14,7 @@ const HISTORY_LENGTH: usize = 48;
 pub(crate) struct BoundaryAttacker {
     manager: EpochManager,
     configuration: Arc<Configuration>,
-    latest_header: Option<CertifiedHeader>,
+    latest_block: Option<Arc<DurableBlock>>,
     history: VecDeque<Message>,
     outputs: VecDeque<Output>,
 }
@@ -24,7 +24,7 @@ impl BoundaryAttacker {
         Self {
             manager,
             configuration: genesis,
-            latest_header: None,
+            latest_block: None,
             history: VecDeque::new(),
             outputs: VecDeque::new(),
         }
@@ -62,7 +62,7 @@ impl BoundaryAttacker {
                 }
             }
             Output::Durable { block, .. } => {
-                self.latest_header = Some(block.certified);
+                self.latest_block = Some(block.clone());
                 let status = EpochStatus {
                     epoch: epoch + 2,
                     packages: Vec::new(),
@@ -83,18 +83,19 @@ impl BoundaryAttacker {
 
 impl Machine for BoundaryAttacker {
     fn handle(&mut self, now: Now, input: Input) {
-        match (input, self.latest_header) {
+        match (input, &self.latest_block) {
             (
                 Input::Message {
                     from,
                     message: Message::GetHandover,
                 },
-                Some(certified),
+                Some(block),
             ) => {
                 let mut configuration = self.configuration.clone();
                 Arc::make_mut(&mut configuration).change.epoch += 2;
                 let message = Message::Handover(Arc::new(Handover {
-                    certified,
+                    certified: block.certified,
+                    lane_indexes: block.lane_indexes.clone(),
                     configuration,
                 }));
                 self.outputs.push_back(Output::Send { to: from, message });

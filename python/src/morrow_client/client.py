@@ -117,7 +117,9 @@ class Client:
         dispatcher = Dispatcher[Lookup](
             self._connections, "GetReceipt", attempt_timeout_s, _check_timeout(timeout_s)
         )
-        lookup = ReceiptLookup(self._membership, self._trusted, sender, check_transfer_id(transfer_id))
+        lookup = ReceiptLookup(
+            self._membership, self._trusted, sender, check_transfer_id(transfer_id)
+        )
         return dispatcher.run_requests([lookup])[0]
 
     def follow(
@@ -154,7 +156,7 @@ def _check_nodes(nodes: Sequence[Node], roles: dict[str, int | None]) -> None:
     if len(indexes) != len(nodes) or len(set(map(parse_target, nodes))) != len(nodes):
         raise FormatError("the node list has a validator index or an address more than once")
     if unknown := indexes - set(range(MAX_MEMBER_IDS)):
-        raise FormatError(f"the indexes {sorted(unknown)} are not member ids below {MAX_MEMBER_IDS}")
+        raise FormatError(f"the indexes {sorted(unknown)} are not from 0 to {MAX_MEMBER_IDS - 1}")
     for role, index in roles.items():
         if index is not None and index not in indexes:
             raise FormatError(f"{role} is {index}, which is not in the node list")

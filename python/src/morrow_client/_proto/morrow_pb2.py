@@ -24,15 +24,15 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x0cmorrow.proto\x12\tmorrow.v1\"!\n\rSubmitRequest\x12\x10\n\x08transfer\x18\x01 \x01(\x0c\"/\n\x11GetReceiptRequest\x12\x0e\n\x06sender\x18\x01 \x01(\x0c\x12\n\n\x02id\x18\x02 \x01(\x0c\"\xae\x02\n\x0eTransferResult\x12%\n\x07receipt\x18\x01 \x01(\x0b\x32\x12.morrow.v1.ReceiptH\x00\x12&\n\x08\x63onflict\x18\x02 \x01(\x0b\x32\x12.morrow.v1.ReceiptH\x00\x12%\n\x07\x65xpired\x18\x03 \x01(\x0b\x32\x12.morrow.v1.ExpiredH\x00\x12%\n\x07invalid\x18\x04 \x01(\x0b\x32\x12.morrow.v1.InvalidH\x00\x12\x1f\n\x04\x62usy\x18\x05 \x01(\x0b\x32\x0f.morrow.v1.BusyH\x00\x12#\n\x06pruned\x18\x06 \x01(\x0b\x32\x11.morrow.v1.PrunedH\x00\x12/\n\rnot_yet_known\x18\x07 \x01(\x0b\x32\x16.morrow.v1.NotYetKnownH\x00\x42\x08\n\x06result\"\t\n\x07\x45xpired\"\x19\n\x07Invalid\x12\x0e\n\x06reason\x18\x01 \x01(\t\"-\n\x04\x42usy\x12%\n\x06reason\x18\x01 \x01(\x0e\x32\x15.morrow.v1.BusyReason\"\x08\n\x06Pruned\"\r\n\x0bNotYetKnown\"j\n\x07Receipt\x12-\n\tcertified\x18\x01 \x01(\x0b\x32\x1a.morrow.v1.CertifiedHeader\x12\x10\n\x08position\x18\x02 \x01(\r\x12\x0c\n\x04path\x18\x03 \x01(\x0c\x12\x10\n\x08transfer\x18\x04 \x01(\x0c\"\xf4\x01\n\x0f\x43\x65rtifiedHeader\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0c\n\x04view\x18\x02 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x03 \x01(\x04\x12\x10\n\x08proposal\x18\x04 \x01(\x0c\x12\x10\n\x08previous\x18\x05 \x01(\x0c\x12\x16\n\x0e\x66irst_sequence\x18\x06 \x01(\x04\x12\x16\n\x0etransfer_count\x18\x07 \x01(\r\x12\x16\n\x0etransfer_bytes\x18\x08 \x01(\x04\x12\x16\n\x0etransfers_root\x18\t \x01(\x0c\x12\x14\n\x0clanes_digest\x18\n \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x0b \x01(\x0c\"A\n\x13SubmitStreamRequest\x12*\n\x0bsubmissions\x18\x01 \x03(\x0b\x32\x15.morrow.v1.Submission\"+\n\nSubmission\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x10\n\x08transfer\x18\x02 \x01(\x0c\"\xa8\x01\n\x14SubmitStreamResponse\x12)\n\theartbeat\x18\x01 \x01(\x0b\x32\x14.morrow.v1.HeartbeatH\x00\x12,\n\x08receipts\x18\x02 \x01(\x0b\x32\x18.morrow.v1.BlockReceiptsH\x00\x12+\n\x07results\x18\x03 \x01(\x0b\x32\x18.morrow.v1.TaggedResultsH\x00\x42\n\n\x08response\"J\n\tHeartbeat\x12\x12\n\nnetwork_id\x18\x01 \x01(\x0c\x12\x17\n\x0fvalidator_index\x18\x02 \x01(\r\x12\x10\n\x08is_ready\x18\x03 \x01(\x08\"9\n\rTaggedResults\x12(\n\x07results\x18\x01 \x03(\x0b\x32\x17.morrow.v1.TaggedResult\"F\n\x0cTaggedResult\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12)\n\x06result\x18\x02 \x01(\x0b\x32\x19.morrow.v1.TransferResult\"h\n\rBlockReceipts\x12-\n\tcertified\x18\x01 \x01(\x0b\x32\x1a.morrow.v1.CertifiedHeader\x12(\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x17.morrow.v1.ReceiptEntry\"r\n\x0cReceiptEntry\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\r\x12\x13\n\x0bpath_prefix\x18\x03 \x01(\x0c\x12\x1c\n\x14shared_sibling_count\x18\x04 \x01(\r\x12\x10\n\x08transfer\x18\x05 \x01(\x0c\"P\n\x13StreamBlocksRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\x16\n\tto_height\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x0c\n\n_to_height\"|\n\nBlockChunk\x12-\n\tcertified\x18\x01 \x01(\x0b\x32\x1a.morrow.v1.CertifiedHeader\x12\x14\n\x0clane_indexes\x18\x02 \x03(\x04\x12\x16\n\x0e\x66irst_position\x18\x03 \x01(\r\x12\x11\n\ttransfers\x18\x04 \x01(\x0c\"\x12\n\x10GetStatusRequest\"\xa4\x03\n\x11GetStatusResponse\x12\x12\n\nnetwork_id\x18\x01 \x01(\x0c\x12\x17\n\x0fvalidator_index\x18\x02 \x01(\r\x12\x0c\n\x04view\x18\x03 \x01(\x04\x12\x0e\n\x06leader\x18\x04 \x01(\r\x12\x18\n\x10\x66inalized_height\x18\x05 \x01(\x04\x12\x16\n\x0e\x64urable_height\x18\x06 \x01(\x04\x12\x11\n\toffenders\x18\x07 \x03(\r\x12\x10\n\x08is_ready\x18\x08 \x01(\x08\x12\x11\n\tis_voting\x18\t \x01(\x08\x12\x1e\n\x16pending_transfer_count\x18\n \x01(\x04\x12\x1b\n\x13missing_block_count\x18\x0b \x01(\x04\x12\x10\n\x08is_whole\x18\x0c \x01(\x08\x12\x17\n\x0fis_safe_to_stop\x18\r \x01(\x08\x12\x14\n\x0c\x66irst_height\x18\x0e \x01(\x04\x12\x0c\n\x04mode\x18\x0f \x01(\t\x12\x12\n\nbackoff_ms\x18\x10 \x01(\x04\x12\x1f\n\x17upload_bytes_per_second\x18\x11 \x01(\x04\x12\x19\n\x11skipped_proposers\x18\x12 \x03(\r*\x96\x01\n\nBusyReason\x12\x1b\n\x17\x42USY_REASON_UNSPECIFIED\x10\x00\x12\x1a\n\x16\x42USY_REASON_OVERLOADED\x10\x01\x12\x16\n\x12\x42USY_REASON_BEHIND\x10\x02\x12\x19\n\x15\x42USY_REASON_TOO_EARLY\x10\x03\x12\x1c\n\x18\x42USY_REASON_RATE_LIMITED\x10\x04\x32\xf7\x02\n\tValidator\x12=\n\x06Submit\x12\x18.morrow.v1.SubmitRequest\x1a\x19.morrow.v1.TransferResult\x12S\n\x0cSubmitStream\x12\x1e.morrow.v1.SubmitStreamRequest\x1a\x1f.morrow.v1.SubmitStreamResponse(\x01\x30\x01\x12\x45\n\nGetReceipt\x12\x1c.morrow.v1.GetReceiptRequest\x1a\x19.morrow.v1.TransferResult\x12G\n\x0cStreamBlocks\x12\x1e.morrow.v1.StreamBlocksRequest\x1a\x15.morrow.v1.BlockChunk0\x01\x12\x46\n\tGetStatus\x12\x1b.morrow.v1.GetStatusRequest\x1a\x1c.morrow.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x0cmorrow.proto\x12\tmorrow.v1\"!\n\rSubmitRequest\x12\x10\n\x08transfer\x18\x01 \x01(\x0c\"/\n\x11GetReceiptRequest\x12\x0e\n\x06sender\x18\x01 \x01(\x0c\x12\n\n\x02id\x18\x02 \x01(\x0c\"\xae\x02\n\x0eTransferResult\x12%\n\x07receipt\x18\x01 \x01(\x0b\x32\x12.morrow.v1.ReceiptH\x00\x12&\n\x08\x63onflict\x18\x02 \x01(\x0b\x32\x12.morrow.v1.ReceiptH\x00\x12%\n\x07\x65xpired\x18\x03 \x01(\x0b\x32\x12.morrow.v1.ExpiredH\x00\x12%\n\x07invalid\x18\x04 \x01(\x0b\x32\x12.morrow.v1.InvalidH\x00\x12\x1f\n\x04\x62usy\x18\x05 \x01(\x0b\x32\x0f.morrow.v1.BusyH\x00\x12#\n\x06pruned\x18\x06 \x01(\x0b\x32\x11.morrow.v1.PrunedH\x00\x12/\n\rnot_yet_known\x18\x07 \x01(\x0b\x32\x16.morrow.v1.NotYetKnownH\x00\x42\x08\n\x06result\"\t\n\x07\x45xpired\"\x19\n\x07Invalid\x12\x0e\n\x06reason\x18\x01 \x01(\t\"-\n\x04\x42usy\x12%\n\x06reason\x18\x01 \x01(\x0e\x32\x15.morrow.v1.BusyReason\"\x08\n\x06Pruned\"\r\n\x0bNotYetKnown\"j\n\x07Receipt\x12-\n\tcertified\x18\x01 \x01(\x0b\x32\x1a.morrow.v1.CertifiedHeader\x12\x10\n\x08position\x18\x02 \x01(\r\x12\x0c\n\x04path\x18\x03 \x01(\x0c\x12\x10\n\x08transfer\x18\x04 \x01(\x0c\"\xf4\x01\n\x0f\x43\x65rtifiedHeader\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0c\n\x04view\x18\x02 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x03 \x01(\x04\x12\x10\n\x08proposal\x18\x04 \x01(\x0c\x12\x10\n\x08previous\x18\x05 \x01(\x0c\x12\x16\n\x0e\x66irst_sequence\x18\x06 \x01(\x04\x12\x16\n\x0etransfer_count\x18\x07 \x01(\r\x12\x16\n\x0etransfer_bytes\x18\x08 \x01(\x04\x12\x16\n\x0etransfers_root\x18\t \x01(\x0c\x12\x14\n\x0clanes_digest\x18\n \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x0b \x01(\x0c\"A\n\x13SubmitStreamRequest\x12*\n\x0bsubmissions\x18\x01 \x03(\x0b\x32\x15.morrow.v1.Submission\"+\n\nSubmission\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x10\n\x08transfer\x18\x02 \x01(\x0c\"\xa8\x01\n\x14SubmitStreamResponse\x12)\n\theartbeat\x18\x01 \x01(\x0b\x32\x14.morrow.v1.HeartbeatH\x00\x12,\n\x08receipts\x18\x02 \x01(\x0b\x32\x18.morrow.v1.BlockReceiptsH\x00\x12+\n\x07results\x18\x03 \x01(\x0b\x32\x18.morrow.v1.TaggedResultsH\x00\x42\n\n\x08response\"Y\n\tHeartbeat\x12\x12\n\nnetwork_id\x18\x01 \x01(\x0c\x12\x17\n\x0fvalidator_index\x18\x02 \x01(\r\x12\x10\n\x08is_ready\x18\x03 \x01(\x08\x12\r\n\x05\x65poch\x18\x04 \x01(\x04\"9\n\rTaggedResults\x12(\n\x07results\x18\x01 \x03(\x0b\x32\x17.morrow.v1.TaggedResult\"F\n\x0cTaggedResult\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12)\n\x06result\x18\x02 \x01(\x0b\x32\x19.morrow.v1.TransferResult\"h\n\rBlockReceipts\x12-\n\tcertified\x18\x01 \x01(\x0b\x32\x1a.morrow.v1.CertifiedHeader\x12(\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x17.morrow.v1.ReceiptEntry\"r\n\x0cReceiptEntry\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\r\x12\x13\n\x0bpath_prefix\x18\x03 \x01(\x0c\x12\x1c\n\x14shared_sibling_count\x18\x04 \x01(\r\x12\x10\n\x08transfer\x18\x05 \x01(\x0c\"P\n\x13StreamBlocksRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\x16\n\tto_height\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x0c\n\n_to_height\"|\n\nBlockChunk\x12-\n\tcertified\x18\x01 \x01(\x0b\x32\x1a.morrow.v1.CertifiedHeader\x12\x14\n\x0clane_indexes\x18\x02 \x03(\x04\x12\x16\n\x0e\x66irst_position\x18\x03 \x01(\r\x12\x11\n\ttransfers\x18\x04 \x01(\x0c\"\x12\n\x10GetStatusRequest\"\xc4\x03\n\x11GetStatusResponse\x12\x12\n\nnetwork_id\x18\x01 \x01(\x0c\x12\x17\n\x0fvalidator_index\x18\x02 \x01(\r\x12\x0c\n\x04view\x18\x03 \x01(\x04\x12\x0e\n\x06leader\x18\x04 \x01(\r\x12\x18\n\x10\x66inalized_height\x18\x05 \x01(\x04\x12\x16\n\x0e\x64urable_height\x18\x06 \x01(\x04\x12\x11\n\toffenders\x18\x07 \x03(\r\x12\x10\n\x08is_ready\x18\x08 \x01(\x08\x12\x11\n\tis_voting\x18\t \x01(\x08\x12\x1e\n\x16pending_transfer_count\x18\n \x01(\x04\x12\x1b\n\x13missing_block_count\x18\x0b \x01(\x04\x12\x10\n\x08is_whole\x18\x0c \x01(\x08\x12\x17\n\x0fis_safe_to_stop\x18\r \x01(\x08\x12\x14\n\x0c\x66irst_height\x18\x0e \x01(\x04\x12\x0c\n\x04mode\x18\x0f \x01(\t\x12\x12\n\nbackoff_ms\x18\x10 \x01(\x04\x12\x1f\n\x17upload_bytes_per_second\x18\x11 \x01(\x04\x12\x19\n\x11skipped_proposers\x18\x12 \x03(\r\x12\r\n\x05\x65poch\x18\x13 \x01(\x04\x12\x0f\n\x07members\x18\x14 \x03(\r\"2\n\x12GetHandoverRequest\x12\x12\n\x05\x65poch\x18\x01 \x01(\x04H\x00\x88\x01\x01\x42\x08\n\x06_epoch\"\'\n\x13GetHandoverResponse\x12\x10\n\x08handover\x18\x01 \x01(\x0c\"\'\n\x14SubmitPackageRequest\x12\x0f\n\x07package\x18\x01 \x01(\x0c\"\x17\n\x15SubmitPackageResponse\"\x16\n\x14GetMembershipRequest\"\xb3\x01\n\x15GetMembershipResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x07members\x18\x02 \x03(\x0b\x32\x11.morrow.v1.Member\x12\x1c\n\x14min_protocol_version\x18\x03 \x01(\r\x12\x1c\n\x14max_protocol_version\x18\x04 \x01(\r\x12+\n\x08packages\x18\x05 \x03(\x0b\x32\x19.morrow.v1.PendingPackage\"\"\n\x06Member\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0c\n\x04name\x18\x02 \x01(\t\"]\n\x0ePendingPackage\x12\x0e\n\x06\x64igest\x18\x01 \x01(\x0c\x12\x15\n\ractivation_ms\x18\x02 \x01(\x04\x12\x12\n\nunprepared\x18\x03 \x03(\r\x12\x10\n\x08reported\x18\x04 \x03(\r*\x96\x01\n\nBusyReason\x12\x1b\n\x17\x42USY_REASON_UNSPECIFIED\x10\x00\x12\x1a\n\x16\x42USY_REASON_OVERLOADED\x10\x01\x12\x16\n\x12\x42USY_REASON_BEHIND\x10\x02\x12\x19\n\x15\x42USY_REASON_TOO_EARLY\x10\x03\x12\x1c\n\x18\x42USY_REASON_RATE_LIMITED\x10\x04\x32\xf7\x02\n\tValidator\x12=\n\x06Submit\x12\x18.morrow.v1.SubmitRequest\x1a\x19.morrow.v1.TransferResult\x12S\n\x0cSubmitStream\x12\x1e.morrow.v1.SubmitStreamRequest\x1a\x1f.morrow.v1.SubmitStreamResponse(\x01\x30\x01\x12\x45\n\nGetReceipt\x12\x1c.morrow.v1.GetReceiptRequest\x1a\x19.morrow.v1.TransferResult\x12G\n\x0cStreamBlocks\x12\x1e.morrow.v1.StreamBlocksRequest\x1a\x15.morrow.v1.BlockChunk0\x01\x12\x46\n\tGetStatus\x12\x1b.morrow.v1.GetStatusRequest\x1a\x1c.morrow.v1.GetStatusResponse2\x82\x02\n\nMembership\x12L\n\x0bGetHandover\x12\x1d.morrow.v1.GetHandoverRequest\x1a\x1e.morrow.v1.GetHandoverResponse\x12R\n\rSubmitPackage\x12\x1f.morrow.v1.SubmitPackageRequest\x1a .morrow.v1.SubmitPackageResponse\x12R\n\rGetMembership\x12\x1f.morrow.v1.GetMembershipRequest\x1a .morrow.v1.GetMembershipResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'morrow_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_BUSYREASON']._serialized_start=2245
-  _globals['_BUSYREASON']._serialized_end=2395
+  _globals['_BUSYREASON']._serialized_start=2788
+  _globals['_BUSYREASON']._serialized_end=2938
   _globals['_SUBMITREQUEST']._serialized_start=27
   _globals['_SUBMITREQUEST']._serialized_end=60
   _globals['_GETRECEIPTREQUEST']._serialized_start=62
@@ -60,23 +60,41 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SUBMITSTREAMRESPONSE']._serialized_start=994
   _globals['_SUBMITSTREAMRESPONSE']._serialized_end=1162
   _globals['_HEARTBEAT']._serialized_start=1164
-  _globals['_HEARTBEAT']._serialized_end=1238
-  _globals['_TAGGEDRESULTS']._serialized_start=1240
-  _globals['_TAGGEDRESULTS']._serialized_end=1297
-  _globals['_TAGGEDRESULT']._serialized_start=1299
-  _globals['_TAGGEDRESULT']._serialized_end=1369
-  _globals['_BLOCKRECEIPTS']._serialized_start=1371
-  _globals['_BLOCKRECEIPTS']._serialized_end=1475
-  _globals['_RECEIPTENTRY']._serialized_start=1477
-  _globals['_RECEIPTENTRY']._serialized_end=1591
-  _globals['_STREAMBLOCKSREQUEST']._serialized_start=1593
-  _globals['_STREAMBLOCKSREQUEST']._serialized_end=1673
-  _globals['_BLOCKCHUNK']._serialized_start=1675
-  _globals['_BLOCKCHUNK']._serialized_end=1799
-  _globals['_GETSTATUSREQUEST']._serialized_start=1801
-  _globals['_GETSTATUSREQUEST']._serialized_end=1819
-  _globals['_GETSTATUSRESPONSE']._serialized_start=1822
-  _globals['_GETSTATUSRESPONSE']._serialized_end=2242
-  _globals['_VALIDATOR']._serialized_start=2398
-  _globals['_VALIDATOR']._serialized_end=2773
+  _globals['_HEARTBEAT']._serialized_end=1253
+  _globals['_TAGGEDRESULTS']._serialized_start=1255
+  _globals['_TAGGEDRESULTS']._serialized_end=1312
+  _globals['_TAGGEDRESULT']._serialized_start=1314
+  _globals['_TAGGEDRESULT']._serialized_end=1384
+  _globals['_BLOCKRECEIPTS']._serialized_start=1386
+  _globals['_BLOCKRECEIPTS']._serialized_end=1490
+  _globals['_RECEIPTENTRY']._serialized_start=1492
+  _globals['_RECEIPTENTRY']._serialized_end=1606
+  _globals['_STREAMBLOCKSREQUEST']._serialized_start=1608
+  _globals['_STREAMBLOCKSREQUEST']._serialized_end=1688
+  _globals['_BLOCKCHUNK']._serialized_start=1690
+  _globals['_BLOCKCHUNK']._serialized_end=1814
+  _globals['_GETSTATUSREQUEST']._serialized_start=1816
+  _globals['_GETSTATUSREQUEST']._serialized_end=1834
+  _globals['_GETSTATUSRESPONSE']._serialized_start=1837
+  _globals['_GETSTATUSRESPONSE']._serialized_end=2289
+  _globals['_GETHANDOVERREQUEST']._serialized_start=2291
+  _globals['_GETHANDOVERREQUEST']._serialized_end=2341
+  _globals['_GETHANDOVERRESPONSE']._serialized_start=2343
+  _globals['_GETHANDOVERRESPONSE']._serialized_end=2382
+  _globals['_SUBMITPACKAGEREQUEST']._serialized_start=2384
+  _globals['_SUBMITPACKAGEREQUEST']._serialized_end=2423
+  _globals['_SUBMITPACKAGERESPONSE']._serialized_start=2425
+  _globals['_SUBMITPACKAGERESPONSE']._serialized_end=2448
+  _globals['_GETMEMBERSHIPREQUEST']._serialized_start=2450
+  _globals['_GETMEMBERSHIPREQUEST']._serialized_end=2472
+  _globals['_GETMEMBERSHIPRESPONSE']._serialized_start=2475
+  _globals['_GETMEMBERSHIPRESPONSE']._serialized_end=2654
+  _globals['_MEMBER']._serialized_start=2656
+  _globals['_MEMBER']._serialized_end=2690
+  _globals['_PENDINGPACKAGE']._serialized_start=2692
+  _globals['_PENDINGPACKAGE']._serialized_end=2785
+  _globals['_VALIDATOR']._serialized_start=2941
+  _globals['_VALIDATOR']._serialized_end=3316
+  _globals['_MEMBERSHIP']._serialized_start=3319
+  _globals['_MEMBERSHIP']._serialized_end=3577
 # @@protoc_insertion_point(module_scope)
