@@ -113,7 +113,7 @@ impl Follower {
         while let Some(commit) = log.poll_commit(io) {
             log.answer_clients(io, commit, Vec::new(), Vec::new());
         }
-        log.start_downloads(io);
+        log.start_downloads(io, false);
         while log.poll_synced(io).is_some() {}
         self.tally.position.durable_height = log.get_durable_height();
         if !io.poll_timer(Timer::Heartbeat, self.poll_at) {

@@ -28,6 +28,8 @@ pub(super) struct PendingPackage {
     write_count: u64,
     /// Since when the activation time has passed and a quorum of the next members is prepared.
     viable_since: Option<Duration>,
+    /// Both stay true for the rest of the run, so that a briefly late member delays nothing.
+    is_prepared: bool,
     is_reported: bool,
 }
 
@@ -84,6 +86,7 @@ impl Packages {
             keys: KeySlot::default(),
             write_count,
             viable_since: None,
+            is_prepared: false,
             is_reported: false,
         };
         self.pending.insert(digest, pending);
@@ -130,11 +133,12 @@ impl Packages {
             };
             pending.is_reported |= pending.viable_since.is_some_and(is_due)
                 || reported.len() >= network.get_honest_threshold();
+            pending.is_prepared |= local.has_history
+                && pending.keys.get_signer().is_some()
+                && PROTOCOL_VERSIONS.contains(&next.protocol_version);
             packages.push(PackageClaim {
                 digest,
-                is_prepared: local.has_history
-                    && pending.keys.get_signer().is_some()
-                    && PROTOCOL_VERSIONS.contains(&next.protocol_version),
+                is_prepared: pending.is_prepared,
                 is_reported: pending.is_reported,
             });
         }

@@ -75,7 +75,8 @@ impl Log {
             };
     }
 
-    pub fn start_downloads(&mut self, io: &mut Io) {
+    /// A caller that `is_sequencing` gets some time to build recent blocks from their batches.
+    pub fn start_downloads(&mut self, io: &mut Io, is_sequencing: bool) {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
         let sync = &mut self.sync;
@@ -101,6 +102,7 @@ impl Log {
         } else if sync.network_height > durable_height
             && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
                 || !sync.is_window_complete()
+                || !is_sequencing
                 || durable_height < io.network.get_handover_height()
                 || sync.downloads.has_above(durable_height)
                 || io.poll_timer(

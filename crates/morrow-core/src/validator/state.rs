@@ -238,7 +238,7 @@ impl Validator {
                 log.start_sequencing(io, block.digest, block.finality, expansion);
             }
         }
-        log.start_downloads(io);
+        log.start_downloads(io, true);
         while let Some(floor) = log.poll_synced(io) {
             if floor.get_epoch() == io.network.get_epoch() {
                 self.consensus.prune(io, floor);
