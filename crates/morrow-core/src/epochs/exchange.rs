@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{EpochStatus, Handover, MemberId, Message, Package};
+use morrow_types::{Channel, EpochStatus, Handover, MemberId, Message, Package};
 
 use super::manager::{EpochManager, ManagerOutcome};
 use crate::io::{Output, Priority};
@@ -65,7 +65,11 @@ impl EpochManager {
             .entry((to, message.get_kind_name()))
             .or_default();
         if self.now.monotonic >= *next_at {
-            *next_at = self.now.monotonic + self.epoch.network.get_delay(FETCH_TIMEOUT.0);
+            *next_at = self.now.monotonic
+                + match message.get_channel() {
+                    Channel::Control => self.epoch.network.get_delay(FETCH_TIMEOUT.0),
+                    Channel::Bulk => get_heartbeat_period(&self.epoch.network),
+                };
             self.send(to, message);
         }
     }

@@ -79,9 +79,12 @@ mod tests {
         world.run_to_end();
         let (mut sample, checkers) = (world.observe_validators(), &mut world.checkers);
         change_sample(&mut sample);
-        checkers
-            .signals
-            .check_sample(world.now + 20 * SECOND, &sample, &mut checkers.violations);
+        checkers.signals.check_sample(
+            world.now + 20 * SECOND,
+            &world.keys.genesis,
+            &sample,
+            &mut checkers.violations,
+        );
         checkers
             .violations
             .list

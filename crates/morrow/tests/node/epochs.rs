@@ -1,0 +1,301 @@
+//! Real validators cross epoch boundaries. A dealer stands in for the resharing.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::Arc;
+
+use morrow_api::Node;
+use morrow_client::{Connector, Lookup, Outcome, get_unix_ms};
+use morrow_crypto::{Bls, SigningKey, deal_keys};
+use morrow_node::{
+    Config, ValidatorKeys, save_epoch_keys, write_joiner_directory, write_validator_directory,
+};
+use morrow_types::{
+    AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberId, Package,
+    Receipt,
+};
+use rustix::process::Signal;
+
+use crate::support::*;
+
+const GENESIS_SEED: [u8; 32] = [1; 32];
+const JOINER: usize = VALIDATOR_COUNT;
+
+struct Operators {
+    network: TestNetwork,
+    genesis: Genesis,
+    current: Arc<Configuration>,
+    /// By member id.
+    identities: Vec<SigningKey>,
+    admin_keys: Vec<SigningKey>,
+    receipts: Vec<Receipt>,
+}
+
+impl Operators {
+    fn start_network() -> Self {
+        let mut network = TestNetwork::initialize(&[]);
+        let parameters = network.get_network().parameters;
+        let (genesis, secrets) = Genesis::deal::<Bls>(VALIDATOR_COUNT, 3, parameters, GENESIS_SEED);
+        fs::write(network.get_genesis_path(), genesis.to_json()).unwrap();
+        for (index, share) in secrets.shares.into_iter().enumerate() {
+            let (config, directory) = (load_config(&network, index), network.get_path(index, ""));
+            fs::remove_dir_all(&directory).unwrap();
+            let keys = ValidatorKeys {
+                identity: secrets.identities[index].clone(),
+                share,
+            };
+            write_validator_directory(&directory, &genesis, &config, &keys).unwrap();
+        }
+        network.start_validators(0..VALIDATOR_COUNT);
+        let identities = [secrets.identities, vec![SigningKey::from_seed([4; 32])]].concat();
+        Self {
+            network,
+            current: Arc::new(Configuration::from_genesis(&genesis)),
+            genesis,
+            admin_keys: identities.clone(),
+            identities,
+            receipts: Vec::new(),
+        }
+    }
+
+    /// Returns the configuration of `change`, and its keys by validator index.
+    fn reshare_keys(&self, mut change: Change) -> (Arc<Configuration>, Vec<ValidatorKeys>) {
+        change.reshares = true;
+        let dealing =
+            deal_keys::<Bls>(4, 3, GENESIS_SEED).reshare_keys::<Bls>(4, 3, rand::random());
+        let keys = change
+            .members
+            .iter()
+            .zip(dealing.shares)
+            .map(|(member, share)| ValidatorKeys {
+                identity: self.identities[usize::from(member.id.0)].clone(),
+                share,
+            })
+            .collect();
+        (
+            Arc::new(Configuration {
+                change,
+                threshold: dealing.public,
+            }),
+            keys,
+        )
+    }
+
+    fn sign_package(&self, configuration: &Arc<Configuration>) -> Package {
+        let sign = |signers: &Change, message: Vec<u8>| {
+            Vec::from_iter(signers.members.iter().map(|member| AdminSignature {
+                member: member.id,
+                signature: self.admin_keys[usize::from(member.id.0)].sign(&message),
+            }))
+        };
+        Package {
+            approvals: sign(
+                &self.current.change,
+                configuration.change.get_approval_message(),
+            ),
+            readiness: sign(&configuration.change, configuration.get_readiness_message()),
+            configuration: configuration.clone(),
+        }
+    }
+
+    fn connect(&self, id: usize) -> Connector {
+        Connector::new(&format!("http://{}", self.network.get_address(id, 1)), None).unwrap()
+    }
+
+    /// Submits `configuration`, and sends transfers until it is active at all of its members.
+    async fn activate_under_load(&mut self, configuration: Arc<Configuration>) {
+        self.connect(3)
+            .submit_package(&self.sign_package(&configuration))
+            .await
+            .unwrap();
+        let (network, change) = (&self.network, &configuration.change);
+        let has_entered = |member: &EpochMember| {
+            network.get_metric(member.id.0.into(), "morrow_epoch") == change.epoch as f64
+        };
+        let send_load = async {
+            while !change.members.iter().all(has_entered) {
+                self.receipts.extend(network.submit_transfers(50, 0).await);
+            }
+        };
+        tokio::time::timeout(TIMEOUT, send_load).await.unwrap();
+        self.receipts.extend(network.submit_transfers(50, 0).await);
+        self.current = configuration;
+    }
+
+    async fn replace_first_founder(&mut self) {
+        let (mut change, identity) = (
+            self.current.create_change(),
+            self.identities[JOINER].public_key(),
+        );
+        change.members.remove(0);
+        change.members.push(EpochMember {
+            id: change.next_member_id,
+            name: "joiner".to_owned(),
+            identity,
+            admin_key: identity,
+            lane: LanePolicy::default(),
+        });
+        change.next_member_id = MemberId(5);
+        let (configuration, keys) = self.reshare_keys(change);
+        let network = &mut self.network;
+        for id in 1..JOINER {
+            save_epoch_keys(&load_config(network, id), &configuration, &keys[id - 1]).unwrap();
+        }
+        let mut config = load_config(network, 1);
+        (config.key_file, config.data_directory) = ("validator.key".into(), "data".into());
+        [config.peer.listen, config.api.listen, config.http.listen] =
+            [0, 1, 2].map(|offset| network.get_address(JOINER, offset).parse().unwrap());
+        write_joiner_directory(
+            &network.get_path(JOINER, ""),
+            &self.genesis,
+            &config,
+            &configuration,
+            &keys[3],
+        )
+        .unwrap();
+        network.spawn(JOINER, network.create_validator_command(JOINER));
+        self.activate_under_load(configuration).await;
+    }
+
+    /// Checks that member `id` serves exactly the acknowledged transfers, each once.
+    fn check_log(&self, id: usize) {
+        let sequences = BTreeSet::from_iter(self.receipts.iter().map(Receipt::get_sequence));
+        assert!(sequences.into_iter().eq(1..=self.receipts.len() as u64));
+        let height = get_max_height(&self.receipts);
+        assert_eq!(
+            self.network.read_blocks(id, height),
+            self.network.read_blocks(1, height)
+        );
+    }
+}
+
+fn load_config(network: &TestNetwork, id: usize) -> Config {
+    Config::load(&network.get_path(id, "config.toml")).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() {
+    let mut operators = Operators::start_network();
+    operators.replace_first_founder().await;
+    let network = &operators.network;
+    for id in 0..JOINER {
+        wait_until("the share of genesis is erased", || {
+            !load_config(network, id).key_file.exists()
+        });
+    }
+    network.wait_for_metric(0, "morrow_member", 0.0);
+    network.wait_for_metric(0, "morrow_connected_peers", 0.0);
+    network.wait_until_safe_to_stop(JOINER);
+    operators.check_log(JOINER);
+
+    // The joiner's claim counts once the client has verified the handover, and the founder's does not.
+    let key = SigningKey::from_seed([7; 32]);
+    let fields = create_fields(&key, get_unix_ms() - 3_600_000, 0);
+    for (ids, is_expired) in [([JOINER, 1], true), ([0, 1], false)] {
+        let mut nodes = network.read_nodes();
+        nodes.nodes = ids
+            .map(|id| Node {
+                index: MemberId(id as u16).to_address(),
+                url: operators.connect(id).get_url().to_owned(),
+                tls: None,
+            })
+            .to_vec();
+        fs::write(
+            network.directory.path().join("nodes.json"),
+            serde_json::to_vec(&nodes).unwrap(),
+        )
+        .unwrap();
+        let outcome = network
+            .create_client()
+            .submit(fields.sign(&network.get_network(), &key).unwrap())
+            .await;
+        let lookup = network
+            .create_client()
+            .get_receipt(fields.sender, fields.id)
+            .await
+            .unwrap();
+        assert_eq!(
+            [
+                matches!(outcome, Outcome::Expired),
+                lookup == Lookup::Expired
+            ],
+            [is_expired; 2]
+        );
+    }
+
+    let network = &mut operators.network;
+    network.stop_validator(0, Signal::TERM);
+    assert_failure(
+        &network.create_validator_command(0).output().unwrap(),
+        1,
+        "erases its keys",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
+    let mut operators = Operators::start_network();
+    let mut stale_change = operators.current.create_change();
+    stale_change.parameters.block_interval_ms = 500;
+    let stale_package = operators.sign_package(&Arc::new(Configuration {
+        change: stale_change,
+        threshold: operators.current.threshold.clone(),
+    }));
+    operators.replace_first_founder().await;
+    let error = operators
+        .connect(1)
+        .submit_package(&stale_package)
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("the network is in epoch 1"),
+        "{error}"
+    );
+
+    let mut change = operators.current.create_change();
+    operators.identities[1] = SigningKey::from_seed([11; 32]);
+    change.members[0].identity = operators.identities[1].public_key();
+    let (configuration, keys) = operators.reshare_keys(change);
+    for id in [1, 3, JOINER] {
+        save_epoch_keys(
+            &load_config(&operators.network, id),
+            &configuration,
+            &keys[id - 1],
+        )
+        .unwrap();
+    }
+    operators.activate_under_load(configuration.clone()).await;
+    assert_eq!(operators.network.get_metric(2, "morrow_voting"), 0.0);
+    save_epoch_keys(
+        &load_config(&operators.network, 2),
+        &configuration,
+        &keys[1],
+    )
+    .unwrap();
+    operators.network.wait_until_safe_to_stop(2);
+
+    let mut change = operators.current.create_change();
+    change.parameters.block_interval_ms = 50;
+    operators
+        .activate_under_load(Arc::new(Configuration {
+            change,
+            threshold: configuration.threshold.clone(),
+        }))
+        .await;
+
+    let network = &mut operators.network;
+    network.stop_validator(JOINER, Signal::KILL);
+    fs::remove_dir_all(network.get_path(JOINER, "data")).unwrap();
+    network.start_validators(JOINER..JOINER + 1);
+    network.wait_until_safe_to_stop(JOINER);
+    assert_eq!(network.get_metric(JOINER, "morrow_epoch"), 3.0);
+    for id in 1..=JOINER {
+        wait_until("one sharing is left", || {
+            fs::read_dir(network.get_path(id, "epochs"))
+                .unwrap()
+                .count()
+                == 1
+        });
+    }
+    operators.check_log(JOINER);
+}
