@@ -263,7 +263,6 @@ fn handover_binds_its_configuration_and_its_lanes() {
 #[test]
 fn configuration_has_the_pinned_encoding() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/configuration-v1.bin");
-    std::fs::write(path, encode(&Replacement::new().next)).unwrap();
     assert_eq!(
         encode(&Replacement::new().next),
         std::fs::read(path).unwrap()
