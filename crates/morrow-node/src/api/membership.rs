@@ -6,7 +6,9 @@ use std::time::Duration;
 use morrow_api::proto::{self, membership_server::Membership};
 use morrow_core::Input;
 use morrow_crypto::{Bls, Digest, KeySet};
-use morrow_types::{Configuration, MemberId, Message, PROTOCOL_VERSIONS, Package, encode};
+use morrow_types::{
+    Configuration, Handover, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
+};
 use tokio::sync::Mutex;
 use tonic::{Request, Response, Result, Status};
 
@@ -52,6 +54,19 @@ fn verify_package(package: &Package, current: &Configuration) -> anyhow::Result<
     Ok(())
 }
 
+/// Without `epoch`, it returns the latest handover.
+pub fn find_handover(
+    handovers: &[Arc<Handover>],
+    epoch: Option<u64>,
+) -> Response<proto::GetHandoverResponse> {
+    let mut handovers = handovers.iter();
+    let handover =
+        handovers.rfind(|handover| epoch.is_none_or(|epoch| epoch == handover.get_epoch()));
+    Response::new(proto::GetHandoverResponse {
+        handover: handover.map(encode).unwrap_or_default().into(),
+    })
+}
+
 fn encode_ids(ids: &[MemberId]) -> Vec<u32> {
     ids.iter().map(|id| id.0.into()).collect()
 }
@@ -62,13 +77,11 @@ impl Membership for MembershipService {
         &self,
         request: Request<proto::GetHandoverRequest>,
     ) -> Result<Response<proto::GetHandoverResponse>> {
-        let (epoch, snapshot) = (request.get_ref().epoch, self.api.snapshot.get());
-        let mut handovers = snapshot.membership.handovers.iter();
-        let handover =
-            handovers.rfind(|handover| epoch.is_none_or(|epoch| epoch == handover.get_epoch()));
-        Ok(Response::new(proto::GetHandoverResponse {
-            handover: handover.map(encode).unwrap_or_default().into(),
-        }))
+        let snapshot = self.api.snapshot.get();
+        Ok(find_handover(
+            &snapshot.membership.handovers,
+            request.get_ref().epoch,
+        ))
     }
 
     async fn submit_package(

@@ -1,12 +1,13 @@
-//! `morrow.v1.Validator` as an observer serves it: a validator's read calls, and no submissions.
+//! The gRPC services as an observer serves them: a validator's read calls, and no submissions.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::stream::Empty;
+use morrow_api::proto::membership_server::{Membership, MembershipServer};
 use morrow_api::proto::validator_server::Validator;
-use morrow_api::{OBSERVER_INDEX, proto};
+use morrow_api::{MAX_REQUEST_BYTES, OBSERVER_INDEX, proto};
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -15,6 +16,7 @@ use super::backend::{Backend, Health};
 use super::blocks::BlockSource;
 use super::client::Client;
 use super::lookup::Lookups;
+use super::membership::find_handover;
 use super::server::{create_routes, serve_routes};
 use super::service::{BlockStream, RpcResult, find_receipt, open_block_stream};
 use crate::Limits;
@@ -23,13 +25,15 @@ use crate::replica::ReplicaState;
 use crate::storage::get_first_stored_height;
 use crate::threads::Supervisor;
 
-const SUBMISSION_ERROR: &str = "an observer accepts no transfers; submit to a validator";
+const SUBMISSION_ERROR: &str = "an observer accepts no submissions; submit to a validator";
 
 struct ReadOnlyService {
     state: Arc<ReplicaState>,
     lookups: Lookups,
     blocks: Arc<BlockSource>,
 }
+
+struct HandoverService(Arc<ReplicaState>);
 
 /// Starts serving on the current runtime.
 pub fn spawn_read_only_api(
@@ -51,14 +55,12 @@ pub fn spawn_read_only_api(
     let service = ReadOnlyService {
         lookups: Lookups::spawn(supervisor, reader, state.clone())?,
         blocks: BlockSource::new(reader.clone(), state.stored_height.subscribe(), &limits).into(),
-        state,
+        state: state.clone(),
     };
-    serve_routes(
-        create_routes(service, &backend)?,
-        backend,
-        listener,
-        authenticator,
-    )
+    let membership =
+        MembershipServer::new(HandoverService(state)).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let routes = create_routes(service, &backend)?.add_service(membership);
+    serve_routes(routes, backend, listener, authenticator)
 }
 
 #[tonic::async_trait]
@@ -97,6 +99,8 @@ impl Validator for ReadOnlyService {
         _: Request<proto::GetStatusRequest>,
     ) -> RpcResult<proto::GetStatusResponse> {
         let (log, blocks) = (self.state.get_log_state(), &self.state.reader.blocks);
+        let configuration = self.state.get_configuration();
+        let members = configuration.change.members.iter();
         let gaps = blocks.get_missing();
         let gap_block_count: u64 = gaps.iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum();
         Ok(Response::new(proto::GetStatusResponse {
@@ -108,7 +112,38 @@ impl Validator for ReadOnlyService {
             missing_block_count: gap_block_count.max((!log.is_ready).into()),
             is_whole: log.is_ready && gaps.is_empty(),
             first_height: get_first_stored_height(blocks).0,
+            epoch: configuration.change.epoch,
+            members: members.map(|member| member.id.0.into()).collect(),
             ..Default::default()
         }))
+    }
+}
+
+#[tonic::async_trait]
+impl Membership for HandoverService {
+    async fn get_handover(
+        &self,
+        request: Request<proto::GetHandoverRequest>,
+    ) -> RpcResult<proto::GetHandoverResponse> {
+        Ok(find_handover(
+            &self.0.membership.lock().handovers,
+            request.get_ref().epoch,
+        ))
+    }
+
+    async fn submit_package(
+        &self,
+        _: Request<proto::SubmitPackageRequest>,
+    ) -> RpcResult<proto::SubmitPackageResponse> {
+        Err(Status::unimplemented(SUBMISSION_ERROR))
+    }
+
+    async fn get_membership(
+        &self,
+        _: Request<proto::GetMembershipRequest>,
+    ) -> RpcResult<proto::GetMembershipResponse> {
+        Err(Status::unimplemented(
+            "an observer knows no pending packages; ask a validator",
+        ))
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
-use morrow_types::{KeyOrigin, Network, ValidatorIndex};
+use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex};
 use tokio::sync::mpsc;
 
 pub use self::sink::BlockSink;
@@ -18,6 +18,7 @@ use crate::api::{Authenticator, spawn_read_only_api};
 use crate::descriptors::reserve_descriptors;
 use crate::driver::InputSender;
 use crate::listener::bind;
+use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::node::create_api_runtime;
 use crate::storage::Reader;
@@ -48,9 +49,10 @@ impl Replica {
     /// first failure of a thread.
     pub fn open(
         directory: &Path,
-        network: Network,
+        genesis: &Genesis,
         validator: Option<ValidatorIndex>,
     ) -> Result<(Self, mpsc::Receiver<anyhow::Error>)> {
+        let network = genesis.to_network();
         let (disk, owner) = (
             FileDisk::open(directory)?,
             validator.unwrap_or(OBSERVER_OWNER),
@@ -74,7 +76,11 @@ impl Replica {
             monitor: Default::default(),
             logged_damage: Arc::default(),
         };
-        let state = Arc::new(ReplicaState::new(network, reader.clone()));
+        let membership = Membership::restore(
+            &Configuration::from_genesis(genesis).into(),
+            &opened.restored.epochs,
+        );
+        let state = Arc::new(ReplicaState::new(network, reader.clone(), membership));
         let (supervisor, failures) = Supervisor::new();
         let (checker, directory) = (reader.clone(), directory.to_owned());
         supervisor.spawn("disk-check", ThreadClass::Data, move || {
@@ -107,6 +113,12 @@ impl Replica {
             config,
             authenticator,
         })
+    }
+
+    /// Returns the values of the latest epoch whose handover is synced.
+    pub fn get_network(&self) -> Network {
+        let (network, membership) = (self.state.network, self.state.membership.lock());
+        (membership.handovers.last()).map_or(network, |handover| handover.to_network(&network))
     }
 
     /// Records that no source has the blocks that are missing now. Lookups that depend on them

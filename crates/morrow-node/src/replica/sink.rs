@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::{Context, Result};
 use morrow_storage::DataLog;
-use morrow_types::{ClockState, DataRecord, DurableBlock};
+use morrow_types::{ClockState, DataRecord, DurableBlock, EpochRecord, Handover};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ReplicaState;
@@ -18,11 +18,11 @@ const MAX_QUEUED_BYTES: u32 = 128 << 20;
 /// What a block counts besides its transfers. It limits the queue to 1,024 blocks.
 const BLOCK_OVERHEAD_BYTES: u64 = 128 << 10;
 
-type QueuedBlock = (Arc<DurableBlock>, u32);
+type QueuedRecord = (DataRecord, u32);
 
 /// The bounded queue to the writer thread.
 pub struct BlockSink {
-    blocks: Sender<QueuedBlock>,
+    records: Sender<QueuedRecord>,
     /// Only a sync returns capacity, so nothing appears synced after the writer has failed.
     capacity: Arc<Semaphore>,
 }
@@ -33,10 +33,10 @@ impl BlockSink {
         log: DataLog,
         state: Arc<ReplicaState>,
     ) -> Result<Self> {
-        let (blocks, receiver) = channel();
+        let (records, receiver) = channel();
         let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES as usize));
         let sink = Self {
-            blocks,
+            records,
             capacity: capacity.clone(),
         };
         supervisor.spawn("data-log", ThreadClass::Data, move || {
@@ -48,10 +48,23 @@ impl BlockSink {
     /// Waits for room and queues `block`, whose certificate the caller has verified.
     pub async fn push_block(&self, block: DurableBlock) {
         let byte_count = block.certified.header.transfer_bytes + BLOCK_OVERHEAD_BYTES;
+        self.push_record(DataRecord::Block(Arc::new(block)), byte_count)
+            .await;
+    }
+
+    /// Syncs `handover`, which the caller has verified and which starts a later epoch than the
+    /// previous one.
+    pub async fn store_handover(&self, handover: Arc<Handover>) {
+        let record = DataRecord::Epoch(EpochRecord::Handover(handover));
+        self.push_record(record, BLOCK_OVERHEAD_BYTES).await;
+        self.flush().await;
+    }
+
+    async fn push_record(&self, record: DataRecord, byte_count: u64) {
         let byte_count = byte_count.min(MAX_QUEUED_BYTES.into()) as u32;
         self.acquire_capacity(byte_count).await.forget();
         // A closed writer has already reported its failure.
-        let _ = self.blocks.send((Arc::new(block), byte_count));
+        let _ = self.records.send((record, byte_count));
     }
 
     /// Waits until every queued block is synced and readable.
@@ -67,23 +80,25 @@ impl BlockSink {
 
 fn write_blocks(
     mut log: DataLog,
-    blocks: &Receiver<QueuedBlock>,
+    records: &Receiver<QueuedRecord>,
     capacity: &Semaphore,
     state: &ReplicaState,
 ) -> Result<()> {
     let (mut height, mut clock_ms) = (state.reader.blocks.get_height(), 0);
-    for first in blocks {
+    for first in records {
         let mut group_bytes = 0;
-        for (block, byte_count) in std::iter::once(first).chain(blocks.try_iter()) {
-            let header = &block.certified.header;
-            if header.height > height {
+        for (record, byte_count) in std::iter::once(first).chain(records.try_iter()) {
+            if let DataRecord::Block(block) = &record
+                && let header = &block.certified.header
+                && header.height > height
+            {
                 let clock = ClockState::decode(&state.network, &block.lane_indexes);
                 (height, clock_ms) = (
                     header.height,
                     clock.get_network_clock_ms(header.timestamp_ms),
                 );
             }
-            log.append(&DataRecord::Block(block))?;
+            log.append(&record)?;
             group_bytes += byte_count as usize;
         }
         log.sync()?;

@@ -1,14 +1,16 @@
 //! What a replica's writer shares with its API.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
-use morrow_types::{Height, Network};
+use morrow_types::{Configuration, Height, Network};
 use tokio::sync::watch;
 
 use crate::api::{Health, LogState};
 use crate::lock::Mutex;
+use crate::membership::Membership;
 use crate::snapshot::get_max_recent_age;
 use crate::storage::Reader;
 
@@ -19,27 +21,35 @@ pub struct ReplicaState {
     /// The network clock at the highest block, or 0 until this process has stored one.
     pub network_clock_ms: AtomicU64,
     pub unavailable_gaps: Mutex<Vec<RangeInclusive<Height>>>,
+    /// The synced handovers.
+    pub membership: Mutex<Membership>,
     has_api_problem: AtomicBool,
 }
 
 impl ReplicaState {
-    pub fn new(network: Network, reader: Reader) -> Self {
+    pub fn new(network: Network, reader: Reader, membership: Membership) -> Self {
         Self {
             network,
             stored_height: watch::Sender::new(reader.blocks.get_height()),
             reader,
             network_clock_ms: AtomicU64::new(0),
             unavailable_gaps: Mutex::default(),
+            membership: Mutex::new(membership),
             has_api_problem: AtomicBool::new(false),
         }
+    }
+
+    pub fn get_configuration(&self) -> Arc<Configuration> {
+        self.membership.lock().configuration.clone()
     }
 
     /// A certified time is the only proof of being caught up: a source can claim any height.
     fn has_recent_block(&self) -> bool {
         let clock = Duration::from_millis(self.network_clock_ms.load(Ordering::Acquire));
-        let skew = Duration::from_millis(self.network.parameters.clock_skew_ms);
+        let parameters = self.get_configuration().change.parameters;
+        let skew = Duration::from_millis(parameters.clock_skew_ms);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        now.abs_diff(clock) <= get_max_recent_age(self.network.parameters) + skew
+        now.abs_diff(clock) <= get_max_recent_age(parameters) + skew
     }
 }
 

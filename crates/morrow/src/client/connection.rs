@@ -151,13 +151,10 @@ impl NodeArguments {
             let url = self.node[position].clone();
             // The client checks the identity behind each denial, so only an observer's receipts count.
             let is_unused = |index: &_| nodes.iter().all(|node| node.index != *index);
-            let Some(index) = index.or_else(|| network.iter_validators().find(is_unused)) else {
-                tracing::warn!(
-                    url,
-                    "ignoring an observer, because every validator is listed"
-                );
-                continue;
-            };
+            let mut indexes = (0..MAX_MEMBER_IDS as u16).map(ValidatorIndex);
+            let index = index
+                .or_else(|| indexes.find(is_unused))
+                .unwrap_or_default();
             if !is_unused(&index) {
                 tracing::warn!(url, %index, "ignoring a second URL for one validator");
             } else {

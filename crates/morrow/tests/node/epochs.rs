@@ -299,3 +299,46 @@ async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
     }
     operators.check_log(JOINER);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn observer_serves_handovers_and_fills_a_disk_across_them() {
+    use crate::observer::OBSERVER;
+
+    let mut operators = Operators::start_network();
+    operators.network.start_observer("");
+    for block_interval_ms in [50, 80, 100] {
+        let mut change = operators.current.create_change();
+        change.parameters.block_interval_ms = block_interval_ms;
+        let threshold = operators.current.threshold.clone();
+        operators
+            .activate_under_load(Arc::new(Configuration { change, threshold }))
+            .await;
+        if block_interval_ms == 50 {
+            operators.check_log(OBSERVER);
+            operators.network.stop_validator(OBSERVER, Signal::KILL);
+        }
+    }
+    operators.network.start_observer("");
+    operators.check_log(OBSERVER);
+    let (genesis, verifier) = Genesis::load(&operators.network.get_genesis_path()).unwrap();
+    let (network, observer) = (genesis.to_network(), operators.connect(OBSERVER));
+    for epoch in [Some(1), Some(2), Some(3), None] {
+        let handover = observer.get_handover(epoch, &network, &verifier).await;
+        assert_eq!(handover.unwrap().unwrap().get_epoch(), epoch.unwrap_or(3));
+    }
+    let status = observer.get_status().await.unwrap();
+    assert_eq!((status.epoch, status.members), (3, vec![0, 1, 2, 3]));
+
+    let (network, height) = (&mut operators.network, get_max_height(&operators.receipts));
+    (0..VALIDATOR_COUNT).for_each(|id| assert!(network.stop_validator(id, Signal::TERM).success()));
+    fs::remove_dir_all(network.get_path(3, "data")).unwrap();
+    network.read_output(&format!(
+        "observe --genesis genesis.json --node {} --data-directory validator-3/data --fill-validator 3 --to-height {height}",
+        observer.get_url()
+    ));
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_metric(3, "morrow_epoch", 3.0);
+    network.start_validators(0..3);
+    network.wait_until_safe_to_stop(3);
+    operators.check_log(3);
+}

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::archive_file::ArchiveFile;
 
 const MAX_HEIGHT: Height = Height(u64::MAX);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time without a new block after which sources are asked whether they have pruned it.
 const PRUNING_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +33,8 @@ pub struct Downloader<'a> {
     pub network: Network,
     pub verifier: Arc<GroupVerifier>,
     pub sources: Vec<Connector>,
+    /// Held while handovers are fetched, because they must be stored in ascending order.
+    pub handover_lock: tokio::sync::Mutex<()>,
 }
 
 impl Downloader<'_> {
@@ -200,7 +202,7 @@ impl Downloader<'_> {
             ..FollowConfig::new(from_height)
         };
         let mut follower = Follower::new(
-            self.network,
+            self.replica.get_network(),
             self.verifier.clone(),
             sources.to_vec(),
             config,
@@ -221,10 +223,9 @@ impl Downloader<'_> {
         if let Some(next) = read_header(header.height.plus(1)) {
             check_link(&header, &next.header)?;
         }
-        self.replica
-            .sink
-            .push_block(block.into_durable_block()?)
-            .await;
+        let block = block.into_durable_block()?;
+        self.store_handovers(&block).await;
+        self.replica.sink.push_block(block).await;
         Ok(header.height)
     }
 }

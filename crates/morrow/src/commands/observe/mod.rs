@@ -2,6 +2,7 @@
 
 mod access;
 mod download;
+mod handovers;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -60,12 +61,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     crate::allocator::shorten_purge_delay();
     let validator = arguments.fill_validator.map(ValidatorIndex);
-    let (replica, mut failures) = Replica::open(&arguments.data_directory, network, validator)?;
+    let (replica, mut failures) = Replica::open(&arguments.data_directory, &genesis, validator)?;
     let downloader = Downloader {
         replica: &replica,
         network,
         verifier: Arc::new(verifier),
         sources,
+        handover_lock: Default::default(),
     };
     let observe = async {
         let stop_signal = listen_for_stop_signal()?;
