@@ -124,6 +124,10 @@ fn leaders_are_the_same_in_every_scenario_on_the_same_keys() {
     let mut leaders = BTreeMap::new();
     for entry in list_scenarios() {
         let scenario = generate(entry.name, 9, 7, 12);
+        // With joiners, genesis has fewer validators and so other keys.
+        if scenario.changes.iter().any(|change| change.join_count > 0) {
+            continue;
+        }
         for line in collect_lines(&scenario, Detail::Events) {
             let fields: Vec<_> = line.split_whitespace().collect();
             if let [_, process, "event", "entered", view, leader, ..] = fields[..]

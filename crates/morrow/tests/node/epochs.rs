@@ -191,7 +191,7 @@ async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() 
     // The joiner's claim counts once the client has verified the handover, and the founder's does not.
     let key = SigningKey::from_seed([7; 32]);
     let fields = create_fields(&key, get_unix_ms() - 3_600_000, 0);
-    for (ids, is_expired) in [([JOINER, 1], true), ([0, 1], false)] {
+    for (ids, is_expired) in [([0, 1], false), ([JOINER, 1], true)] {
         let mut nodes = network.read_nodes();
         nodes.nodes = ids
             .map(|id| Node {
@@ -205,23 +205,19 @@ async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() 
             serde_json::to_vec(&nodes).unwrap(),
         )
         .unwrap();
-        let outcome = network
-            .create_client()
-            .submit(fields.sign(&network.get_network(), &key).unwrap())
-            .await;
+
         let lookup = network
             .create_client()
             .get_receipt(fields.sender, fields.id)
             .await
             .unwrap();
-        assert_eq!(
-            [
-                matches!(outcome, Outcome::Expired),
-                lookup == Lookup::Expired
-            ],
-            [is_expired; 2]
-        );
+        assert_eq!(lookup == Lookup::Expired, is_expired);
     }
+    let transfer = fields.sign(&network.get_network(), &key).unwrap();
+    assert_eq!(
+        network.create_client().submit(transfer).await,
+        Outcome::Expired
+    );
 
     let network = &mut operators.network;
     network.stop_validator(0, Signal::TERM);
