@@ -18,6 +18,7 @@ mod api;
 mod check;
 mod clock_monitor;
 mod config;
+mod cpu_time;
 mod descriptors;
 mod driver;
 mod fair_queue;
@@ -35,6 +36,7 @@ mod observer;
 mod peer;
 mod rate;
 mod reload;
+mod replica;
 mod setup;
 mod signals;
 mod snapshot;
@@ -53,6 +55,7 @@ pub use layout::{
     read_hosts_file, write_joiner_directory, write_validator_directory,
 };
 pub use node::run_node;
+pub use replica::{BlockSink, Replica, ReplicaApi};
 pub use setup::Setup;
 
 const MIB: usize = 1024 * 1024;

@@ -32,11 +32,7 @@ impl Membership {
 
     /// Returns the age up to which a block or a vote is recent.
     pub fn get_max_recent_age(&self) -> Duration {
-        // Longer than three failed views and a guarded one with an honest leader.
-        let parameters = self.configuration.change.parameters;
-        Duration::from_millis(
-            (2 * parameters.block_interval_ms + 30 * parameters.delay_bound_ms).max(2_000),
-        )
+        crate::snapshot::get_max_recent_age(self.configuration.change.parameters)
     }
 
     pub fn is_version_supported(&self) -> bool {

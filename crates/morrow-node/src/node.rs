@@ -307,7 +307,7 @@ fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-fn create_api_runtime() -> Result<Runtime> {
+pub fn create_api_runtime() -> Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(get_core_count().min(MAX_API_THREADS))
         .thread_name("api")
@@ -327,6 +327,7 @@ fn log_start(setup: &Setup, opened: &Opened) {
         peer = %config.peer.listen,
         api = %config.api.listen,
         http = %config.http.listen,
+        arithmetic = morrow_crypto::Bls::get_arithmetic_name(),
         "validator started"
     );
     if setup.genesis.key_origin == KeyOrigin::Dealer {

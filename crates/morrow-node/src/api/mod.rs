@@ -2,6 +2,7 @@
 
 mod access;
 mod access_monitor;
+mod backend;
 mod blocks;
 mod call;
 mod certificates;
@@ -11,6 +12,7 @@ mod local_user;
 mod lookup;
 mod membership;
 mod quota;
+mod read_only;
 mod request_body;
 mod response_body;
 mod router;
@@ -34,9 +36,11 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::access::Authenticator;
+pub use self::backend::{Health, LogState};
 use self::blocks::BlockSource;
 use self::client::Client;
 use self::lookup::Lookups;
+pub use self::read_only::spawn_read_only_api;
 use self::router::Router;
 pub use self::router::{Reply, ReplySender};
 use crate::Setup;
@@ -102,12 +106,7 @@ pub fn spawn_api(
         network_id: setup.network.id,
         index: setup.index,
         inputs: reader.inputs.clone(),
-        lookups: Lookups::spawn(
-            supervisor,
-            Ticket::MAX_CLIENT_COUNT,
-            &reader,
-            &parts.snapshot,
-        )?,
+        lookups: Lookups::spawn(supervisor, &reader, Arc::new(parts.snapshot.clone()))?,
         blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
         clients: Client::create_all(limits, max_connection_count, &metrics),
         snapshot: parts.snapshot,

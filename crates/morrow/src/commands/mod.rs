@@ -10,8 +10,10 @@ pub mod devnet;
 pub mod dkg;
 pub mod evidence;
 pub mod follow;
+pub mod gateway;
 pub mod init;
 pub mod keygen;
+pub mod observe;
 pub mod receipt;
 pub mod reconcile;
 #[cfg(feature = "simulation")]
