@@ -25,6 +25,7 @@ pub struct BlockSink {
     records: Sender<QueuedRecord>,
     /// Only a sync returns capacity, so nothing appears synced after the writer has failed.
     capacity: Arc<Semaphore>,
+    state: Arc<ReplicaState>,
 }
 
 impl BlockSink {
@@ -38,6 +39,7 @@ impl BlockSink {
         let sink = Self {
             records,
             capacity: capacity.clone(),
+            state: state.clone(),
         };
         supervisor.spawn("data-log", ThreadClass::Data, move || {
             write_blocks(log, &receiver, &capacity, &state).context("cannot write the data log")
@@ -55,9 +57,12 @@ impl BlockSink {
     /// Syncs `handover`, which the caller has verified and which starts a later epoch than the
     /// previous one.
     pub async fn store_handover(&self, handover: Arc<Handover>) {
-        let record = DataRecord::Epoch(EpochRecord::Handover(handover));
+        let record = DataRecord::Epoch(EpochRecord::Handover(handover.clone()));
         self.push_record(record, BLOCK_OVERHEAD_BYTES).await;
         self.flush().await;
+        let mut membership = self.state.membership.lock();
+        membership.configuration = handover.configuration.clone();
+        membership.handovers.push(handover);
     }
 
     async fn push_record(&self, record: DataRecord, byte_count: u64) {
