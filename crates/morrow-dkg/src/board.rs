@@ -104,6 +104,15 @@ impl Board {
         (self.findings).get_or_init(|| Arc::new(Findings::derive(self)))
     }
 
+    pub(crate) fn needs_dealing(&self, dealer: ValidatorIndex) -> bool {
+        self.roster.get_dealer_range().contains(&dealer.0)
+            && self
+                .dealings
+                .values()
+                .all(|dealing| dealing.dealer != dealer)
+            && self.get_decision().is_none()
+    }
+
     pub(crate) fn get_acceptors(&self, dealing: &Digest) -> ValidatorSet {
         self.acceptors.get(dealing).copied().unwrap_or_default()
     }

@@ -1,5 +1,6 @@
 //! How a round's coordinator chooses its transcript. Safety does not depend on the choice.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
@@ -34,7 +35,9 @@ fn narrow_previous_proposal(board: &Board, round: Round) -> Option<Vec<(Validato
         .dealings
         .clone();
     dealings.retain(|(dealer, _)| !board.get_faults().contains_key(dealer));
-    Some(dealings)
+    let roster = &board.roster;
+    (roster.get_resharing().is_none() || dealings.len() == roster.get_dealer_quorum())
+        .then_some(dealings)
 }
 
 fn select_reviewed_dealings(
@@ -46,8 +49,14 @@ fn select_reviewed_dealings(
         return None;
     }
     let quorum = board.roster.get_quorum();
-    let dealings: Vec<_> = (board.get_usable_dealings().into_iter())
+    let mut dealings: Vec<_> = (board.get_usable_dealings().into_iter())
         .filter(|(_, digest)| board.get_acceptors(digest).len() >= quorum)
         .collect();
-    (dealings.len() >= quorum).then_some(dealings)
+    let dealer_quorum = board.roster.get_dealer_quorum();
+    if board.roster.get_resharing().is_some() {
+        dealings.sort_by_key(|(_, digest)| Reverse(board.get_acceptors(digest).len()));
+        dealings.truncate(dealer_quorum);
+        dealings.sort();
+    }
+    (dealings.len() >= dealer_quorum).then_some(dealings)
 }

@@ -3,15 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{
-    Element, Field, G1, G2, Group, GroupKey, Polynomial, PublicShare, Scalar, hash_parts,
-};
+use morrow_crypto::{Element, Field, G1, G2, Group, GroupKey, Polynomial, PublicShare, Scalar};
 use morrow_types::ValidatorIndex;
 use zeroize::Zeroizing;
 
 use crate::encryption::{DecryptionKey, EncryptedShare};
+use crate::key_exchange::{EphemeralSecret, ProvenPoint};
 use crate::secret::draw_secret_bytes;
-use crate::{Roster, hash_value};
+use crate::{Roster, hash_to_scalar, hash_value};
 
 /// The G2 commitments sum to the group key. The G1 commitments yield the public share of every
 /// member, also of an absent one.
@@ -22,6 +21,8 @@ pub struct Dealing {
     pub proof: KnowledgeProof,
     /// By recipient.
     pub shares: Vec<EncryptedShare>,
+    /// `None` in version 1.
+    pub ephemeral_key: Option<ProvenPoint>,
 }
 
 /// A batched Schnorr proof, `response = nonce + Σ challenge^(k+1) a_k`, that holds in both groups.
@@ -50,6 +51,10 @@ pub enum DealingError {
     InvalidPoint,
     #[error("the proof of knowledge of its coefficients is invalid")]
     InvalidProof,
+    #[error("its constant term is not the dealer's current public share")]
+    WrongConstantTerm,
+    #[error("the proof of knowledge of its ephemeral key is invalid")]
+    InvalidEphemeralKey,
 }
 
 impl Dealing {
@@ -59,10 +64,19 @@ impl Dealing {
     }
 
     pub fn create(roster: &Roster, dealer: ValidatorIndex, secret: &Polynomial<Scalar>) -> Self {
+        Self::create_with_key(roster, dealer, secret, &EphemeralSecret::generate())
+    }
+
+    pub fn create_with_key(
+        roster: &Roster,
+        dealer: ValidatorIndex,
+        secret: &Polynomial<Scalar>,
+        key: &EphemeralSecret,
+    ) -> Self {
         let nonce = Zeroizing::new(draw_scalar());
         let shares = roster.iter_members().map(|recipient| {
             let share = Zeroizing::new(secret.evaluate_share(recipient.0));
-            encrypt_share(roster, dealer, recipient, &share)
+            encrypt_share(roster, dealer, recipient, key, &share)
         });
         let mut dealing = Self {
             g1_commitments: encode_points::<G1, _>(&secret.commit(), PublicShare),
@@ -73,6 +87,7 @@ impl Dealing {
                 response: [0; 32],
             },
             shares: shares.collect(),
+            ephemeral_key: key.prove_public_key(roster, dealer),
         };
         let challenge = dealing.derive_challenge(roster, dealer);
         dealing.proof.response = (*nonce + sum_powers(secret, challenge)).to_bytes();
@@ -83,20 +98,15 @@ impl Dealing {
         let nonces = (self.proof.g1_nonce, self.proof.g2_nonce);
         let commitments = (&self.g1_commitments, &self.g2_commitments);
         let statement = (roster.get_id(), dealer, commitments, nonces);
-        let digest = hash_value("morrow/v1/dkg-proof", &statement);
-        let mut bytes = [0; 64];
-        for (counter, half) in (0..).zip(bytes.as_chunks_mut().0) {
-            *half = hash_parts(&[&digest.0, &[counter]]).0;
-        }
-        Scalar::from_wide_bytes(&bytes)
+        hash_to_scalar(&hash_value("morrow/v1/dkg-proof", &statement).0)
     }
 }
 
 /// A dealing from the channel. Each costly check runs at most once, and only when it is needed.
 pub struct ReceivedDealing {
-    roster: Arc<Roster>,
+    pub roster: Arc<Roster>,
     pub dealer: ValidatorIndex,
-    dealing: Arc<Dealing>,
+    pub dealing: Arc<Dealing>,
     g1_polynomial: OnceLock<Result<Polynomial<G1>, DealingError>>,
     g2_polynomial: OnceLock<Result<Polynomial<G2>, DealingError>>,
     verdict: OnceLock<Result<(), DealingError>>,
@@ -156,17 +166,35 @@ impl ReceivedDealing {
         let Dealing { proof, shares, .. } = &*self.dealing;
         check_length("shares", shares.len(), self.roster.get_member_count())?;
         let (g1_points, g2_points) = (self.get_g1_polynomial()?, self.get_g2_polynomial()?);
+        let expected = self.roster.get_dealer_share(self.dealer);
+        if expected.is_some_and(|share| share != self.dealing.g1_commitments[0]) {
+            return Err(DealingError::WrongConstantTerm);
+        }
         let challenge = self.dealing.derive_challenge(&self.roster, self.dealer);
         let is_valid = Scalar::from_bytes(&proof.response).is_some_and(|response| {
             check_equation(g1_points, &proof.g1_nonce.0, challenge, response)
                 && check_equation(g2_points, &proof.g2_nonce.0, challenge, response)
         });
-        is_valid.then_some(()).ok_or(DealingError::InvalidProof)
+        is_valid.then_some(()).ok_or(DealingError::InvalidProof)?;
+        let has_key = self.roster.is_version_1() || self.verify_ephemeral_key().is_some();
+        has_key
+            .then_some(())
+            .ok_or(DealingError::InvalidEphemeralKey)
     }
 }
 
 pub fn draw_polynomial(coefficient_count: usize) -> Zeroizing<Polynomial<Scalar>> {
-    let coefficients = (0..coefficient_count).map(|_| draw_scalar());
+    draw_polynomial_through(draw_scalar(), coefficient_count)
+}
+
+pub fn draw_polynomial_through(
+    constant_term: Scalar,
+    coefficient_count: usize,
+) -> Zeroizing<Polynomial<Scalar>> {
+    let coefficients = (0..coefficient_count).map(|degree| match degree {
+        0 => constant_term,
+        _ => draw_scalar(),
+    });
     Zeroizing::new(Polynomial::new(coefficients.collect()))
 }
 
@@ -174,14 +202,12 @@ pub fn encrypt_share(
     roster: &Roster,
     dealer: ValidatorIndex,
     recipient: ValidatorIndex,
+    key: &EphemeralSecret,
     share: &Scalar,
 ) -> EncryptedShare {
+    let public_key = key.derive_encryption_key(roster, dealer, recipient);
     let context = roster.get_share_context(dealer, recipient);
-    EncryptedShare::encrypt(
-        roster.get_encryption_key(dealer, recipient),
-        &context,
-        share,
-    )
+    EncryptedShare::encrypt(public_key.as_slice().as_flattened(), &context, share)
 }
 
 /// Evaluates at `member` the polynomial through `shares`, whose indexes are distinct.
@@ -198,7 +224,7 @@ pub fn interpolate_share(shares: &[(ValidatorIndex, Scalar)], member: ValidatorI
     })
 }
 
-fn draw_scalar() -> Scalar {
+pub fn draw_scalar() -> Scalar {
     Scalar::from_wide_bytes(&draw_secret_bytes())
 }
 

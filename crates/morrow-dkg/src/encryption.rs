@@ -1,7 +1,6 @@
 //! HPKE (RFC 9180) with X25519, HKDF-SHA256 and ChaCha20-Poly1305.
 //!
-//! A member has one key pair per dealer. A complaint publishes the private key for one dealer, so
-//! anyone can repeat the decryption, and the shares from other dealers stay secret.
+//! Each share has its own key pair, which `key_exchange` derives.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hpke::aead::ChaCha20Poly1305;
@@ -46,7 +45,7 @@ impl DecryptionKey {
 }
 
 impl EncryptedShare {
-    /// A `public_key` of small order gets zeros. It has no private key, so its owner cannot
+    /// An empty `public_key`, or one of small order, gets zeros. It has no private key, so its owner cannot
     /// complain, and cannot stop the dealer either.
     pub fn encrypt(public_key: &[u8], context: &[u8], share: &Scalar) -> Self {
         let seal = || {

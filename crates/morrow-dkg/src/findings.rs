@@ -17,13 +17,13 @@ use crate::{Board, DealingError, Message, TranscriptError};
 pub enum Offense {
     #[error("its dealing is malformed: {0}")]
     MalformedDealing(DealingError),
-    #[error("its dealing holds an invalid share for member {0}")]
+    #[error("its dealing holds an invalid share for the member at index {0}")]
     InvalidShare(ValidatorIndex),
     #[error("it signed two different {0} messages")]
     Equivocation(&'static str),
-    #[error("its complaint against member {0} is false")]
+    #[error("its complaint against dealer {0} is false")]
     FalseComplaint(ValidatorIndex),
-    #[error("it revealed an invalid share of the dealing of member {0}")]
+    #[error("it revealed an invalid share of the dealing of dealer {0}")]
     InvalidReveal(ValidatorIndex),
     #[error("its proposal is invalid: {0}")]
     InvalidProposal(TranscriptError),
@@ -137,8 +137,9 @@ impl Findings {
             return;
         }
         let (dealer, evidence) = (dealing.dealer, [message, &board.messages[&digest]]);
-        if complaint.key.get_public_key() != *board.roster.get_encryption_key(dealer, author)
-            || dealing.has_valid_share(author, &complaint.key)
+        if dealing
+            .verify_disclosure(author, &complaint.key)
+            .is_none_or(|key| dealing.has_valid_share(author, &key))
         {
             self.liars.insert(author);
             self.blame(author, Offense::FalseComplaint(dealer), &evidence);

@@ -30,7 +30,7 @@ impl Board {
     /// Returns the genesis once a quorum has signed one transcript and released its seed shares.
     pub fn build_genesis(&self) -> Option<Genesis> {
         let digest = self.get_decision()?.transcript;
-        let (received, roster) = (&self.transcripts[&digest], self.roster.get_file());
+        let (received, roster) = (&self.transcripts[&digest], self.roster.get_file()?);
         let mut collector =
             ShareCollector::new(get_seed_statement(&digest), self.roster.get_quorum());
         for (member, shares) in &self.get_findings().seed_shares {

@@ -13,38 +13,56 @@
 //! Approvals and signatures are the two phases of a single-decision consensus with locks, so at
 //! most one transcript is ever decided, whatever the channel delays, drops or shows to whom.
 //!
+//! A [`Resharing`] uses the same messages to give an existing key to the members of the next epoch.
+//!
 //! The crate does no IO. A [`Board`] holds the messages that one party has received, and
 //! [`Participant::step`] returns the messages that a member owes. `docs/ceremony.md` is the manual.
 
 mod board;
+mod change_file;
 mod coordinator;
 mod dealing;
 mod encryption;
 mod findings;
 mod genesis;
+mod key_exchange;
+mod member_card;
 mod message;
 mod participant;
 mod progress;
+mod resharing;
 mod roster;
 mod secret;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod version_1;
 
 pub use board::Board;
+pub use change_file::{ChangeFile, ProposedChange};
 pub use dealing::DealingError;
 pub use findings::{Fault, Offense};
 pub use genesis::AuditError;
+pub use member_card::MemberCard;
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};
 pub use participant::{Obstacle, Participant, Step, StepOptions};
 pub use progress::{Progress, Stage};
+pub use resharing::{Resharing, ResharingError, compute_sharing_digest};
 pub use roster::{Card, Roster, RosterError, RosterFile};
 pub use secret::MemberSecret;
 pub use transcript::TranscriptError;
 
-/// The version of cards, rosters and messages.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of cards, rosters and messages in new ceremonies.
+pub const FORMAT_VERSION: u32 = 2;
 
 fn hash_value(domain: &str, value: &impl borsh::BorshSerialize) -> morrow_crypto::Digest {
     morrow_crypto::hash_parts(&[&morrow_types::encode(&(domain, value))])
+}
+
+fn hash_to_scalar(digest: &[u8; 32]) -> morrow_crypto::Scalar {
+    let mut bytes = zeroize::Zeroizing::new([0; 64]);
+    for (counter, half) in (0..).zip(bytes.as_chunks_mut().0) {
+        *half = morrow_crypto::hash_parts(&[digest, &[counter]]).0;
+    }
+    morrow_crypto::Field::from_wide_bytes(&bytes)
 }

@@ -12,14 +12,14 @@ use morrow_crypto::{
 use morrow_types::{ValidatorIndex, encode};
 
 use crate::dealing::Dealing;
-use crate::encryption::DecryptionKey;
+use crate::key_exchange::Disclosure;
 use crate::transcript::Transcript;
-use crate::{FORMAT_VERSION, Roster};
+use crate::{Roster, version_1};
 
 /// The limit on one file. A dealing for 300 members has 52 KiB.
 pub const MAX_MESSAGE_BYTES: usize = 128 * 1024;
 /// The limit on the entries of one review or reveal, which keeps it below [`MAX_MESSAGE_BYTES`].
-pub const MAX_ENTRY_COUNT: usize = 1024;
+pub const MAX_ENTRY_COUNT: usize = 512;
 
 const MAGIC: [u8; 10] = *b"morrow-dkg";
 
@@ -48,7 +48,7 @@ pub struct Review {
 pub struct Complaint {
     pub dealing: Digest,
     /// Opens only what this dealing's dealer encrypted to the author.
-    pub key: DecryptionKey,
+    pub key: Disclosure,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -90,12 +90,14 @@ pub enum MessageError {
     TooLarge,
     #[error("it is not a ceremony message")]
     Malformed,
-    #[error("it has format version {0}, expected {FORMAT_VERSION}")]
+    #[error("it has format version {0} but the roster has another")]
     Version(u32),
     #[error("it belongs to ceremony {0}")]
     OtherCeremony(Digest),
     #[error("its signature is invalid: it is incomplete, damaged or forged")]
     InvalidSignature,
+    #[error("its author has no role in the ceremony that writes this kind of message")]
+    WrongRole,
 }
 
 impl Message {
@@ -107,11 +109,15 @@ impl Message {
     ) -> Self {
         let header = Header {
             magic: MAGIC,
-            version: FORMAT_VERSION,
+            version: roster.get_version(),
             ceremony: roster.get_id(),
             author,
         };
-        let mut bytes = encode(&(header, &body));
+        let mut bytes = encode(&header);
+        bytes.extend(match roster.is_version_1() {
+            true => version_1::encode_body(&body),
+            false => encode(&body),
+        });
         let digest = hash_parts(&[&bytes]);
         bytes.extend(identity.sign(&get_signed_bytes(&digest)).0);
         Self {
@@ -132,24 +138,36 @@ impl Message {
         let header = (Header::deserialize(&mut body).ok())
             .filter(|header| header.magic == MAGIC)
             .ok_or(MessageError::Malformed)?;
-        if header.version != FORMAT_VERSION {
+        if header.version != roster.get_version() {
             return Err(MessageError::Version(header.version));
         }
         if header.ceremony != roster.get_id() {
             return Err(MessageError::OtherCeremony(header.ceremony));
         }
-        let card = roster.get_file().members.get(header.author.as_usize());
+        let party = roster.parties.get(header.author.as_usize());
         let digest = hash_parts(&[content]);
         if !verify_signature(&SignedMessage {
-            key: card.ok_or(MessageError::Malformed)?.identity,
+            key: party.ok_or(MessageError::Malformed)?.identity,
             signature: Signature(*signature),
             message: &get_signed_bytes(&digest),
         }) {
             return Err(MessageError::InvalidSignature);
         }
+        let body = match roster.is_version_1() {
+            true => version_1::decode_body(body),
+            false => borsh::from_slice(body),
+        };
+        let body = body.map_err(|_| MessageError::Malformed)?;
+        let has_role = match body {
+            Body::Dealing(_) => roster.get_dealer_range().contains(&header.author.0),
+            _ => roster.has_card(header.author),
+        };
+        if !has_role {
+            return Err(MessageError::WrongRole);
+        }
         Ok(Self {
             author: header.author,
-            body: borsh::from_slice(body).map_err(|_| MessageError::Malformed)?,
+            body,
             digest,
             bytes: bytes.into(),
         })

@@ -14,10 +14,11 @@ use crate::coordinator::choose_transcript;
 use crate::dealing::{Dealing, interpolate_share};
 use crate::genesis::get_seed_statement;
 use crate::message::{Ballot, Body, Complaint, MAX_ENTRY_COUNT, RevealedShare, Review};
-use crate::transcript::{Transcript, find_dealings};
+use crate::transcript::{Transcript, Weights, find_dealings};
 use crate::{Board, MemberSecret, Message, Roster, RosterError, Round, TranscriptError};
 
 /// One member of a ceremony.
+#[derive(Clone)]
 pub struct Participant {
     pub(crate) index: ValidatorIndex,
     pub(crate) secret: MemberSecret,
@@ -56,7 +57,7 @@ pub enum Obstacle {
     #[error("this member signed another transcript in round {0}, and no later one has a quorum")]
     Locked(Round),
     #[error(
-        "this member has no valid share from member {0} until a quorum of members answers its complaint"
+        "this member has no valid share from dealer {0} until a quorum of members answers its complaint"
     )]
     MissingShare(ValidatorIndex),
     #[error("no transcript has a quorum of signatures")]
@@ -71,9 +72,19 @@ type Action = Option<(Body, Vec<Digest>)>;
 impl Participant {
     /// Fails unless `roster` has the card of `secret`.
     pub fn new(roster: &Roster, secret: MemberSecret) -> Result<Self, RosterError> {
+        let identity = secret.derive_identity();
+        Self::with_identity(roster, secret, identity)
+    }
+
+    /// Like [`Self::new`], for a member whose card has an existing `identity`.
+    pub fn with_identity(
+        roster: &Roster,
+        secret: MemberSecret,
+        identity: SigningKey,
+    ) -> Result<Self, RosterError> {
         Ok(Self {
-            index: roster.find_index(&secret)?,
-            identity: secret.derive_identity(),
+            index: roster.find_identity(identity.public_key())?,
+            identity,
             secret,
         })
     }
@@ -145,8 +156,8 @@ impl Participant {
     }
 
     fn deal(&self, board: &Board) -> Option<Body> {
-        let has_dealt = board.dealings.values().any(|d| d.dealer == self.index);
-        (!has_dealt && board.get_decision().is_none())
+        board
+            .needs_dealing(self.index)
             .then(|| Body::Dealing(Arc::new(Dealing::generate(&board.roster, self.index))))
     }
 
@@ -165,10 +176,11 @@ impl Participant {
         });
         let mut review = Review::default();
         for (&digest, dealing) in unreviewed.take(MAX_ENTRY_COUNT) {
-            let key = self.secret.derive_decryption_key(dealing.dealer);
+            let key = dealing.derive_key(self.index, &self.secret)?;
             if dealing.has_valid_share(self.index, &key) {
                 review.accepted.push(digest);
             } else {
+                let key = dealing.disclose_key(self.index, &self.secret)?;
                 let dealing = digest;
                 review.complaints.push(Complaint { dealing, key });
             }
@@ -287,13 +299,13 @@ impl Participant {
         board: &Board,
         transcript: &Transcript,
     ) -> Result<(SecretShare, ShareSigner<Bls>), Obstacle> {
-        find_dealings(board, &transcript.dealings)?;
+        let weights = Weights::compute(&board.roster, &find_dealings(board, &transcript.dealings)?);
         let mut sum = Zeroizing::new(Scalar::zero());
-        for (dealer, digest) in &transcript.dealings {
+        for (position, (dealer, digest)) in transcript.dealings.iter().enumerate() {
             let share = (self.decrypt_accepted_share(board, digest))
                 .or_else(|| self.repair_share(board, digest))
                 .ok_or(Obstacle::MissingShare(*dealer))?;
-            *sum = *sum + *share;
+            *sum = *sum + weights.apply(position, *share);
         }
         let share = SecretShare::from_scalar(*sum);
         let signer = ShareSigner::new(&transcript.key, self.index.0, &share, &self.identity)?;
@@ -302,7 +314,7 @@ impl Participant {
 
     fn decrypt_accepted_share(&self, board: &Board, digest: &Digest) -> Option<Zeroizing<Scalar>> {
         let dealing = &board.dealings[digest];
-        let key = self.secret.derive_decryption_key(dealing.dealer);
+        let key = dealing.derive_key(self.index, &self.secret)?;
         (board.get_acceptors(digest).contains(self.index))
             .then(|| dealing.decrypt_share(self.index, &key))?
     }

@@ -72,8 +72,17 @@ impl Board {
     /// Returns the stage of a round that has no proposal.
     pub(crate) fn get_dealing_stage(&self, round: Round) -> (Stage, Vec<ValidatorIndex>) {
         let dealings = self.get_usable_dealings();
-        let late = self.list_late(|member| dealings.contains_key(&member));
-        if !late.is_empty() {
+        let late: Vec<_> = (self.roster.iter_dealers())
+            .filter(|dealer| {
+                !dealings.contains_key(dealer) && !self.get_faults().contains_key(dealer)
+            })
+            .collect();
+        // A resharing uses exactly a quorum of dealings, so it gains nothing from more.
+        let is_waiting = match self.roster.get_resharing() {
+            Some(_) => dealings.len() < self.roster.get_dealer_quorum(),
+            None => !late.is_empty(),
+        };
+        if is_waiting {
             return (Stage::Dealings, late);
         }
         let acceptors: Vec<_> = dealings.values().map(|d| self.get_acceptors(d)).collect();
@@ -125,6 +134,7 @@ impl Board {
 
     fn list_late(&self, has_answered: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
         (self.roster.iter_members())
+            .filter(|&member| self.roster.has_card(member))
             .filter(|&member| !has_answered(member) && !self.get_faults().contains_key(&member))
             .collect()
     }

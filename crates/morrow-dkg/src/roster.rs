@@ -1,17 +1,19 @@
 //! Who takes part. The roster's digest is the only value that members compare outside the channel.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use borsh::BorshSerialize;
-use morrow_crypto::{Digest, PublicKey, Signature, SignedMessage, verify_signature};
+use morrow_crypto::{
+    Digest, PublicKey, PublicShare, Signature, SignedMessage, SigningKey, verify_signature,
+};
 use morrow_types::{
     GenesisError, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex, encode,
     get_fault_count, get_quorum,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::encryption::KEY_BYTES;
-use crate::{FORMAT_VERSION, MemberSecret, Round, hash_value};
+use crate::{FORMAT_VERSION, MemberSecret, Resharing, Round, hash_value, version_1};
 
 const MAX_NAME_BYTES: usize = 64;
 /// A DNS name, a colon and a port.
@@ -23,7 +25,7 @@ const ROUNDS_PER_COORDINATOR: usize = 2;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Card {
-    /// Always [`FORMAT_VERSION`].
+    /// From 1 to [`FORMAT_VERSION`], and the same in a roster and its cards.
     pub format_version: u32,
     /// The member's name in genesis.
     pub name: String,
@@ -33,7 +35,7 @@ pub struct Card {
     pub identity: PublicKey,
     /// Covers the other fields.
     pub signature: Signature,
-    /// One X25519 key for each possible dealer index, concatenated.
+    /// One point of G1. In version 1, an X25519 key for each possible dealer index.
     #[serde(with = "hex")]
     pub encryption_keys: Vec<u8>,
 }
@@ -42,7 +44,7 @@ pub struct Card {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RosterFile {
-    /// Always [`FORMAT_VERSION`].
+    /// From 1 to [`FORMAT_VERSION`], and the same in a roster and its cards.
     pub format_version: u32,
     /// The protocol settings for genesis.
     pub parameters: Parameters,
@@ -53,8 +55,25 @@ pub struct RosterFile {
 /// A validated roster.
 #[derive(Debug)]
 pub struct Roster {
-    file: RosterFile,
-    id: Digest,
+    pub(crate) id: Digest,
+    /// The members, which receive shares. In a resharing the dealers follow them.
+    pub(crate) parties: Vec<Party>,
+    pub(crate) member_count: usize,
+    pub(crate) purpose: Purpose,
+}
+
+#[derive(Debug)]
+pub(crate) struct Party {
+    pub name: String,
+    pub identity: PublicKey,
+    /// Empty for a party that has no card, and so receives nothing.
+    pub encryption_keys: Vec<u8>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Purpose {
+    Genesis(RosterFile),
+    Resharing(Resharing),
 }
 
 /// A reason to refuse a card or a roster.
@@ -63,11 +82,15 @@ pub struct Roster {
 pub enum RosterError {
     #[error("format_version is {0}, expected {FORMAT_VERSION}")]
     Version(u32),
+    #[error(
+        "the card of {0} has another format_version than the roster; all members must use one release"
+    )]
+    MixedVersions(String),
     #[error("name {0:?} is not 1 to {MAX_NAME_BYTES} ASCII letters, digits, '.', '_' or '-'")]
     Name(String),
     #[error("address {0:?} is not HOST:PORT")]
     Address(String),
-    #[error("the card of {0} does not have {MAX_VALIDATORS} encryption keys")]
+    #[error("the card of {0} has encryption keys of the wrong length")]
     KeyCount(String),
     #[error("the card of {0} has an invalid signature")]
     Signature(String),
@@ -84,17 +107,23 @@ pub enum RosterError {
 impl Card {
     /// Derives and signs the card of `secret`.
     pub fn create(secret: &MemberSecret, name: &str, address: &str) -> Result<Self, RosterError> {
-        let identity = secret.derive_identity();
+        Self::create_with_identity(secret, &secret.derive_identity(), name, address)
+    }
+
+    /// Like [`Self::create`], for a member that keeps an existing `identity`.
+    pub fn create_with_identity(
+        secret: &MemberSecret,
+        identity: &SigningKey,
+        name: &str,
+        address: &str,
+    ) -> Result<Self, RosterError> {
         let mut card = Self {
             format_version: FORMAT_VERSION,
             name: name.to_owned(),
             address: address.to_owned(),
             identity: identity.public_key(),
             signature: Signature([0; 64]),
-            encryption_keys: (0..MAX_VALIDATORS as u16)
-                .map(|dealer| secret.derive_decryption_key(ValidatorIndex(dealer)))
-                .flat_map(|key| key.get_public_key())
-                .collect(),
+            encryption_keys: secret.derive_encryption_keys(),
         };
         card.signature = identity.sign(&card.get_signed_bytes());
         card.validate().map(|()| card)
@@ -111,7 +140,11 @@ impl Card {
         if !has_port || !is_token(&self.address, MAX_ADDRESS_BYTES, b"._-:[]") {
             return Err(RosterError::Address(self.address.clone()));
         }
-        if self.encryption_keys.len() != MAX_VALIDATORS * KEY_BYTES {
+        let key_bytes = match self.format_version {
+            1 => version_1::CARD_KEY_BYTES,
+            _ => size_of::<PublicShare>(),
+        };
+        if self.encryption_keys.len() != key_bytes {
             return Err(RosterError::KeyCount(self.name.clone()));
         }
         let is_valid = verify_signature(&SignedMessage {
@@ -144,6 +177,9 @@ impl Roster {
         let mut values = BTreeSet::new();
         for card in &file.members {
             card.validate()?;
+            if card.format_version != file.format_version {
+                return Err(RosterError::MixedVersions(card.name.clone()));
+            }
             for (field, value) in [
                 ("identity", card.identity.to_string()),
                 ("name", card.name.to_ascii_lowercase()),
@@ -155,7 +191,17 @@ impl Roster {
             }
         }
         let id = hash_value("morrow/v1/dkg-roster", &file);
-        Ok(Self { file, id })
+        let parties = file.members.iter().map(|card| Party {
+            name: card.name.clone(),
+            identity: card.identity,
+            encryption_keys: card.encryption_keys.clone(),
+        });
+        Ok(Self {
+            id,
+            parties: parties.collect(),
+            member_count: file.members.len(),
+            purpose: Purpose::Genesis(file),
+        })
     }
 
     /// Returns the ceremony id, which every message names.
@@ -163,14 +209,63 @@ impl Roster {
         self.id
     }
 
-    /// Returns the validated contents.
-    pub fn get_file(&self) -> &RosterFile {
-        &self.file
+    /// Returns the validated contents, or `None` for a resharing.
+    pub fn get_file(&self) -> Option<&RosterFile> {
+        match &self.purpose {
+            Purpose::Genesis(file) => Some(file),
+            Purpose::Resharing(_) => None,
+        }
+    }
+
+    pub(crate) fn get_resharing(&self) -> Option<&Resharing> {
+        match &self.purpose {
+            Purpose::Genesis(_) => None,
+            Purpose::Resharing(resharing) => Some(resharing),
+        }
+    }
+
+    pub(crate) fn get_dealer_range(&self) -> Range<u16> {
+        let start = self.get_resharing().map_or(0, |_| self.member_count);
+        start as u16..self.parties.len() as u16
+    }
+
+    pub(crate) fn iter_dealers(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        self.get_dealer_range().map(ValidatorIndex)
+    }
+
+    /// Returns the position of `dealer` among the dealers: in a resharing, its current validator index.
+    pub(crate) fn get_dealer_position(&self, dealer: ValidatorIndex) -> ValidatorIndex {
+        dealer.minus(self.get_dealer_range().start)
+    }
+
+    /// In a resharing, returns the public share that must be the constant term of `dealer`.
+    pub(crate) fn get_dealer_share(&self, dealer: ValidatorIndex) -> Option<PublicShare> {
+        self.get_resharing()?
+            .current
+            .threshold
+            .get_public_shares()
+            .get(self.get_dealer_position(dealer).as_usize())
+            .copied()
+    }
+
+    pub(crate) fn get_dealer_quorum(&self) -> usize {
+        get_quorum(self.get_dealer_range().len())
+    }
+
+    /// Returns the number of members that have no card, and so get no share.
+    pub fn count_missing_cards(&self) -> usize {
+        self.iter_members()
+            .filter(|&member| !self.has_card(member))
+            .count()
+    }
+
+    pub(crate) fn has_card(&self, party: ValidatorIndex) -> bool {
+        !self.parties[party.as_usize()].encryption_keys.is_empty()
     }
 
     /// Returns n.
     pub fn get_member_count(&self) -> usize {
-        self.file.members.len()
+        self.member_count
     }
 
     /// Returns n - f, which is also the coefficient count of every polynomial.
@@ -180,7 +275,7 @@ impl Roster {
 
     /// Returns the name of `member`, which must be in the roster.
     pub fn get_name(&self, member: ValidatorIndex) -> &str {
-        &self.file.members[member.as_usize()].name
+        &self.parties[member.as_usize()].name
     }
 
     /// Returns the member that proposes in `round`.
@@ -191,9 +286,14 @@ impl Roster {
 
     /// Returns the index of the card that `secret` signed.
     pub fn find_index(&self, secret: &MemberSecret) -> Result<ValidatorIndex, RosterError> {
-        let identity = secret.derive_identity().public_key();
+        self.find_identity(secret.derive_identity().public_key())
+    }
+
+    pub(crate) fn find_identity(&self, identity: PublicKey) -> Result<ValidatorIndex, RosterError> {
         self.iter_members()
-            .find(|member| self.file.members[member.as_usize()].identity == identity)
+            .find(|&member| {
+                self.parties[member.as_usize()].identity == identity && self.has_card(member)
+            })
             .ok_or(RosterError::NotMember(identity))
     }
 
@@ -207,16 +307,19 @@ impl Roster {
     }
 
     pub(crate) fn get_identities(&self) -> Vec<PublicKey> {
-        self.file.members.iter().map(|card| card.identity).collect()
+        self.parties[..self.member_count]
+            .iter()
+            .map(|party| party.identity)
+            .collect()
     }
 
-    pub(crate) fn get_encryption_key(
-        &self,
-        dealer: ValidatorIndex,
-        recipient: ValidatorIndex,
-    ) -> &[u8; KEY_BYTES] {
-        let keys = &self.file.members[recipient.as_usize()].encryption_keys;
-        &keys.as_chunks().0[dealer.as_usize()]
+    pub(crate) fn get_version(&self) -> u32 {
+        self.get_file()
+            .map_or(FORMAT_VERSION, |file| file.format_version)
+    }
+
+    pub(crate) fn is_version_1(&self) -> bool {
+        self.get_version() == 1
     }
 
     /// Returns the HPKE `info` value of one share.
@@ -230,7 +333,7 @@ impl Roster {
 }
 
 fn check_version(version: u32) -> Result<(), RosterError> {
-    ((version == FORMAT_VERSION).then_some(())).ok_or(RosterError::Version(version))
+    ((1..=FORMAT_VERSION).contains(&version).then_some(())).ok_or(RosterError::Version(version))
 }
 
 fn is_token(text: &str, max_bytes: usize, punctuation: &[u8]) -> bool {

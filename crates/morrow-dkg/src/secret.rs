@@ -1,11 +1,10 @@
 //! The one secret that a member keeps during the ceremony.
 
-use morrow_crypto::{SigningKey, hash_parts};
-use morrow_types::ValidatorIndex;
+use morrow_crypto::{G1, Group, Scalar, SigningKey, hash_parts};
 use rand::TryRng;
 use zeroize::Zeroizing;
 
-use crate::encryption::DecryptionKey;
+use crate::hash_to_scalar;
 
 /// The seed of a member's identity key and decryption keys. Its polynomial is not derived from it.
 #[derive(Clone)]
@@ -32,9 +31,16 @@ impl MemberSecret {
         SigningKey::from_seed(hash_parts(&[b"morrow/v1/dkg-identity", &*self.0]).0)
     }
 
-    pub(crate) fn derive_decryption_key(&self, dealer: ValidatorIndex) -> DecryptionKey {
-        let dealer = dealer.0.to_le_bytes();
-        DecryptionKey(hash_parts(&[b"morrow/v1/dkg-decryption", &*self.0, &dealer]).0)
+    /// Returns the `encryption_keys` of the member's card.
+    pub fn derive_encryption_keys(&self) -> Vec<u8> {
+        (G1::generator() * *self.derive_exchange_secret())
+            .to_bytes()
+            .to_vec()
+    }
+
+    pub(crate) fn derive_exchange_secret(&self) -> Zeroizing<Scalar> {
+        let seed = Zeroizing::new(hash_parts(&[b"morrow/v2/dkg-key-exchange", &*self.0]).0);
+        Zeroizing::new(hash_to_scalar(&seed))
     }
 }
 

@@ -9,6 +9,8 @@ use morrow_core::Ticket;
 use morrow_types::read_text_file;
 use serde::{Deserialize, Serialize};
 
+use crate::SealingConfig;
+
 const MAX_THREAD_COUNT: usize = 256;
 const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 
@@ -39,6 +41,9 @@ pub struct Config {
     pub http: HttpConfig,
     /// The connections between validators.
     pub peer: PeerConfig,
+    /// The commands that encrypt key files. Without it, new key files are plaintext.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealing: Option<SealingConfig>,
     /// Limits on clients, peers and the disk.
     #[serde(default, skip_serializing_if = "Limits::is_default")]
     pub limits: Limits,

@@ -21,10 +21,13 @@ const CONFIGURATION_FILE_NAME: &str = "configuration.json";
 const KEY_FILE_NAME: &str = "validator.key";
 
 /// A member's keys, with the configuration that introduced its share.
-struct Sharing {
-    configuration: Arc<Configuration>,
-    member: MemberId,
-    keys: ValidatorKeys,
+pub struct Sharing {
+    /// The first configuration that uses the share.
+    pub configuration: Arc<Configuration>,
+    /// The owner of the keys.
+    pub member: MemberId,
+    /// The identity key and the share.
+    pub keys: ValidatorKeys,
 }
 
 /// By the path of `key_file` or of the sharing's directory.
@@ -73,6 +76,29 @@ fn get_epochs_directory(config: &Config) -> PathBuf {
     config.key_file.with_file_name(EPOCHS_DIRECTORY_NAME)
 }
 
+/// Returns the directory of the sharing that `configuration` introduces.
+pub fn get_sharing_directory(config: &Config, configuration: &Configuration) -> PathBuf {
+    get_epochs_directory(config).join(configuration.compute_digest().to_string())
+}
+
+/// Returns the path and the contents of each of a member's key files. A joiner has none.
+pub fn read_sharings(config: &Config, genesis: &Genesis) -> Result<Vec<(PathBuf, Sharing)>> {
+    let genesis = Arc::new(Configuration::from_genesis(genesis));
+    let read_sharing = |path: PathBuf| {
+        let sharing = load_sharing(config, &genesis, &path)?;
+        let key_path = if path == config.key_file {
+            path
+        } else {
+            path.join(KEY_FILE_NAME)
+        };
+        Ok((key_path, sharing))
+    };
+    list_sharing_paths(config)?
+        .into_iter()
+        .map(read_sharing)
+        .collect()
+}
+
 /// Stores a member's `keys` for `configuration`, and returns their directory. The validator deletes
 /// that directory with all its contents once the sharing is retired.
 pub fn save_epoch_keys(
@@ -81,9 +107,13 @@ pub fn save_epoch_keys(
     keys: &ValidatorKeys,
 ) -> Result<PathBuf> {
     Sharing::new(Arc::new(configuration.clone()), keys.clone())?;
-    let directory = get_epochs_directory(config).join(configuration.compute_digest().to_string());
+    let directory = get_sharing_directory(config, configuration);
     create_directory(&directory, 0o700)?;
-    keys.save(&directory.join(KEY_FILE_NAME))?;
+    let (key_path, sealing) = (directory.join(KEY_FILE_NAME), config.sealing.as_ref());
+    // An interrupted call leaves the key file without the configuration.
+    if !key_path.exists() {
+        keys.save(&key_path, sealing, configuration.change.epoch)?;
+    }
     // Written last, because a running validator takes it to mean that the directory is complete.
     let text = serde_json::to_string_pretty(configuration)? + "\n";
     create_public_file(&directory.join(CONFIGURATION_FILE_NAME), text)?;
@@ -137,7 +167,11 @@ fn load_sharing(config: &Config, genesis: &Arc<Configuration>, path: &Path) -> R
         "{} is for network {network}, expected {expected}",
         public_path.display()
     );
-    Sharing::new(configuration, ValidatorKeys::load(&key_path)?).with_context(|| {
+    Sharing::new(
+        configuration,
+        ValidatorKeys::load(&key_path, config.sealing.as_ref())?,
+    )
+    .with_context(|| {
         format!(
             "{} does not match {}",
             key_path.display(),

@@ -8,7 +8,7 @@ use morrow_types::{Genesis, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::files::{create_secret_file, read_secret_file};
+use crate::sealing::{SealingConfig, create_sealed_file, read_sealed_file};
 
 const KEY_FORMAT_VERSION: u32 = 1;
 const SECRET_BYTES: usize = 32;
@@ -31,8 +31,13 @@ struct KeyFile {
 }
 
 impl ValidatorKeys {
-    /// Creates the key file with mode 0600. Fails if `path` exists.
-    pub fn save(&self, path: &Path) -> Result<()> {
+    /// Returns the label of the wrapping key for the sharing that began in `epoch`.
+    pub fn get_sealing_label(epoch: u64) -> String {
+        format!("share-{epoch}")
+    }
+
+    /// Creates the key file of `epoch` with mode 0600. Fails if `path` exists.
+    pub fn save(&self, path: &Path, sealing: Option<&SealingConfig>, epoch: u64) -> Result<()> {
         let file = KeyFile {
             format_version: KEY_FORMAT_VERSION,
             identity_seed: hex::encode(&Zeroizing::new(self.identity.to_seed())[..]),
@@ -42,12 +47,12 @@ impl ValidatorKeys {
         let mut text = Zeroizing::new(Vec::with_capacity(512));
         serde_json::to_writer_pretty(&mut *text, &file)?;
         text.push(b'\n');
-        create_secret_file(path, &text)
+        create_sealed_file(path, sealing, &Self::get_sealing_label(epoch), &text)
     }
 
     /// Reads the key file at `path`.
-    pub fn load(path: &Path) -> Result<Self> {
-        Self::parse(&read_secret_file(path)?)
+    pub fn load(path: &Path, sealing: Option<&SealingConfig>) -> Result<Self> {
+        Self::parse(&read_sealed_file(path, sealing)?)
             .with_context(|| format!("invalid key file {}", path.display()))
     }
 
@@ -107,14 +112,14 @@ mod tests {
             identity: SigningKey::from_seed([1; 32]),
             share: SecretShare::from_bytes([2; 32]),
         };
-        keys.save(&path).unwrap();
-        assert!(keys.save(&path).is_err());
-        let loaded = ValidatorKeys::load(&path).unwrap();
+        keys.save(&path, None, 0).unwrap();
+        assert!(keys.save(&path, None, 0).is_err());
+        let loaded = ValidatorKeys::load(&path, None).unwrap();
         assert_eq!(loaded.identity.to_seed(), [1; 32]);
         assert_eq!(loaded.share.to_bytes(), [2; 32]);
 
         fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
-        let error = ValidatorKeys::load(&path).err().unwrap();
+        let error = ValidatorKeys::load(&path, None).err().unwrap();
         assert!(error.to_string().contains("chmod 600"));
     }
 

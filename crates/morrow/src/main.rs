@@ -42,6 +42,7 @@ define_commands! {
     #[cfg(feature = "simulation")]
     Attack => attack,
     Dkg => dkg,
+    Reconfigure => reconfigure,
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,

@@ -4,7 +4,7 @@ use morrow_crypto::Digest;
 
 use super::fixture::*;
 use crate::dealing::Dealing;
-use crate::encryption::DecryptionKey;
+use crate::key_exchange::Disclosure;
 use crate::message::{Body, Complaint, RevealedShare, Review};
 use crate::{Message, Obstacle, Offense, Stage, StepOptions};
 
@@ -12,7 +12,7 @@ pub fn sign_complaint(
     ceremony: &Ceremony,
     author: usize,
     dealing: Digest,
-    key: DecryptionKey,
+    key: Disclosure,
 ) -> Message {
     let review = Review {
         accepted: Vec::new(),
@@ -66,9 +66,11 @@ fn false_complaint_names_its_author_and_reveals_nothing() {
         ceremony.step_once(&mut board, 0..4, StepOptions::default());
         let dealing = board.get_usable_dealings()[&to_index(0)];
         // Key 0 decrypts a valid share. Key 1 fails to decrypt, but is not the key for dealer 0.
-        let key = ceremony.members[3]
-            .secret
-            .derive_decryption_key(to_index(key_dealer));
+        let key = ceremony.disclose_key(
+            &board,
+            3,
+            &board.get_usable_dealings()[&to_index(key_dealer)],
+        );
         board.insert(sign_complaint(&ceremony, 3, dealing, key));
         ceremony.step_until_idle(&mut board, 0..3, StepOptions::default());
         ceremony.assert_working_key(&board, 0..3);
@@ -86,9 +88,9 @@ fn false_complaint_names_its_author_and_reveals_nothing() {
 fn complaint_key_opens_no_share_of_another_dealer() {
     let (ceremony, mut board) = Ceremony::new(4);
     ceremony.step_once(&mut board, 0..4, StepOptions::default());
-    let key = ceremony.members[1]
-        .secret
-        .derive_decryption_key(to_index(3));
+    let key = board.dealings[&board.get_usable_dealings()[&to_index(3)]]
+        .derive_key(to_index(1), &ceremony.members[1].secret)
+        .unwrap();
     for dealing in board.dealings.values() {
         let is_opened = dealing.decrypt_share(to_index(1), &key).is_some();
         assert_eq!(is_opened, dealing.dealer == to_index(3));
@@ -172,9 +174,7 @@ fn complaint_of_one_colluder_against_another_costs_no_round() {
     };
     ceremony.step_until_idle(&mut board, 0..5, options);
     assert_eq!(count_messages(&board, "approval"), 5);
-    let key = ceremony.members[6]
-        .secret
-        .derive_decryption_key(to_index(5));
+    let key = ceremony.disclose_key(&board, 6, &dealing.get_digest());
     board.insert(sign_complaint(&ceremony, 6, dealing.get_digest(), key));
     ceremony.run_round(&mut board, 0..5, 0);
     ceremony.assert_working_key(&board, 0..5);

@@ -7,6 +7,7 @@ use morrow_crypto::{
 
 use super::fixture::*;
 use crate::dealing::{Dealing, ReceivedDealing, draw_polynomial, encrypt_share};
+use crate::key_exchange::EphemeralSecret;
 use crate::message::Body;
 use crate::transcript::Transcript;
 use crate::{
@@ -143,7 +144,7 @@ fn rogue_key_with_valid_shares_for_every_present_member_is_refused() {
     };
     let received = ReceivedDealing::new(roster.clone(), attacker, dealing.clone().into());
     for member in &ceremony.members[..2] {
-        let key = member.secret.derive_decryption_key(attacker);
+        let key = received.derive_key(member.index, &member.secret).unwrap();
         assert!(received.has_valid_share(member.index, &key));
     }
 
@@ -158,7 +159,7 @@ fn rogue_key_with_valid_shares_for_every_present_member_is_refused() {
 }
 
 #[test]
-fn member_with_small_order_encryption_keys_stops_nobody() {
+fn member_with_invalid_encryption_key_stops_nobody() {
     let secrets = generate_secrets(4);
     let mut file = create_roster_file(&secrets);
     let card = &mut file.members[3];
@@ -169,6 +170,7 @@ fn member_with_small_order_encryption_keys_stops_nobody() {
         &ceremony.roster,
         to_index(0),
         to_index(3),
+        &EphemeralSecret::generate(),
         &Scalar::from_u64(1),
     );
     assert_eq!(share.ciphertext, [0; 48]);

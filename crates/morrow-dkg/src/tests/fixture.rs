@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use morrow_crypto::{
-    Bls, CertificateVerifier, Field, GroupVerifier, KeySet, Scalar, ShareCollector, ShareSigner,
-    Signer, Statement, Verifier,
+    Bls, CertificateVerifier, Digest, Field, GroupVerifier, KeySet, Scalar, ShareCollector,
+    ShareSigner, Signer, Statement, Verifier,
 };
 use morrow_types::{Genesis, KeyOrigin, Parameters, ValidatorIndex};
 use rayon::prelude::*;
 
 use crate::dealing::{Dealing, draw_polynomial, encrypt_share};
+use crate::key_exchange::{Disclosure, EphemeralSecret};
 use crate::message::{Ballot, Body};
 use crate::transcript::Transcript;
 use crate::{
@@ -93,6 +94,12 @@ impl Ceremony {
         self.sign(dealer, Body::Dealing(Arc::new(dealing)))
     }
 
+    pub fn disclose_key(&self, board: &Board, member: usize, dealing: &Digest) -> Disclosure {
+        board.dealings[dealing]
+            .disclose_key(to_index(member), &self.members[member].secret)
+            .unwrap()
+    }
+
     pub fn deal_honestly(&self, dealer: usize) -> Message {
         self.sign_dealing(dealer, Dealing::generate(&self.roster, to_index(dealer)))
     }
@@ -100,11 +107,12 @@ impl Ceremony {
     /// Returns a well-formed dealing in which each victim's share is off by `offset`.
     pub fn deal_with_offset(&self, dealer: usize, victims: &[usize], offset: i64) -> Message {
         let (roster, secret) = (&self.roster, draw_polynomial(self.roster.get_quorum()));
-        let mut dealing = Dealing::create(roster, to_index(dealer), &secret);
+        let key = EphemeralSecret::generate();
+        let mut dealing = Dealing::create_with_key(roster, to_index(dealer), &secret, &key);
         for &victim in victims {
             let share = secret.evaluate_share(victim as u16) + Scalar::from_i64(offset);
             dealing.shares[victim] =
-                encrypt_share(roster, to_index(dealer), to_index(victim), &share);
+                encrypt_share(roster, to_index(dealer), to_index(victim), &key, &share);
         }
         self.sign_dealing(dealer, dealing)
     }

@@ -1,9 +1,6 @@
 //! Damaged, foreign and oversized files.
 
-use morrow_crypto::Digest;
-
 use super::fixture::*;
-use crate::encryption::DecryptionKey;
 use crate::message::{Body, Complaint, MAX_ENTRY_COUNT, Review};
 use crate::{
     Card, MAX_MESSAGE_BYTES, MemberSecret, Message, MessageError, Participant, Roster, RosterError,
@@ -32,8 +29,8 @@ fn decode_names_the_cause() {
     let expected = MessageError::OtherCeremony(other.roster.get_id());
     assert_eq!(get_error(other.deal_honestly(0).as_bytes()), expected);
     let mut bytes = ceremony.deal_honestly(0).as_bytes().to_vec();
-    bytes[10] = 2;
-    assert_eq!(get_error(&bytes), MessageError::Version(2));
+    bytes[10] = 3;
+    assert_eq!(get_error(&bytes), MessageError::Version(3));
     assert_eq!(
         get_error(&vec![0; MAX_MESSAGE_BYTES + 1]),
         MessageError::TooLarge
@@ -45,19 +42,18 @@ fn decode_names_the_cause() {
 
 #[test]
 fn largest_honest_messages_are_within_the_limit() {
-    let (ceremony, _) = Ceremony::new(300);
+    let (ceremony, mut board) = Ceremony::new(300);
+    let dealing = ceremony.deal_honestly(299);
+    board.insert(dealing.clone());
     let complaint = Complaint {
-        dealing: Digest::ZERO,
-        key: DecryptionKey([0; 32]),
+        dealing: dealing.get_digest(),
+        key: ceremony.disclose_key(&board, 0, &dealing.get_digest()),
     };
     let review = Review {
         accepted: Vec::new(),
         complaints: vec![complaint; MAX_ENTRY_COUNT],
     };
-    for message in [
-        ceremony.deal_honestly(299),
-        ceremony.sign(0, Body::Review(review)),
-    ] {
+    for message in [dealing, ceremony.sign(0, Body::Review(review))] {
         assert!(message.as_bytes().len() <= MAX_MESSAGE_BYTES);
     }
 }
@@ -79,7 +75,7 @@ fn roster_refuses_invalid_cards() {
     assert!(replace_card(&secrets[3], "BANK-0", "new:1").contains("the name bank-0"));
     assert!(replace_card(&secrets[3], "new", "bank-0.example:7000").contains("the address"));
     assert!(get_error(&|file| file.members.truncate(3)).contains("3 members"));
-    assert!(get_error(&|file| file.format_version = 2).contains("format_version is 2"));
+    assert!(get_error(&|file| file.format_version = 3).contains("format_version is 3"));
     assert!(get_error(&|file| file.parameters.delay_bound_ms = 0).contains("delay_bound_ms"));
     assert!(get_error(&|file| file.members[1].encryption_keys[0] ^= 1).contains("signature"));
     assert!(get_error(&|file| file.members[1].encryption_keys.clear()).contains("encryption keys"));

@@ -5,4 +5,6 @@ mod complaints;
 mod dealings;
 mod fixture;
 mod formats;
+mod key_binding;
+mod resharing;
 mod scale;

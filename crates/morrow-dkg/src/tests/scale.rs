@@ -28,9 +28,7 @@ fn ceremony_of_150_survives_49_absent_or_cheating_members() {
             ],
             141..147 => {
                 let dealer = to_index(member - 141);
-                let key = ceremony.members[member]
-                    .secret
-                    .derive_decryption_key(dealer);
+                let key = ceremony.disclose_key(&board, member, &honest_dealings[&dealer]);
                 vec![sign_complaint(
                     &ceremony,
                     member,

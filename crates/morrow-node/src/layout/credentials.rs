@@ -72,6 +72,31 @@ pub fn write_credentials(directory: &Path, hosts: &[Host]) -> Result<()> {
     Ok(())
 }
 
+/// The authority can issue no further certificate, so a joiner's is self-signed.
+pub fn write_joiner_credentials(
+    directory: &Path,
+    index: usize,
+    host: &Host,
+) -> Result<ClientCredentials> {
+    let key = Zeroizing::new(KeyPair::generate()?);
+    let parameters = create_parameters(&format!("validator-{index}"), vec![host.to_string()])?;
+    let certificate = parameters.self_signed(&*key)?.pem();
+    let (server, mut client) = (get_server_paths(), get_client_paths());
+    client
+        .ca_certificate
+        .set_file_name(format!("ca-{index}.pem"));
+    create_public_file(&directory.join(&client.ca_certificate), &certificate)?;
+    let client_certificate = std::fs::read(directory.join(&client.certificate))?;
+    let directory = get_validator_directory(directory, index);
+    create_secret_file(
+        &directory.join(server.private_key),
+        Zeroizing::new(key.serialize_pem()),
+    )?;
+    create_public_file(&directory.join(server.certificate), certificate)?;
+    create_public_file(&directory.join(&server.clients[0]), client_certificate)?;
+    Ok(client)
+}
+
 fn create_parameters(common_name: &str, host_names: Vec<String>) -> Result<CertificateParams> {
     let mut parameters = CertificateParams::new(host_names)?;
     let name = &mut parameters.distinguished_name;

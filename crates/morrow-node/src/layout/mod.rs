@@ -11,6 +11,7 @@
 
 mod credentials;
 mod hosts;
+mod joiner;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use morrow_storage::create_directory;
 use morrow_types::{Configuration, Genesis, ValidatorIndex};
 
 pub use self::hosts::{Host, read_hosts_file};
+pub use self::joiner::write_development_joiner;
 use crate::config::{ApiConfig, Config, HttpConfig, Limits, PeerConfig};
 use crate::keyring::save_epoch_keys;
 use crate::{ValidatorKeys, create_public_file, storage};
@@ -57,7 +59,13 @@ pub fn write_validator_directory(
     config: &Config,
     keys: &ValidatorKeys,
 ) -> Result<()> {
-    let save_keys = || keys.save(&directory.join(&config.key_file));
+    let save_keys = || {
+        keys.save(
+            &directory.join(&config.key_file),
+            config.sealing.as_ref(),
+            0,
+        )
+    };
     write_member_directory(
         directory,
         genesis,
@@ -168,6 +176,7 @@ impl NetworkLayout {
                     .map(|peer| self.format_address(peer, Listener::Peer))
                     .collect(),
             },
+            sealing: None,
             limits: Limits::default(),
         }
     }
@@ -209,18 +218,22 @@ impl NetworkLayout {
     /// Writes `nodes.json` and, with hosts, development TLS credentials for the API of every
     /// validator and for one client.
     pub fn write_client_files(&self, directory: &Path) -> Result<()> {
-        let scheme = if self.has_api_tls { "https" } else { "http" };
         if self.has_api_tls {
             credentials::write_credentials(directory, &self.hosts)
                 .context("cannot create the development TLS credentials")?;
         }
-        let nodes = (0..self.hosts.len()).map(|index| Node {
+        let nodes = (0..self.hosts.len()).map(|index| self.create_node(index));
+        let text = serde_json::to_string_pretty(&NodeList::new(nodes.collect()))? + "\n";
+        create_public_file(&directory.join(NODES_FILE_NAME), text)
+    }
+
+    fn create_node(&self, index: usize) -> Node {
+        let scheme = if self.has_api_tls { "https" } else { "http" };
+        Node {
             index: ValidatorIndex(index as u16),
             url: format!("{scheme}://{}", self.format_address(index, Listener::Api)),
             tls: self.has_api_tls.then(credentials::get_client_paths),
-        });
-        let text = serde_json::to_string_pretty(&NodeList::new(nodes.collect()))? + "\n";
-        create_public_file(&directory.join(NODES_FILE_NAME), text)
+        }
     }
 
     fn get_port(&self, index: usize, listener: Listener) -> u16 {

@@ -17,6 +17,7 @@ pub use self::logs::{LogWriter, spawn_data_log, spawn_vote_log};
 pub use self::reader::Reader;
 use crate::{MIB, Setup};
 
+/// Creates the data directory of a validator that has never voted.
 pub fn initialize(directory: &Path, network: &Network, index: ValidatorIndex) -> Result<()> {
     morrow_storage::initialize(FileDisk::open(directory)?, network, index)
         .with_context(|| format!("cannot initialize {}", directory.display()))

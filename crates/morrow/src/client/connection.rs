@@ -166,11 +166,11 @@ impl NodeArguments {
 impl ConnectionArguments {
     /// Loads and validates genesis.
     pub fn load_network(&self) -> Result<(Network, Arc<GroupVerifier>)> {
-        load_network(&resolve_path(
-            &self.genesis,
-            &self.nodes.directory,
-            GENESIS_FILE_NAME,
-        ))
+        load_network(&self.get_genesis_path())
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        resolve_path(&self.genesis, &self.nodes.directory, GENESIS_FILE_NAME)
     }
 
     /// Builds a client whose preferred validator is the one that the flags name first.

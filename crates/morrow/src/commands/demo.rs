@@ -57,7 +57,7 @@ pub fn run(
             "Starting {validators} validator processes (quorum {quorum})"
         ))?;
         let commands = vec![vec!["validator".to_owned()]; validators.into()];
-        let mut cluster = Cluster::start(directory.path(), &commands)?;
+        let mut cluster = Cluster::start(directory.path(), (0..).zip(commands))?;
         let result = tokio::select! {
             biased;
             () = stop_signal => Err(anyhow::anyhow!("interrupted")),

@@ -1,9 +1,11 @@
 //! `morrow devnet`.
 
 use anyhow::{Result, bail};
+use morrow_api::NODES_FILE_NAME;
 use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
 use morrow_types::Genesis;
 
+use crate::client::connection::read_node_list;
 use crate::network::NetworkArguments;
 use crate::network::cluster::Cluster;
 use crate::network::process::{listen_for_stop_signal, run_on_main_thread};
@@ -29,24 +31,28 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let network = &arguments.network;
-    let existing_count = check_existing_network(network)?;
-    let validator_count = existing_count.unwrap_or(network.get_validator_count());
+    let existing_ids = check_existing_network(network)?;
+    let ids = existing_ids
+        .clone()
+        .unwrap_or_else(|| (0..network.get_validator_count()).collect());
+    let validator_count = ids.len();
     #[cfg(feature = "simulation")]
     let attackers = create_attack_commands(&arguments, validator_count)?;
     #[cfg(not(feature = "simulation"))]
     let attackers = Vec::new();
-    if existing_count.is_none() {
+    if existing_ids.is_none() {
         network.write_development_network()?;
     }
     let honest_count = validator_count - attackers.len();
     let commands = [vec![vec!["validator".to_owned()]; honest_count], attackers].concat();
+    let first_hostile_id = ids.get(honest_count).copied().unwrap_or(usize::MAX);
     run_on_main_thread(async {
         let stop_signal = listen_for_stop_signal()?;
-        let mut cluster = Cluster::start(&network.directory, &commands)?;
+        let mut cluster = Cluster::start(&network.directory, ids.into_iter().zip(commands))?;
         let result = tokio::select! {
             biased;
             () = stop_signal => Ok(()),
-            result = supervise_cluster(&mut cluster, network, honest_count) => result,
+            result = supervise_cluster(&mut cluster, network, first_hostile_id) => result,
         };
         cluster.stop().await;
         result
@@ -85,15 +91,23 @@ fn create_attack_commands(arguments: &Arguments, count: usize) -> Result<Vec<Vec
     ])
 }
 
-/// Returns the size of the directory's network, if it has one. Fails if the flags disagree with it.
-fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<usize>> {
+/// Returns the member ids of the directory's network, if it has one. Fails if the flags disagree with it.
+fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<Vec<usize>>> {
     let genesis_path = arguments.directory.join(GENESIS_FILE_NAME);
     if !genesis_path.exists() {
         return Ok(None);
     }
     let (genesis, _) = Genesis::load(&genesis_path)?;
-    let (count, parameters) = (genesis.validators.len(), genesis.parameters);
-    let base_port = load_config(arguments, 0)?.peer.listen.port();
+    // `reconfigure rehearse` keeps the node list equal to the current members.
+    let nodes = read_node_list(&arguments.directory.join(NODES_FILE_NAME))?.nodes;
+    let mut ids = Vec::from_iter(nodes.iter().map(|node| node.index.as_usize()));
+    ids.sort_unstable();
+    let (count, parameters) = (ids.len(), genesis.parameters);
+    let base_port = load_config(arguments, ids[0])?
+        .peer
+        .listen
+        .port()
+        .saturating_sub(3 * ids[0] as u16);
     if arguments
         .validators
         .is_some_and(|flag| usize::from(flag) != count)
@@ -110,7 +124,7 @@ fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<usize>>
             parameters.transfer_lifetime_ms,
         )));
     }
-    Ok(Some(count))
+    Ok(Some(ids))
 }
 
 fn load_config(arguments: &NetworkArguments, index: usize) -> Result<Config> {
@@ -121,13 +135,13 @@ fn load_config(arguments: &NetworkArguments, index: usize) -> Result<Config> {
 async fn supervise_cluster(
     cluster: &mut Cluster,
     arguments: &NetworkArguments,
-    honest_count: usize,
+    first_hostile_id: usize,
 ) -> Result<()> {
     cluster.write_pid_files()?;
-    for (index, process_id) in cluster.process_ids.iter().enumerate() {
+    for (&index, process_id) in &cluster.process_ids {
         let Config { api, http, .. } = load_config(arguments, index)?;
         let scheme = if api.tls.is_some() { "https" } else { "http" };
-        let role = if index < honest_count {
+        let role = if index < first_hostile_id {
             ""
         } else {
             "  hostile"
@@ -137,7 +151,7 @@ async fn supervise_cluster(
             api.listen, http.listen
         ))?;
     }
-    cluster.wait_until_ready(honest_count).await?;
+    cluster.wait_until_ready(first_hostile_id).await?;
     print_line("The network is ready. Press Ctrl-C to stop it.")?;
     loop {
         let (index, status) = cluster.wait_for_exit().await?;

@@ -14,6 +14,7 @@ pub mod init;
 pub mod keygen;
 pub mod receipt;
 pub mod reconcile;
+pub mod reconfigure;
 #[cfg(feature = "simulation")]
 pub mod sim;
 pub mod status;

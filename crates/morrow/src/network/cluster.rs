@@ -2,6 +2,7 @@
 //!
 //! A child stops when its standard input is closed, so none outlives this process, even after SIGKILL.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -22,35 +23,38 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Cluster {
     directory: PathBuf,
-    /// Process ids, by validator index.
-    pub process_ids: Vec<u32>,
-    inputs: Vec<Option<ChildStdin>>,
+    /// Process ids, by member id.
+    pub process_ids: BTreeMap<usize, u32>,
+    inputs: BTreeMap<usize, ChildStdin>,
     exits: JoinSet<(usize, std::io::Result<ExitStatus>)>,
 }
 
 impl Cluster {
-    /// Starts validator I with the subcommand and flags in `commands[I]`.
-    pub fn start(directory: &Path, commands: &[Vec<String>]) -> Result<Self> {
+    /// Starts each member id with its subcommand and flags.
+    pub fn start(
+        directory: &Path,
+        commands: impl IntoIterator<Item = (usize, Vec<String>)>,
+    ) -> Result<Self> {
         let mut cluster = Self {
             directory: directory.to_owned(),
-            process_ids: Vec::new(),
-            inputs: Vec::new(),
+            process_ids: BTreeMap::new(),
+            inputs: BTreeMap::new(),
             exits: JoinSet::new(),
         };
-        for (index, command) in commands.iter().enumerate() {
-            (cluster.start_child(index, command))
+        for (index, command) in commands {
+            (cluster.start_child(index, &command))
                 .with_context(|| format!("cannot start validator {index}"))?;
         }
         Ok(cluster)
     }
 
-    /// Waits until each of the first `count` validators is ready or was killed. Fails if one
+    /// Waits until each validator with an id below `id_limit` is ready or was killed. Fails if one
     /// exits with an error first.
-    pub async fn wait_until_ready(&mut self, count: usize) -> Result<()> {
+    pub async fn wait_until_ready(&mut self, id_limit: usize) -> Result<()> {
         let nodes = NodeList::read_file(&self.directory.join(NODES_FILE_NAME))?.nodes;
-        for node in nodes.iter().filter(|node| node.index.as_usize() < count) {
+        for node in nodes.iter().filter(|node| node.index.as_usize() < id_limit) {
             let connector = Connector::new(&node.url, node.tls.as_ref())?;
-            while self.inputs[node.index.as_usize()].is_some() {
+            while self.inputs.contains_key(&node.index.as_usize()) {
                 tokio::select! {
                     biased;
                     exit = self.wait_for_exit() => self.check_startup_exit(exit?)?,
@@ -65,7 +69,7 @@ impl Cluster {
     pub async fn wait_for_exit(&mut self) -> Result<(usize, ExitStatus)> {
         let exit = self.exits.join_next().await;
         let (index, status) = exit.context("every validator has exited")??;
-        self.inputs[index] = None;
+        self.inputs.remove(&index);
         Ok((index, status?))
     }
 
@@ -84,7 +88,7 @@ impl Cluster {
 
     /// Writes each process id into the directory of its validator.
     pub fn write_pid_files(&self) -> Result<()> {
-        for (index, process_id) in self.process_ids.iter().enumerate() {
+        for (&index, process_id) in &self.process_ids {
             let path = get_validator_directory(&self.directory, index).join(PID_FILE_NAME);
             fs::write(&path, format!("{process_id}\n"))
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -104,8 +108,9 @@ impl Cluster {
             .stderr(log.with_context(|| format!("cannot open {}", log_path.display()))?)
             .kill_on_drop(true)
             .spawn()?;
-        self.process_ids.extend(child.id());
-        self.inputs.push(child.stdin.take());
+        self.process_ids.extend(child.id().map(|id| (index, id)));
+        self.inputs
+            .extend(child.stdin.take().map(|input| (index, input)));
         self.exits.spawn(async move { (index, child.wait().await) });
         Ok(())
     }

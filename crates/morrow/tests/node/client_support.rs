@@ -1,5 +1,6 @@
 //! Runs the client commands in a network's directory.
 
+use std::path::Path;
 use std::process::{Command, Output};
 
 use serde_json::Value;
@@ -24,6 +25,23 @@ impl TestNetwork {
         let output = self.run_client(&format!("{line} --json"));
         assert!(output.status.success(), "{line}: {output:?}");
         parse_json_lines(&output.stdout)
+    }
+
+    /// Runs a Bash script with the test's binary on its search path, and returns its output.
+    pub fn run_script(&self, script: &str) -> String {
+        let binary_directory = Path::new(env!("CARGO_BIN_EXE_morrow")).parent().unwrap();
+        let search_path = format!(
+            "{}:{}",
+            binary_directory.display(),
+            std::env::var("PATH").unwrap()
+        );
+        let mut shell = Command::new("bash");
+        shell
+            .args(["-euo", "pipefail", "-c", script])
+            .env("PATH", search_path);
+        let output = shell.current_dir(&self.directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
     }
 
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {

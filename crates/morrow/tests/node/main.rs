@@ -21,6 +21,7 @@ mod load;
 mod payments;
 mod peer_connections;
 mod privacy;
+mod reconfigure;
 mod signals;
 mod signatures;
 mod submit;

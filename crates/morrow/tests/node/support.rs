@@ -19,8 +19,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const VALIDATOR_COUNT: usize = 4;
 /// The index of the directory and ports of a second process with a validator's key.
 pub const TWIN: usize = VALIDATOR_COUNT;
-/// One more validator's worth, for a twin.
-const PORT_COUNT: u16 = 3 * (VALIDATOR_COUNT as u16 + 1);
+/// Leaves room for a twin or for joiners.
+const MAX_PROCESS_COUNT: usize = 10;
+const PORT_COUNT: u16 = 3 * MAX_PROCESS_COUNT as u16 + 1;
 
 pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_morrow"));
@@ -68,7 +69,7 @@ pub fn reserve_descriptors() -> MutexGuard<'static, ()> {
 pub struct TestNetwork {
     pub directory: TempDir,
     pub base_port: u16,
-    /// By index. The last slot is for a twin.
+    /// By index.
     children: Vec<Option<Child>>,
     /// Keeps other tests off this port range, also while no validator is running.
     _reservation: TcpListener,
@@ -79,14 +80,14 @@ impl TestNetwork {
     pub fn reserve() -> Self {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let (base_port, reservation) =
-            std::iter::repeat_with(|| rand::random_range(1280..2000) * 16)
+            std::iter::repeat_with(|| rand::random_range(640..1000) * 32)
                 .filter_map(|first: u16| Some((first, bind(first + PORT_COUNT)?)))
                 .find(|(first, _)| (*first..first + PORT_COUNT).all(|port| bind(port).is_some()))
                 .unwrap();
         Self {
             directory: tempfile::tempdir().unwrap(),
             base_port,
-            children: (0..=VALIDATOR_COUNT).map(|_| None).collect(),
+            children: (0..MAX_PROCESS_COUNT).map(|_| None).collect(),
             _reservation: reservation,
         }
     }

@@ -10,7 +10,7 @@ use crate::support::{TestNetwork, VALIDATOR_COUNT, wait_until};
 const LAST_HEIGHT: u64 = 53;
 
 /// Extracts the fixture, and moves it to reserved ports.
-fn extract_network() -> TestNetwork {
+pub fn extract_network() -> TestNetwork {
     let network = TestNetwork::initialize(&[]);
     let load_config = |index| Config::load(&network.get_path(index, "config.toml")).unwrap();
     let configs: Vec<_> = (0..VALIDATOR_COUNT).map(load_config).collect();

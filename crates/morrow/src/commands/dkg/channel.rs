@@ -59,18 +59,7 @@ impl Channel {
         if self.messages.contains_key(&message.get_digest()) {
             return Ok(false);
         }
-        let path = self.path.join(message.get_file_name());
-        // The rename replaces a damaged copy, and does not follow a symbolic link of that name.
-        let write = || {
-            let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
-                .tempfile_in(&self.path)?;
-            file.write_all(message.as_bytes())?;
-            // This also reports the errors that a network file system would defer to `close`.
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            anyhow::Ok(File::open(&self.path)?.sync_all()?)
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))?;
+        replace_file(&self.path, &message.get_file_name(), message.as_bytes())?;
         Ok(true)
     }
 
@@ -95,4 +84,20 @@ impl Channel {
         self.messages.insert(message.get_digest(), message);
         Ok(())
     }
+}
+
+/// Writes a public file atomically. The rename replaces a damaged copy, and does not follow a
+/// symbolic link of that name.
+pub fn replace_file(directory: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    let path = directory.join(name);
+    let write = || {
+        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
+            .tempfile_in(directory)?;
+        file.write_all(bytes)?;
+        // This also reports the errors that a network file system would defer to `close`.
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        anyhow::Ok(File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }

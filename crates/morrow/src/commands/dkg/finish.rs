@@ -89,17 +89,26 @@ fn stage_validator_directory(
     sync_parent(output)
 }
 
-/// Only the peer port listens beyond loopback.
 fn create_config(member: &Member) -> Result<Config> {
-    let cards = &member.board.get_roster().get_file().members;
-    let (host, port) = parse_address(&cards[member.participant.get_index().as_usize()].address)?;
-    let mut config = NetworkLayout::new(1, port, None)?.create_config(0);
-    config.genesis = GENESIS_FILE_NAME.into();
-    config.peer = (NetworkLayout::new(1, port, Some(vec![host]))?.create_config(0)).peer;
+    let cards = &(member.board.get_roster().get_file())
+        .context("the roster is for a resharing")?
+        .members;
+    let mut config =
+        create_member_config(&cards[member.participant.get_index().as_usize()].address)?;
     config.peer.addresses = cards.iter().map(|card| card.address.clone()).collect();
     Ok(config)
 }
 
-fn sync_parent(path: &Path) -> Result<()> {
+/// Returns a configuration with no peer addresses. Only the peer port listens beyond loopback.
+pub fn create_member_config(address: &str) -> Result<Config> {
+    let (host, port) = parse_address(address)?;
+    let mut config = NetworkLayout::new(1, port, None)?.create_config(0);
+    config.genesis = GENESIS_FILE_NAME.into();
+    config.peer = (NetworkLayout::new(1, port, Some(vec![host]))?.create_config(0)).peer;
+    config.peer.addresses.clear();
+    Ok(config)
+}
+
+pub fn sync_parent(path: &Path) -> Result<()> {
     Ok(File::open(path.parent().context("--output has no parent")?)?.sync_all()?)
 }

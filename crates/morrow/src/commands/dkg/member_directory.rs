@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_crypto::{Digest, hash_parts};
@@ -36,9 +37,10 @@ pub struct MemberDirectory {
 }
 
 /// A member that has joined, with its stored messages.
-pub struct Member {
+pub struct Member<P = Participant> {
     pub directory: MemberDirectory,
-    pub participant: Participant,
+    /// In a resharing, a member that only deals has no participant.
+    pub participant: P,
     /// Holds every message of `stored`.
     pub board: Board,
     pub stored: BTreeMap<Digest, Message>,
@@ -68,20 +70,14 @@ impl MemberDirectory {
     pub fn load_or_create_secret(&self) -> Result<MemberSecret> {
         let path = self.path.join(SECRET_FILE_NAME);
         if !path.exists() {
-            let digits = Zeroizing::new(hex::encode(MemberSecret::generate().as_bytes()));
-            let text = Zeroizing::new([SECRET_PREFIX, digits.as_bytes(), b"\n"].concat());
-            create_secret_file(&path, &*text)?;
+            create_secret_file(&path, &*format_secret(&MemberSecret::generate()))?;
         }
         self.load_secret()
     }
 
     pub fn load_secret(&self) -> Result<MemberSecret> {
         let path = self.path.join(SECRET_FILE_NAME);
-        let (text, mut bytes) = (read_secret_file(&path)?, Zeroizing::new([0; 32]));
-        (text.trim_ascii().strip_prefix(SECRET_PREFIX))
-            .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok())
-            .ok_or_else(|| anyhow!("{} is not a ceremony secret", path.display()))?;
-        Ok(MemberSecret::from_bytes(bytes))
+        parse_secret(&path, &read_secret_file(&path)?)
     }
 
     pub fn save_card(&self, card: &Card) -> Result<PathBuf> {
@@ -93,7 +89,10 @@ impl MemberDirectory {
     }
 
     pub fn save_roster(&self, roster: &Roster) -> Result<PathBuf> {
-        let text = format_json(roster.get_file())?;
+        let text = match roster.get_file() {
+            Some(file) => format_json(file)?,
+            None => format_json(&roster.get_id())?,
+        };
         self.save_once(ROSTER_FILE_NAME, &text, "another ceremony")
     }
 
@@ -112,7 +111,7 @@ impl MemberDirectory {
         }
         ensure!(
             fs::read(&path)? == text.as_bytes(),
-            "{} is for {difference}; use a new --directory",
+            "{} is for {difference}; start again with a new member directory or a new change",
             path.display()
         );
         Ok(path)
@@ -129,8 +128,16 @@ impl Member {
             path.display()
         );
         let roster = load_roster(&roster_path)?;
+        let participant = Participant::new(&roster, directory.load_secret()?)?;
+        Self::open(directory, roster, participant)
+    }
+}
+
+impl<P> Member<P> {
+    pub fn open(directory: MemberDirectory, roster: Arc<Roster>, participant: P) -> Result<Self> {
+        let path = directory.path.clone();
         let mut member = Self {
-            participant: Participant::new(&roster, directory.load_secret()?)?,
+            participant,
             directory,
             board: Board::new(roster),
             stored: BTreeMap::new(),
@@ -171,4 +178,18 @@ impl Member {
         self.stored.insert(message.get_digest(), message.clone());
         self.board.insert(message);
     }
+}
+
+pub fn format_secret(secret: &MemberSecret) -> Zeroizing<Vec<u8>> {
+    let digits = Zeroizing::new(hex::encode(secret.as_bytes()));
+    Zeroizing::new([SECRET_PREFIX, digits.as_bytes(), b"\n"].concat())
+}
+
+/// Parses `text`, the contents of `path`.
+pub fn parse_secret(path: &Path, text: &[u8]) -> Result<MemberSecret> {
+    let mut bytes = Zeroizing::new([0; 32]);
+    (text.trim_ascii().strip_prefix(SECRET_PREFIX))
+        .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok())
+        .ok_or_else(|| anyhow!("{} is not a ceremony secret", path.display()))?;
+    Ok(MemberSecret::from_bytes(bytes))
 }

@@ -1,15 +1,15 @@
 //! `morrow dkg`.
 
-mod card;
-mod channel;
-mod finish;
+pub(super) mod card;
+pub(super) mod channel;
+pub(super) mod finish;
 mod join;
-mod member_directory;
-mod rehearse;
-mod report;
-mod roster;
+pub(super) mod member_directory;
+pub(super) mod rehearse;
+pub(super) mod report;
+pub(super) mod roster;
 mod status;
-mod step;
+pub(super) mod step;
 mod verify;
 
 use anyhow::Result;

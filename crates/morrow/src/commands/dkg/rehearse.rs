@@ -67,7 +67,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     create_directory(&rehearsal.channel, 0o777)?;
 
     rehearsal.assemble_roster(&layout, &parameters)?;
-    rehearsal.step_until_complete()?;
+    step_until_complete(|| {
+        rehearsal.run_members("step", |command, _| {
+            command
+                .arg("--json")
+                .arg("--channel")
+                .arg(&rehearsal.channel);
+        })
+    })?;
     let genesis = rehearsal.finish_members()?;
     rehearsal.install_validators(&layout, &directory)?;
     fs::rename(&public_directory, &ceremony_directory)?;
@@ -102,20 +109,6 @@ impl Rehearsal {
             command.arg(format!("--ceremony-id={ceremony_id}"));
         })?;
         Ok(())
-    }
-
-    fn step_until_complete(&self) -> Result<()> {
-        for _ in 0..MAX_PASS_COUNT {
-            let reports = self.run_members("step", |command, _| {
-                command.arg("--json").arg("--channel").arg(&self.channel);
-            })?;
-            for report in reports {
-                if serde_json::from_slice::<serde_json::Value>(&report)?["stage"] == "complete" {
-                    return Ok(());
-                }
-            }
-        }
-        bail!("the ceremony is not complete after {MAX_PASS_COUNT} steps of each member")
     }
 
     /// Returns the genesis, after checking that all members hold the same and that it passes the audit.
@@ -182,13 +175,25 @@ impl Rehearsal {
     }
 }
 
+/// Repeats `run_pass`, which returns the JSON report of each member's step.
+pub fn step_until_complete(run_pass: impl Fn() -> Result<Vec<Vec<u8>>>) -> Result<()> {
+    for _ in 0..MAX_PASS_COUNT {
+        for report in run_pass()? {
+            if serde_json::from_slice::<serde_json::Value>(&report)?["stage"] == "complete" {
+                return Ok(());
+            }
+        }
+    }
+    bail!("the ceremony is not complete after {MAX_PASS_COUNT} steps of each member")
+}
+
 fn create_command(name: impl AsRef<OsStr>) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("dkg").arg(name);
     Ok(command)
 }
 
-fn run_command(command: &mut Command) -> Result<Vec<u8>> {
+pub fn run_command(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output().context("cannot start a process")?;
     let error = String::from_utf8_lossy(&output.stderr);
     ensure!(

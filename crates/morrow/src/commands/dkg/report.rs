@@ -16,11 +16,13 @@ pub struct Report {
     ceremony_id: Digest,
     round: Round,
     coordinator: NamedMember,
-    stage: Stage,
+    pub stage: Stage,
     late: Vec<NamedMember>,
     cheaters: Vec<Cheater>,
     transcript: Option<Digest>,
     ignored_file_count: usize,
+    #[serde(skip)]
+    command_name: &'static str,
     /// The kinds of the messages that this run signed.
     pub signed: Vec<&'static str>,
     /// The files that this run added to the channel, relayed ones included.
@@ -63,6 +65,7 @@ impl Report {
             cheaters: cheaters.collect(),
             transcript: progress.transcript,
             ignored_file_count: channel.ignored_file_count,
+            command_name: roster.get_file().map_or("reconfigure", |_| "dkg"),
             signed: Vec::new(),
             written_file_count: 0,
             obstacle: None,
@@ -136,7 +139,8 @@ impl fmt::Display for Report {
         if self.stage == Stage::Complete {
             return write!(
                 formatter,
-                "Complete. Each member can run `morrow dkg finish`."
+                "Complete. Each member can run `morrow {} finish`.",
+                self.command_name
             );
         }
         let (awaited, remedy) = self.describe_stage();

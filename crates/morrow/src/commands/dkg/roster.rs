@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_dkg::{Card, FORMAT_VERSION, Roster, RosterFile};
+use morrow_dkg::{Card, Roster, RosterFile};
 use morrow_node::create_public_file;
 use morrow_types::read_text_file;
 
@@ -25,23 +25,26 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let members: Vec<_> =
+        (arguments.cards.iter().map(|path| load_card(path))).collect::<Result<_>>()?;
     let roster = Roster::new(RosterFile {
-        format_version: FORMAT_VERSION,
+        format_version: members[0].format_version,
         parameters: arguments.parameters.get_parameters()?,
-        members: (arguments.cards.iter().map(|path| load_card(path))).collect::<Result<_>>()?,
+        members,
     })?;
-    create_public_file(&arguments.output, format_json(roster.get_file())?)?;
+    create_public_file(&arguments.output, format_json(&roster.get_file())?)?;
     print_roster(&roster)
 }
 
 pub fn print_roster(roster: &Roster) -> Result<()> {
-    for (index, card) in roster.get_file().members.iter().enumerate() {
+    let file = roster.get_file().context("the roster is for a resharing")?;
+    for (index, card) in file.members.iter().enumerate() {
         print_line(format_args!(
             "{index:3}  {}  {}  {}",
             card.identity, card.name, card.address
         ))?;
     }
-    let parameters = serde_json::to_string(&roster.get_file().parameters)?;
+    let parameters = serde_json::to_string(&file.parameters)?;
     print_line(format_args!("Parameters: {parameters}"))?;
     print_line(format_args!("Ceremony id: {}", roster.get_id()))
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_dkg::{Round, StepOptions};
+use morrow_dkg::{Participant, Round, StepOptions};
 
 use super::channel::Channel;
 use super::member_directory::Member;
@@ -18,22 +18,28 @@ pub struct Arguments {
     /// The member's private directory
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
+    #[command(flatten)]
+    step: StepArguments,
+}
+
+#[derive(clap::Args)]
+pub struct StepArguments {
     /// The directory that holds every member's files. Exchange all of it
     #[arg(long, value_name = "DIR")]
-    channel: PathBuf,
+    pub channel: PathBuf,
     /// Move to this round, if all members agreed to. Member R/2 (modulo their count) coordinates it
     #[arg(long, value_name = "R", default_value_t = 0)]
-    round: Round,
+    pub round: Round,
     /// Proceed with a quorum, because the agreed deadline for these files has passed
     #[arg(long, value_name = "FILES")]
-    skip_late: Option<LateFiles>,
+    pub skip_late: Option<LateFiles>,
     /// Print one JSON object
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum LateFiles {
+pub enum LateFiles {
     /// As coordinator, propose without the late dealings and reviews
     Reviews,
     /// Sign without the late approvals and complaints
@@ -42,9 +48,20 @@ enum LateFiles {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut member = Member::load(&arguments.directory)?;
-    let channel = Channel::read(&arguments.channel, &mut member.board)?;
+    let channel = Channel::read(&arguments.step.channel, &mut member.board)?;
+    let participant = member.participant.clone();
+    advance_member(&mut member, &participant, &channel, &arguments.step)?.print(arguments.step.json)
+}
+
+/// Signs, stores and publishes every message that `participant` owes.
+pub fn advance_member<P>(
+    member: &mut Member<P>,
+    participant: &Participant,
+    channel: &Channel,
+    arguments: &StepArguments,
+) -> Result<Report> {
     // After a restore from a backup, the channel can hold messages that the directory lacks.
-    let index = member.participant.get_index();
+    let index = participant.get_index();
     let own_messages = channel.iter_messages().filter(|m| m.get_author() == index);
     member.store_messages(own_messages.cloned().collect())?;
 
@@ -55,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let mut signed = Vec::new();
     let obstacle = loop {
-        let mut step = member.participant.step(&member.board, &options);
+        let mut step = participant.step(&member.board, &options);
         let Some(message) = step.message else {
             break step.obstacle;
         };
@@ -66,12 +83,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
         member.store_messages(step.support)?;
     };
 
-    let round = member.participant.get_round(&member.board, &options);
-    let mut report = Report::new(&member.board, &channel, round);
+    let round = participant.get_round(&member.board, &options);
+    let mut report = publish_messages(member, channel, round)?;
+    report.signed = signed;
+    report.obstacle = obstacle.map(|obstacle| obstacle.to_string());
+    Ok(report)
+}
+
+/// Writes the stored messages that `channel` lacks.
+pub fn publish_messages<P>(member: &Member<P>, channel: &Channel, round: Round) -> Result<Report> {
+    let mut report = Report::new(&member.board, channel, round);
     for message in member.stored.values() {
         report.written_file_count += usize::from(channel.publish(message)?);
     }
-    report.signed = signed;
-    report.obstacle = obstacle.map(|obstacle| obstacle.to_string());
-    report.print(arguments.json)
+    Ok(report)
 }

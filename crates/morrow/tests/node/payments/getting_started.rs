@@ -1,8 +1,5 @@
 //! Runs the commands of docs/getting-started.md.
 
-use std::path::Path;
-use std::process::Command;
-
 use crate::commands::Devnet;
 use crate::support::TestNetwork;
 
@@ -24,19 +21,7 @@ fn guide_works_as_written() {
         .collect::<String>()
         .replace("127.0.0.1:7001", &network.get_address(0, 1));
     assert!(!script.contains("127.0.0.1:70"), "{script}");
-    let binary_directory = Path::new(env!("CARGO_BIN_EXE_morrow")).parent().unwrap();
-    let search_path = format!(
-        "{}:{}",
-        binary_directory.display(),
-        std::env::var("PATH").unwrap()
-    );
-    let mut shell = Command::new("bash");
-    shell
-        .args(["-euo", "pipefail", "-c", &script])
-        .env("PATH", search_path);
-    let output = shell.current_dir(&network.directory).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let text = String::from_utf8(output.stdout).unwrap();
+    let text = network.run_script(&script);
     for expected in [
         "durable height",
         "status    acknowledged",

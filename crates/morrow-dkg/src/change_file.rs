@@ -1,0 +1,62 @@
+//! The file in which a change travels between members.
+
+use std::sync::Arc;
+
+use morrow_crypto::CertificateVerifier;
+use morrow_types::{Change, Configuration, Genesis, Handover};
+use serde::{Deserialize, Serialize};
+
+use crate::{MemberCard, Resharing, ResharingError};
+
+/// A change with everything that a holder of genesis needs to check it. Not yet validated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeFile {
+    /// Its `format_version` is also that of the file.
+    pub change: Change,
+    /// Proves the configuration that the change replaces. `None` in epoch 0.
+    pub parent: Option<Arc<Handover>>,
+    /// The cards of the next members, if the change reshares.
+    pub cards: Vec<MemberCard>,
+}
+
+/// A valid change, which may still lack approvals.
+pub struct ProposedChange {
+    /// The configuration that the change replaces.
+    pub current: Arc<Configuration>,
+    /// The change.
+    pub change: Change,
+    /// `None` if the change keeps the shares.
+    pub resharing: Option<Resharing>,
+}
+
+impl ChangeFile {
+    /// Checks the parent's certificate, the change and the cards.
+    pub fn verify(
+        self,
+        genesis: &Genesis,
+        verifier: &dyn CertificateVerifier,
+    ) -> Result<ProposedChange, ResharingError> {
+        let Self {
+            change,
+            parent,
+            cards,
+        } = self;
+        let current = match parent {
+            Some(handover) => {
+                handover.verify(&genesis.to_network(), verifier)?;
+                handover.configuration.clone()
+            }
+            None => Arc::new(Configuration::from_genesis(genesis)),
+        };
+        current.validate_change(&change)?;
+        let resharing = (change.reshares || !cards.is_empty())
+            .then(|| Resharing::new(current.clone(), change.clone(), &cards))
+            .transpose()?;
+        Ok(ProposedChange {
+            current,
+            change,
+            resharing,
+        })
+    }
+}

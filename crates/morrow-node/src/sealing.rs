@@ -1,0 +1,135 @@
+//! Key files that an operator's command encrypts, for example through an HSM, a KMS or a TPM.
+//!
+//! A sealed file is the line `morrow-sealed-1 LABEL`, followed by the command's output. The label
+//! selects the wrapping key, so that destroying one such key erases every copy of one secret.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::files::{create_secret_file, read_secret_file};
+
+const SEALED_PREFIX: &[u8] = b"morrow-sealed-1 ";
+const LABEL_VARIABLE: &str = "MORROW_KEY_LABEL";
+/// Below the capacity of a pipe, so that the input can be written before the command starts.
+const MAX_SEALED_BYTES: usize = 4000;
+
+/// The `[sealing]` table. Each command is a program with its arguments, and filters standard input
+/// to standard output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SealingConfig {
+    /// Encrypts with the wrapping key that `MORROW_KEY_LABEL` names.
+    pub seal_command: Vec<String>,
+    /// Reverses `seal_command`.
+    pub unseal_command: Vec<String>,
+}
+
+impl SealingConfig {
+    /// Replaces the plaintext file at `path` atomically. Returns false if it is already sealed.
+    pub fn seal_file(&self, path: &Path, label: &str) -> Result<bool> {
+        let plaintext = read_secret_file(path)?;
+        if plaintext.starts_with(SEALED_PREFIX) {
+            return Ok(false);
+        }
+        // A link's target holds the secret.
+        let target = fs::canonicalize(path)?;
+        let directory = target.with_file_name("");
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+        file.write_all(&self.seal_bytes(label, &plaintext)?)?;
+        file.as_file().sync_all()?;
+        file.persist(target)?;
+        File::open(directory)?.sync_all()?;
+        Ok(true)
+    }
+
+    fn seal_bytes(&self, label: &str, plaintext: &[u8]) -> Result<Vec<u8>> {
+        let sealed = run_filter(&self.seal_command, label, plaintext)
+            .context("sealing.seal_command failed")?;
+        ensure!(
+            *sealed != plaintext,
+            "sealing.seal_command returned its input unencrypted"
+        );
+        ensure!(
+            *self.unseal_bytes(label, &sealed)? == plaintext,
+            "sealing.unseal_command does not reverse sealing.seal_command"
+        );
+        Ok([SEALED_PREFIX, label.as_bytes(), b"\n", &sealed].concat())
+    }
+
+    fn unseal_bytes(&self, label: &str, sealed: &[u8]) -> Result<Zeroizing<Vec<u8>>> {
+        run_filter(&self.unseal_command, label, sealed).context("sealing.unseal_command failed")
+    }
+}
+
+/// Creates a secret file, which is sealed under `label` if `sealing` is set.
+pub fn create_sealed_file(
+    path: &Path,
+    sealing: Option<&SealingConfig>,
+    label: &str,
+    plaintext: &[u8],
+) -> Result<()> {
+    match sealing {
+        Some(sealing) => create_secret_file(path, sealing.seal_bytes(label, plaintext)?),
+        None => create_secret_file(path, plaintext),
+    }
+}
+
+/// Returns the plaintext of a secret file, whether it is sealed or not.
+pub fn read_sealed_file(
+    path: &Path,
+    sealing: Option<&SealingConfig>,
+) -> Result<Zeroizing<Vec<u8>>> {
+    let bytes = read_secret_file(path)?;
+    let Some(rest) = bytes.strip_prefix(SEALED_PREFIX) else {
+        return Ok(bytes);
+    };
+    let unseal = || {
+        let length = rest
+            .iter()
+            .take_while(|&&byte| byte.is_ascii_alphanumeric() || byte == b'-')
+            .count();
+        let sealed = rest[length..]
+            .strip_prefix(b"\n")
+            .context("its label is invalid")?;
+        let sealing = sealing.context("the configuration has no [sealing] table")?;
+        sealing.unseal_bytes(str::from_utf8(&rest[..length])?, sealed)
+    };
+    unseal().with_context(|| format!("cannot unseal {}", path.display()))
+}
+
+fn run_filter(command: &[String], label: &str, input: &[u8]) -> Result<Zeroizing<Vec<u8>>> {
+    let (program, arguments) = command.split_first().context("the command is empty")?;
+    ensure!(
+        input.len() <= MAX_SEALED_BYTES,
+        "its input is above the limit of {MAX_SEALED_BYTES} bytes"
+    );
+    let (reader, mut writer) = io::pipe()?;
+    writer.write_all(input)?;
+    drop(writer);
+    let mut child = (Command::new(program)
+        .args(arguments)
+        .env(LABEL_VARIABLE, label))
+    .stdin(reader)
+    .stdout(Stdio::piped())
+    .spawn()
+    .with_context(|| format!("cannot start {program}"))?;
+    // The capacity prevents a reallocation, which would leave a copy of the secret.
+    let mut output = Zeroizing::new(Vec::with_capacity(2 * MAX_SEALED_BYTES));
+    let pipe = child.stdout.take().expect("standard output is piped");
+    let length = pipe
+        .take(MAX_SEALED_BYTES as u64 + 1)
+        .read_to_end(&mut output);
+    let (status, length) = (child.wait()?, length?);
+    ensure!(
+        length <= MAX_SEALED_BYTES,
+        "its output is above the limit of {MAX_SEALED_BYTES} bytes"
+    );
+    ensure!(status.success(), "{program} ended with {status}");
+    Ok(output)
+}

@@ -1,0 +1,63 @@
+//! `morrow reconfigure`.
+
+mod admin_key;
+mod approve;
+mod card;
+mod change_file;
+mod description;
+mod finish;
+mod join;
+mod key_store;
+mod network;
+mod propose;
+mod ready;
+mod rehearse;
+mod seal;
+mod signatures;
+mod status;
+mod step;
+mod submit;
+
+use anyhow::Result;
+
+/// Change the members, keys or parameters of a running network
+///
+/// Members write a `card`, anyone runs `propose`, and a quorum runs `approve`. If the change
+/// replaces the shares, every member runs `step` (repeatedly) and `finish`. The next members run
+/// `ready`, and anyone runs `submit`. The channel directory can travel by any means, trusted or not.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Join(join::Arguments),
+    Card(card::Arguments),
+    Propose(propose::Arguments),
+    Status(status::Arguments),
+    Approve(approve::Arguments),
+    Step(step::Arguments),
+    Finish(finish::Arguments),
+    Ready(ready::Arguments),
+    Submit(submit::Arguments),
+    Seal(seal::Arguments),
+    Rehearse(rehearse::Arguments),
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Join(arguments) => join::run(arguments),
+        Command::Card(arguments) => card::run(arguments),
+        Command::Propose(arguments) => propose::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Approve(arguments) => approve::run(arguments),
+        Command::Step(arguments) => step::run(arguments),
+        Command::Finish(arguments) => finish::run(arguments),
+        Command::Ready(arguments) => ready::run(arguments),
+        Command::Submit(arguments) => submit::run(arguments),
+        Command::Seal(arguments) => seal::run(arguments),
+        Command::Rehearse(arguments) => rehearse::run(arguments),
+    }
+}

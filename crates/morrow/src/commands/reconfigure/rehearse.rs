@@ -1,0 +1,325 @@
+//! `morrow reconfigure rehearse`.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use morrow_api::{NODES_FILE_NAME, NodeList};
+use morrow_node::{
+    CONFIG_FILE_NAME, Config, Host, get_validator_directory, read_hosts_file,
+    write_development_joiner,
+};
+use morrow_types::{Change, MAX_VALIDATORS, MIN_VALIDATORS, MemberId, get_fault_count, get_quorum};
+use rayon::prelude::*;
+
+use super::change_file::load_change;
+use super::network::{RunningNetwork, get_configuration};
+use crate::commands::dkg::channel::replace_file;
+use crate::commands::dkg::rehearse::{run_command, step_until_complete};
+use crate::commands::dkg::roster::format_json;
+use crate::output::{UsageError, print_line};
+
+/// How long the user has to start the joiners that the next quorum needs.
+const JOINER_START_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Run every member's steps on a running development network, each in its own process
+///
+/// Without --add and --remove it refreshes the shares. It updates DIR, and returns once the new epoch
+/// has a durable block. If that takes joiners and nobody starts them, it runs them until then.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network directory, from `init` or `dkg rehearse`
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// The number of members to add
+    #[arg(long, value_name = "K", default_value_t = 0)]
+    add: u16,
+    /// The ids of the members to remove, at most f
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
+    remove: Vec<u16>,
+    /// For a network from `init --hosts`: the host of each joiner, one per line
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// Stop before `reconfigure submit`, so that the new key files can be copied to other hosts
+    #[arg(long)]
+    no_submit: bool,
+    /// How long to wait for the new epoch's first durable block
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    timeout: u32,
+}
+
+struct Rehearsal {
+    directory: PathBuf,
+    /// Relative to `directory`, in which every command runs.
+    channel: String,
+    current_ids: Vec<u16>,
+    joiner_ids: Vec<u16>,
+    next_ids: Vec<u16>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (directory, start) = (std::path::absolute(&arguments.directory)?, Instant::now());
+    let mut nodes: NodeList = serde_json::from_str(&morrow_types::read_text_file(
+        &directory.join(NODES_FILE_NAME),
+    )?)?;
+    let network = RunningNetwork::open_directory(&directory)?;
+    let current = get_configuration(&network.genesis, network.fetch_handover()?.as_deref());
+    check_member_counts(&current.change, &arguments)?;
+    let current_ids = Vec::from_iter(current.change.members.iter().map(|member| member.id.0));
+    let joiner_ids = Vec::from_iter((current.change.next_member_id.0..).take(arguments.add.into()));
+    let next_ids = current_ids
+        .iter()
+        .chain(&joiner_ids)
+        .copied()
+        .filter(|id| !arguments.remove.contains(id))
+        .collect();
+    let epoch = current.change.epoch + 1;
+    let mut channels = (1..).map(|attempt| format!("changes/{epoch}-{attempt}"));
+    let channel = channels
+        .find(|name| !directory.join(name).exists())
+        .context("no channel name is free")?;
+    let mut rehearsal = Rehearsal {
+        directory,
+        channel,
+        current_ids,
+        joiner_ids,
+        next_ids,
+    };
+    // A member is often removed because its files are lost.
+    let directory = rehearsal.directory.clone();
+    rehearsal
+        .current_ids
+        .retain(|&id| !arguments.remove.contains(&id) || get_config_path(&directory, id).exists());
+
+    let addresses = rehearsal.create_joiners(arguments.hosts.as_deref(), &mut nodes)?;
+    if let Err(error) = rehearsal.prepare_change(&network, &addresses, &arguments.remove) {
+        for &id in &rehearsal.joiner_ids {
+            fs::remove_dir_all(get_validator_directory(&directory, id.into()))?;
+        }
+        return Err(error);
+    }
+    let (channel, seconds) = (
+        directory.join(&rehearsal.channel),
+        start.elapsed().as_secs_f64(),
+    );
+    print_line(format_args!(
+        "Reshared to members {:?} in {seconds:.1} s. The channel is {}",
+        rehearsal.next_ids,
+        channel.display()
+    ))?;
+    let save_nodes = |nodes: &NodeList| {
+        replace_file(&directory, NODES_FILE_NAME, format_json(nodes)?.as_bytes())
+    };
+    save_nodes(&nodes)?;
+    if arguments.no_submit {
+        return print_line(
+            "Copy each validator-I/epochs and each joiner's directory to its host, start the joiners, and run `morrow reconfigure submit`.",
+        );
+    }
+    rehearsal.activate_change(arguments.timeout)?;
+    nodes
+        .nodes
+        .retain(|node| rehearsal.next_ids.contains(&node.index.0));
+    save_nodes(&nodes)?;
+    print_line(format_args!("Epoch {epoch} has a durable block."))
+}
+
+/// Refuses before any file is written what `propose` would refuse later.
+fn check_member_counts(current: &Change, arguments: &Arguments) -> Result<()> {
+    for (position, &id) in arguments.remove.iter().enumerate() {
+        ensure!(
+            current.find_member(MemberId(id)).is_some()
+                && !arguments.remove[..position].contains(&id),
+            "--remove {id} is repeated, or is not a member of epoch {}",
+            current.epoch
+        );
+    }
+    let (count, limit) = (
+        arguments.remove.len(),
+        get_fault_count(current.members.len()),
+    );
+    ensure!(
+        count <= limit,
+        morrow_types::ChangeError::TooManyRemovals { count, limit }
+    );
+    let next_count = current.members.len() - count + usize::from(arguments.add);
+    ensure!(
+        (MIN_VALIDATORS..=MAX_VALIDATORS).contains(&next_count),
+        "the change leaves {next_count} members, expected {MIN_VALIDATORS} to {MAX_VALIDATORS}"
+    );
+    Ok(())
+}
+
+fn get_config_path(directory: &Path, id: u16) -> PathBuf {
+    get_validator_directory(directory, id.into()).join(CONFIG_FILE_NAME)
+}
+
+impl Rehearsal {
+    /// Writes the joiners' directories, adds them to `nodes`, and returns their peer addresses.
+    fn create_joiners(
+        &self,
+        hosts_path: Option<&Path>,
+        nodes: &mut NodeList,
+    ) -> Result<Vec<String>> {
+        let config = Config::load(&get_config_path(&self.directory, self.next_ids[0]))?;
+        let hosts: Vec<Option<Host>> = match hosts_path {
+            Some(path) => read_hosts_file(path)?.into_iter().map(Some).collect(),
+            None if config.api.tls.is_some() => Vec::new(),
+            None => vec![None; self.joiner_ids.len()],
+        };
+        let (count, expected) = (hosts.len(), self.joiner_ids.len());
+        ensure!(
+            count == expected,
+            UsageError(format!(
+                "--hosts lists {count} hosts, expected one for each of {expected} joiners"
+            ))
+        );
+        let mut directories = self
+            .joiner_ids
+            .iter()
+            .map(|&id| get_validator_directory(&self.directory, id.into()));
+        if let Some(path) = directories.find(|path| path.exists()) {
+            bail!(
+                "{} remains from a change that is not active; submit that change or delete the directory",
+                path.display()
+            );
+        }
+        let mut addresses = Vec::new();
+        for (&id, host) in self.joiner_ids.iter().zip(hosts) {
+            let base_port = (config.peer.listen.port().checked_sub(3 * self.next_ids[0]))
+                .context("peer.listen does not follow the ports of `init`")?;
+            let (node, address) =
+                write_development_joiner(&self.directory, base_port, MemberId(id), host)?;
+            nodes.nodes.retain(|other| other.index != node.index);
+            nodes.nodes.push(node);
+            addresses.push(address);
+        }
+        Ok(addresses)
+    }
+
+    fn prepare_change(
+        &self,
+        network: &RunningNetwork,
+        addresses: &[String],
+        removed: &[u16],
+    ) -> Result<()> {
+        let channel = &self.channel;
+        fs::create_dir_all(self.directory.join(channel))?;
+        self.run_members("card", &self.next_ids, |id| {
+            let position = self.joiner_ids.iter().position(|&joiner| joiner == id);
+            let flags = position
+                .map(|position| format!("--name validator-{id} --address {}", addresses[position]));
+            format!(
+                "--directory . --output {channel}/card-{id}.json {}",
+                flags.unwrap_or_default()
+            )
+        })?;
+        let mut command = self.create_command(&format!(
+            "reconfigure propose --directory . --channel {channel}"
+        ))?;
+        command.args(removed.iter().map(|id| format!("--remove={id}")));
+        run_command(
+            command.args(
+                self.next_ids
+                    .iter()
+                    .map(|id| format!("{channel}/card-{id}.json")),
+            ),
+        )?;
+        let digest = load_change(
+            &self.directory.join(channel),
+            &network.genesis,
+            &network.verifier,
+        )?
+        .change
+        .compute_digest();
+        self.run_members("approve", &self.current_ids, |_| {
+            format!("--directory . --channel {channel} --digest {digest}")
+        })?;
+        let all_ids = [&self.current_ids[..], &self.joiner_ids].concat();
+        step_until_complete(|| {
+            self.run_members("step", &all_ids, |_| format!("--channel {channel} --json"))
+        })?;
+        for name in ["finish", "ready"] {
+            self.run_members(name, &self.next_ids, |_| format!("--channel {channel}"))?;
+        }
+        Ok(())
+    }
+
+    fn activate_change(&self, timeout_seconds: u32) -> Result<()> {
+        let mut command = self.create_command(&format!(
+            "reconfigure submit --directory . --channel {} --wait {timeout_seconds}",
+            self.channel
+        ))?;
+        let (sender, receiver) = mpsc::channel();
+        std::thread::spawn(move || sender.send(run_command(&mut command).map(drop)));
+        if self.next_ids.len() - self.joiner_ids.len() >= get_quorum(self.next_ids.len()) {
+            return receiver.recv()?;
+        }
+        tracing::info!(joiners = ?self.joiner_ids, "the next quorum needs the joiners' validators");
+        if let Ok(result) = receiver.recv_timeout(JOINER_START_TIMEOUT) {
+            return result;
+        }
+        tracing::warn!(
+            "running the joiners until the first durable block; blocks then stop until you start them"
+        );
+        let joiners: Vec<Child> = self
+            .joiner_ids
+            .iter()
+            .map(|&id| self.spawn_validator(id))
+            .collect::<Result<_>>()?;
+        let result = receiver.recv()?;
+        for mut joiner in joiners {
+            // `wait` closes standard input, which stops the validator.
+            joiner.wait()?;
+        }
+        result
+    }
+
+    /// The process exits at once if the user has started this validator, which locks its directory.
+    fn spawn_validator(&self, id: u16) -> Result<Child> {
+        let mut command = self.create_command("validator --stop-on-closed-input --config")?;
+        let log = File::create(
+            self.directory
+                .join(&self.channel)
+                .join(format!("validator-{id}.log")),
+        )?;
+        Ok(command
+            .arg(get_config_path(&self.directory, id))
+            .stdin(Stdio::piped())
+            .stderr(log)
+            .spawn()?)
+    }
+
+    /// Runs one process per member, one per core at a time, and returns their standard outputs.
+    fn run_members(
+        &self,
+        name: &str,
+        ids: &[u16],
+        get_flags: impl Fn(u16) -> String + Sync,
+    ) -> Result<Vec<Vec<u8>>> {
+        let start = Instant::now();
+        let run_member = |&id: &u16| {
+            let mut command =
+                self.create_command(&format!("reconfigure {name} {} --config", get_flags(id)))?;
+            run_command(command.arg(get_config_path(&self.directory, id)))
+                .with_context(|| format!("`reconfigure {name}` failed for member {id}"))
+        };
+        let outputs = ids.par_iter().with_max_len(1).map(run_member).collect();
+        tracing::info!(
+            elapsed_ms = start.elapsed().as_millis(),
+            "ran `reconfigure {name}`"
+        );
+        outputs
+    }
+
+    fn create_command(&self, arguments: &str) -> Result<Command> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .current_dir(&self.directory)
+            .args(arguments.split_whitespace());
+        Ok(command)
+    }
+}

@@ -1,0 +1,168 @@
+//! Bad and stale input gets an error that names the cause, and changes nothing.
+
+use morrow_node::SealingConfig;
+use serde_json::json;
+
+use crate::support::{TestNetwork, assert_failure};
+
+#[track_caller]
+fn assert_refusal(network: &TestNetwork, line: &str, code: i32, expected: &str) {
+    let list_files = || {
+        network.run_script(
+            "find . -name data -prune -o -type f ! -name validator.log -exec cksum {} + | sort",
+        )
+    };
+    let files = list_files();
+    assert_failure(
+        &network.run_client(&format!("reconfigure {line}")),
+        code,
+        expected,
+    );
+    assert_eq!(list_files(), files, "{line}");
+}
+
+#[test]
+fn invalid_changes_are_refused() {
+    let network = TestNetwork::start(&[]);
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    network.write_file(
+        "edited.json",
+        String::from_utf8(network.read_file("3.json"))
+            .unwrap()
+            .replace("validator-3", "other"),
+    );
+    for (flags, code, expected) in [
+        ("", 2, "alters nothing"),
+        ("--block-interval-ms 1", 1, "block_interval_ms is 1"),
+        ("--protocol-version 9", 1, "protocol_version is 9"),
+        ("--lane-weight 7=2", 1, "member 7 does not exist"),
+        ("--lane-weight 1=0", 1, "lane weight is 0"),
+        ("--lane-rate-cap 1", 2, "expected ID=RATE"),
+        ("0.json 1.json 2.json", 1, "no fresh card from validator-3"),
+        ("0.json 1.json --allow-absent", 1, "limit of f = 1"),
+        ("0.json 1.json 2.json --remove 3", 1, "member count is 3"),
+        ("0.json 1.json 2.json edited.json", 1, "invalid signature"),
+        ("genesis.json", 1, "invalid card genesis.json"),
+    ] {
+        assert_refusal(
+            &network,
+            &format!("propose --directory . --channel c {flags}"),
+            code,
+            expected,
+        );
+    }
+    assert_refusal(
+        &network,
+        "rehearse --directory . --add 2 --remove 0,1",
+        1,
+        "limit of f = 1",
+    );
+    assert_refusal(
+        &network,
+        "rehearse --directory . --add 1 --remove 9",
+        1,
+        "--remove 9",
+    );
+    assert_refusal(
+        &network,
+        "card --directory . --config validator-0/config.toml --output genesis.json",
+        1,
+        "is not a card",
+    );
+}
+
+#[test]
+fn unapproved_altered_and_superseded_changes_are_refused() {
+    let network = TestNetwork::start(&[]);
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    network
+        .read_output("reconfigure propose --directory . --channel a 0.json 1.json 2.json 3.json");
+    network.read_output("reconfigure propose --directory . --channel b --delay-bound-ms 123");
+    let member = "--config validator-0/config.toml";
+    let approve = format!("approve --directory . --channel a {member}");
+    assert_refusal(&network, &approve, 2, "nothing was signed");
+    assert_refusal(
+        &network,
+        &format!("{approve} --digest {}", "0".repeat(64)),
+        1,
+        "nothing was signed",
+    );
+    network.approve_change(0..2, "a");
+    network.approve_change(0..4, "b");
+    network.write_file(
+        "a/admin-approval-2.sig",
+        network.read_file("b/admin-approval-2.sig"),
+    );
+    assert_eq!(
+        network.read_change_status("a")["missing_approvals"],
+        json!([2, 3])
+    );
+    assert_refusal(
+        &network,
+        &format!("step --channel a {member}"),
+        1,
+        "Missing: validator-2 (member 2), validator-3",
+    );
+    network.approve_change(2..3, "a");
+    assert_refusal(
+        &network,
+        &format!("ready --channel a {member}"),
+        1,
+        "not complete",
+    );
+    assert_refusal(
+        &network,
+        "submit --directory . --channel b --skip-late",
+        1,
+        "0 of 4 readiness",
+    );
+    assert_refusal(
+        &network,
+        &format!("ready --channel b {member} --signature b/admin-approval-0.sig"),
+        1,
+        "is not that of admin key",
+    );
+
+    network.run_members(0..4, "ready --channel b");
+    let text = String::from_utf8(network.read_file("b/change.json")).unwrap();
+    network.write_file("b/change.json", text.replace(": 123,", ": 124,"));
+    assert_refusal(
+        &network,
+        "submit --directory . --channel b",
+        1,
+        "0 of 4 approval",
+    );
+    network.write_file(
+        "b/change.json",
+        format!("\u{feff}{}", text.replace('\n', "\r\n")),
+    );
+    network.read_output("reconfigure submit --directory . --channel b --wait 90");
+    assert_refusal(
+        &network,
+        "submit --directory . --channel b",
+        1,
+        "already active",
+    );
+    assert_refusal(&network, &approve, 1, "the network is in epoch 1");
+    assert_eq!(network.read_change_status("a")["stage"], "superseded");
+}
+
+#[test]
+fn faulty_sealing_command_leaves_the_key_file_intact() {
+    let network = TestNetwork::initialize(&[]);
+    let seal = "seal --config validator-0/config.toml";
+    assert_refusal(&network, seal, 1, "no [sealing] table");
+    for (seal_command, unseal_command, expected) in [
+        ("false", "cat", "false ended with exit status: 1"),
+        ("cat", "cat", "unencrypted"),
+        ("base64", "cat", "does not reverse"),
+        ("yes", "cat", "above the limit"),
+    ] {
+        let sealing = SealingConfig {
+            seal_command: vec![seal_command.into()],
+            unseal_command: vec![unseal_command.into()],
+        };
+        network.edit_config(0, |config| config.sealing = Some(sealing));
+        assert_refusal(&network, seal, 1, expected);
+    }
+}

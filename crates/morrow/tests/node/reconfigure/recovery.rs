@@ -1,0 +1,89 @@
+//! Members that lose their keys or miss a resharing.
+
+use rustix::process::Signal;
+
+use crate::support::{TestNetwork, assert_failure, wait_until};
+
+/// With validator 0 stopped, a receipt takes the share of validator 3.
+async fn assert_last_member_votes(network: &mut TestNetwork) {
+    wait_until("validator 3 votes", || {
+        network.run_json("status --directory . --validator 3")[0]["is_voting"] == true
+    });
+    network.stop_validator(0, Signal::KILL);
+    network.submit_transfers(1, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_that_lost_its_disk_gets_a_new_identity_and_share() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_validator(3, Signal::KILL);
+    std::fs::remove_file(network.get_path(3, "validator.key")).unwrap();
+    std::fs::remove_dir_all(network.get_path(3, "data")).unwrap();
+    network.run_members(0..3, "card --directory . --output {id}.json");
+    network.run_members(
+        3..4,
+        "card --directory . --output 3.json --member 3 --new-identity",
+    );
+    let description = network
+        .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
+    assert!(description.contains("Changes the identity key of validator-3 (member 3)"));
+    network.approve_change(0..3, "c");
+    wait_until("the resharing completes", || {
+        network
+            .run_members(0..4, "step --channel c")
+            .contains("Complete")
+    });
+    for line in [
+        "finish --channel c",
+        "finish --channel c",
+        "ready --channel c",
+    ] {
+        network.run_members(0..4, line);
+    }
+    assert!(
+        !network.get_path(3, "data").exists(),
+        "an empty vote log would deny earlier votes"
+    );
+    network.spawn(3, network.create_validator_command(3));
+    network.read_output("reconfigure submit --directory . --channel c --wait 90");
+    network.wait_until_ready(3);
+    assert_last_member_votes(&mut network).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn absent_operator_obtains_its_share_after_the_handover() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    network
+        .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
+    network.approve_change(0..3, "c");
+    for (flags, expected) in [
+        ("", "Waiting for reviews from: validator-3"),
+        (
+            " --skip-late reviews",
+            "Waiting for approvals from: validator-3",
+        ),
+        (" --skip-late approvals", "Complete"),
+    ] {
+        wait_until(expected, || {
+            network
+                .run_members(0..3, &format!("step --channel c{flags}"))
+                .contains(expected)
+        });
+    }
+    network.run_members(0..3, "finish --channel c");
+    network.run_members(0..3, "ready --channel c");
+    let submit = "reconfigure submit --directory . --channel c --wait 90";
+    assert_failure(
+        &network.run_client(submit),
+        1,
+        "only 0 hostile ones are tolerated instead of 1",
+    );
+    network.read_output(&format!("{submit} --skip-late"));
+    wait_until("validator 3 erases its retired share", || {
+        network.count_sharings(3) == 0
+    });
+    network.run_members(3..4, "step --channel c");
+    network.run_members(3..4, "finish --channel c");
+    assert_last_member_votes(&mut network).await;
+}
