@@ -18,6 +18,7 @@ mod api;
 mod check;
 mod clock_monitor;
 mod config;
+mod cpu_time;
 mod descriptors;
 mod driver;
 mod fair_queue;
@@ -35,6 +36,7 @@ mod observer;
 mod peer;
 mod rate;
 mod reload;
+mod replica;
 mod sealing;
 mod setup;
 mod signals;
@@ -56,6 +58,7 @@ pub use layout::{
     read_hosts_file, write_development_joiner, write_joiner_directory, write_validator_directory,
 };
 pub use node::run_node;
+pub use replica::{BlockSink, Replica, ReplicaApi};
 pub use sealing::{SealingConfig, create_sealed_file, read_sealed_file};
 pub use setup::Setup;
 pub use storage::initialize as initialize_data_directory;

@@ -5,6 +5,7 @@ mod client;
 mod connector;
 mod driver;
 mod follower;
+mod headers;
 mod hedge;
 mod id_clock;
 mod lag_probe;
@@ -23,6 +24,7 @@ pub use client::{Client, ClientConfig};
 pub use connector::{Connector, get_first_status};
 pub use driver::Snapshot;
 pub use follower::{FollowConfig, Follower};
+pub use headers::BlockTime;
 pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
@@ -84,6 +86,12 @@ fn check_identity(
         return Err(format!(
             "the validator is not in network {expected_network_id}, which genesis defines"
         ));
+    }
+    if index == morrow_api::OBSERVER_INDEX {
+        return Err(
+            "the observer has no receipt, and only validators can confirm that none exists"
+                .to_owned(),
+        );
     }
     if index != u32::from(expected_index.0) {
         return Err(format!(

@@ -26,7 +26,7 @@ pub struct RunningNetwork {
 
 impl RunningNetwork {
     pub fn open(connection: &ConnectionArguments) -> Result<Self> {
-        let (genesis, verifier) = Genesis::load(&connection.get_genesis_path())?;
+        let (genesis, verifier) = connection.load_genesis()?;
         Ok(Self {
             genesis,
             verifier,
