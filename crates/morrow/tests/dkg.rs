@@ -311,3 +311,29 @@ fn bad_input_names_its_cause() {
     fs::set_permissions(secret, fs::Permissions::from_mode(0o644)).unwrap();
     workspace.assert_failure(step, 1, "chmod 600");
 }
+
+#[test]
+fn version_1_ceremony_verifies_and_its_members_finish() {
+    let workspace = Workspace::new();
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/ceremony-v1/ceremony.tar.gz"
+    );
+    let mut command = Command::new("tar");
+    command
+        .args(["--no-same-owner", "-xzf", path])
+        .current_dir(&workspace.0);
+    assert!(command.status().unwrap().success());
+    assert_eq!(
+        workspace.step(3, "")["signed"],
+        json!(["review", "seed-share"])
+    );
+    for index in [1, 3] {
+        workspace.finish(index);
+    }
+    for index in [0, 1, 3] {
+        workspace.run_ok(&format!(
+            "verify --roster roster.json --channel channel --genesis v{index}/genesis.json"
+        ));
+    }
+}

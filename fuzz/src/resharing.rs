@@ -1,0 +1,96 @@
+//! An approved refresh of a four-member network, with every message of its ceremony.
+
+use std::sync::{Arc, LazyLock};
+
+use morrow_crypto::{Bls, SigningKey};
+use morrow_dkg::{
+    Board, Card, ChangeFile, MemberCard, MemberSecret, Message, Participant, Resharing, Roster,
+};
+use morrow_types::{AdminSignature, Configuration, Genesis, MemberId, Package, Parameters};
+
+pub struct Refresh {
+    pub genesis: Genesis,
+    pub identities: Vec<SigningKey>,
+    pub file: ChangeFile,
+    pub roster: Arc<Roster>,
+    pub participants: Vec<Participant>,
+    /// In the order in which they were written.
+    pub messages: Vec<Message>,
+    pub package: Package,
+}
+
+pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
+    let (genesis, keys) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+    let (current, identities) = (
+        Arc::new(Configuration::from_genesis(&genesis)),
+        keys.identities,
+    );
+    let mut change = current.create_change();
+    change.reshares = true;
+    let create_secret = |id: u8| MemberSecret::from_bytes([id; 32].into());
+    let cards = Vec::from_iter((0..).zip(&identities).map(|(id, key)| {
+        let keys = Card::create_with_identity(
+            &create_secret(id),
+            key,
+            &format!("bank-{id}"),
+            &format!("bank-{id}.example:7000"),
+        );
+        let mut card = MemberCard::new(
+            &current,
+            Some(MemberId(id.into())),
+            key.public_key(),
+            keys.unwrap(),
+        );
+        card.admin_signature = key.sign(&card.get_signed_bytes());
+        card
+    }));
+    let sign_message = |message: Vec<u8>| {
+        Vec::from_iter((0..).zip(&identities).map(|(id, key)| AdminSignature {
+            member: MemberId(id),
+            signature: key.sign(&message),
+        }))
+    };
+    let approvals = sign_message(change.get_approval_message());
+    let resharing = Resharing::new(current, change.clone(), &cards).unwrap();
+    let roster = Arc::new(resharing.create_roster(&approvals).unwrap());
+    let participants = Vec::from_iter((0..).zip(&identities).map(|(id, key)| {
+        Participant::with_identity(&roster, create_secret(id), key.clone()).unwrap()
+    }));
+
+    let mut board = Board::new(roster.clone());
+    let mut messages = Vec::from_iter(
+        identities
+            .iter()
+            .zip(&keys.shares)
+            .flat_map(|(key, share)| board.deal_share(key, share).unwrap()),
+    );
+    messages
+        .iter()
+        .for_each(|message| board.insert(message.clone()));
+    while let Some(message) = participants
+        .iter()
+        .find_map(|member| member.step(&board, &Default::default()).message)
+    {
+        board.insert(message.clone());
+        messages.push(message);
+    }
+    let configuration = Arc::new(board.build_configuration().unwrap());
+    let package = Package {
+        readiness: sign_message(configuration.get_readiness_message()),
+        configuration,
+        approvals,
+    };
+    Refresh {
+        genesis,
+        identities,
+        file: ChangeFile {
+            change,
+            parent: None,
+            cards,
+        },
+        roster,
+        participants,
+        messages,
+        package,
+    }
+});
