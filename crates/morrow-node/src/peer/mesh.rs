@@ -263,6 +263,7 @@ impl Mesh {
             match link.check_liveness(now, self.limits.liveness, self.readable.is_queued[peer]) {
                 Ok(true) => self.writable.push(peer),
                 Ok(false) => {}
+                Err(error @ LinkError::Revoked) => self.close(peer, &error),
                 Err(error) => {
                     tracing::info!(peer, channel = ?self.channel, "replacing a silent connection");
                     self.close(peer, &error);

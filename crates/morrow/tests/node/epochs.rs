@@ -166,6 +166,9 @@ impl Operators {
             self.network.read_blocks(id, height),
             self.network.read_blocks(1, height)
         );
+        self.network.read_output(&format!("archive export --data-directory validator-{id}/data --genesis genesis.json --output log.archive"));
+        self.network
+            .read_output("archive verify log.archive --genesis genesis.json");
     }
 }
 
