@@ -29,6 +29,8 @@ struct Sharing {
 
 /// By the path of `key_file` or of the sharing's directory.
 type Sharings = BTreeMap<PathBuf, Sharing>;
+/// By the epoch and the digest of the configuration.
+type Verifiers = BTreeMap<(u64, Digest), Arc<KeySet<Bls>>>;
 
 impl Sharing {
     /// Checks that `keys` belong to a member of `configuration`.
@@ -173,8 +175,7 @@ pub struct FileKeyring {
     pub(crate) member: MemberId,
     pub(crate) roster: Arc<Roster>,
     sharings: Mutex<Sharings>,
-    /// By the epoch and the digest of the configuration.
-    verifiers: Mutex<BTreeMap<(u64, Digest), Arc<KeySet<Bls>>>>,
+    verifiers: Mutex<Verifiers>,
     has_retired_keys: AtomicBool,
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 use morrow_types::{Certificate, LogRecord, Proposal, Subject, View};
@@ -24,6 +25,8 @@ pub(crate) struct ViewStore {
     /// The view before the epoch's first, whose seed is `initial_seed`.
     root_view: View,
     initial_seed: ThresholdSignature,
+    /// When each finalization of this run arrived.
+    pub(super) finalized_at: BTreeMap<View, Duration>,
 }
 
 impl ViewStore {
@@ -35,6 +38,7 @@ impl ViewStore {
             finalized: io.network.get_root(),
             root_view: io.network.get_root().0,
             initial_seed: io.network.initial_seed,
+            finalized_at: BTreeMap::new(),
         };
         for record in log {
             match record {
@@ -94,6 +98,14 @@ impl ViewStore {
             }
             view = view.minus(1);
         }
+    }
+
+    /// Returns when this run learned that the block of `view` is final.
+    pub fn get_finality_time(&self, view: View) -> Option<Duration> {
+        self.finalized_at
+            .range(view..)
+            .next()
+            .map(|(_, time)| *time)
     }
 
     pub fn get_finalized_view(&self) -> View {
@@ -194,6 +206,7 @@ impl ViewStore {
 
     pub(super) fn prune(&mut self, floor: View) {
         self.certificates = self.certificates.split_off(&floor);
+        self.finalized_at = self.finalized_at.split_off(&floor);
         self.proposals = self.proposals.split_off(&(floor, Digest::ZERO));
     }
 }

@@ -31,6 +31,11 @@ impl History {
         self.iter_refused(peer_count).map(count_heights).sum()
     }
 
+    /// Returns whether `peer_count` peers have refused every missing block.
+    pub fn is_complete(&self, peer_count: usize) -> bool {
+        self.count_missing() == self.count_refused(peer_count)
+    }
+
     pub fn get_pruned_count(&self) -> u64 {
         self.pruned_count
     }

@@ -80,6 +80,7 @@ impl Validator {
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
             is_whole: missing_block_count == 0,
+            has_history: self.is_caught_up(clocks) && history.is_complete(io.network.quorum - 1),
             missing_block_count,
             unavailable_block_count: history.count_refused(io.network.quorum - 1),
             pruned_block_count: history.get_pruned_count(),
