@@ -35,6 +35,7 @@ epochs with one change: they must ignore other epochs' blocks. In epoch 0 the ma
 | 2 of the first 200 seeds | Only a departing member formed the handover's certificate. The next members learned the configuration from it, but download blocks only from each other, and stalled for ever. | The handover carries its whole block. |
 | Reading that trace | "Prepared" first meant "has the duplicate window". Quick changes could then remove every holder of older blocks. | It requires all retained history. |
 | 14 of 600 seeds | A follower waited 1.5 s for batches that it never gets. Under the short interval it kept falling behind, and each time withdrew its claim, which restarted the wait for a quorum. | Followers download at once, and the claim stays. |
+| 2 of 2,000 seeds | A follower called itself whole from the certificates that it happened to know. | Only a quorum confirms a height, so a follower is never whole. |
 | About 9 of the first 200 seeds | The scenario drew a member without a share beside f hostile ones. The change rightly never activated. | Such a member counts toward f. |
 
 The first two schedules against the rule for lost state caught nothing. In one, the new epoch made a block durable, so the victim had erased its old share and could not

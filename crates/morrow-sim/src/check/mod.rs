@@ -146,6 +146,11 @@ impl<'a> Checkers<'a> {
         *forgotten = *highest;
     }
 
+    /// Notes that a backup may have restored votes of `validator`, which it may then send again.
+    pub fn observe_restore(&mut self, validator: ValidatorIndex) {
+        self.voted_views[validator.as_usize()].1 = View(0);
+    }
+
     /// A vote in a view with a forgotten vote could contradict it, whether or not this one does.
     fn check_forgotten_vote(&mut self, now: Micros, sender: ValidatorIndex, view: View) {
         let (highest, forgotten) = &mut self.voted_views[sender.as_usize()];

@@ -107,6 +107,8 @@ impl<'a> World<'a, '_> {
                 self.processes[usize::from(process)]
                     .disk
                     .roll_back(&backups[position]);
+                self.checkers
+                    .observe_restore(self.processes[usize::from(process)].validator);
             }
         }
         self.backups.remove(&index);
