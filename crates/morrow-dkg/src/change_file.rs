@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Change, Configuration, Genesis, Handover};
+use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover};
 use serde::{Deserialize, Serialize};
 
 use crate::{MemberCard, Resharing, ResharingError};
@@ -28,6 +28,13 @@ pub struct ProposedChange {
     pub change: Change,
     /// `None` if the change keeps the shares.
     pub resharing: Option<Resharing>,
+}
+
+impl ProposedChange {
+    /// Returns the next members that need a new share and have no fresh card.
+    pub fn list_absent_members(&self) -> Vec<&EpochMember> {
+        (self.resharing.as_ref()).map_or(Vec::new(), Resharing::list_absent_members)
+    }
 }
 
 impl ChangeFile {

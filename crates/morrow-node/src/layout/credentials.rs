@@ -82,9 +82,10 @@ pub fn write_joiner_credentials(
     let parameters = create_parameters(&format!("validator-{index}"), vec![host.to_string()])?;
     let certificate = parameters.self_signed(&*key)?.pem();
     let (server, mut client) = (get_server_paths(), get_client_paths());
-    client
-        .ca_certificate
-        .set_file_name(format!("ca-{index}.pem"));
+    client.ca_certificate.set_file_name(format!(
+        "ca-{}.pem",
+        morrow_crypto::hash_parts(&[certificate.as_bytes()])
+    ));
     create_public_file(&directory.join(&client.ca_certificate), &certificate)?;
     let client_certificate = std::fs::read(directory.join(&client.certificate))?;
     let directory = get_validator_directory(directory, index);

@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Where other validators connect [default: the member's entry in peer.addresses]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
+    /// Write a card that the other members keep, for a change in this member's absence
+    #[arg(long, conflicts_with = "new_identity")]
+    spare: bool,
     /// Replace the identity key
     #[arg(long)]
     new_identity: bool,
@@ -96,7 +99,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             )
         })
     });
-    let secret = store.load_or_create_card_secret(epoch, identity.transpose()?)?;
+    // A spare's secret is on disk for a whole epoch, so a thief of the old share would have it too.
+    let label = match (arguments.spare, &identity) {
+        (_, None) => format!("card-{epoch}-new"),
+        (true, _) => format!("card-{epoch}-spare"),
+        (false, _) => format!("card-{epoch}"),
+    };
+    let secret = store.load_or_create_card_secret(&label, identity.transpose()?)?;
     let keys = Card::create_with_identity(&secret.decryption, &secret.identity, &name, &address)
         .map_err(|error| UsageError(error.to_string()))?;
 

@@ -99,22 +99,18 @@ impl KeyStore {
             .cloned()
     }
 
-    /// Returns the secret of the card that is written in `epoch` for `identity`, or for a new identity.
+    /// Returns the secret of the card `label`, which is for `identity` or else for a new identity.
     pub fn load_or_create_card_secret(
         &self,
-        epoch: u64,
+        label: &str,
         identity: Option<SigningKey>,
     ) -> Result<CardSecret> {
-        let label = format!(
-            "card-{epoch}{}",
-            if identity.is_none() { "-new" } else { "" }
-        );
-        let path = self.get_card_directory().join(&label).with_extension("key");
+        let path = self.get_card_directory().join(label).with_extension("key");
         let decryption = MemberSecret::generate();
         let identity = identity.unwrap_or_else(|| decryption.derive_identity());
         self.save_secret(
             &path,
-            &label,
+            label,
             &CardSecret {
                 decryption,
                 identity,

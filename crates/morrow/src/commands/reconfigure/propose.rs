@@ -103,12 +103,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let text = format_json(&file)?;
     let proposed = file.verify(&network.genesis, &network.verifier)?;
-    let absent = Vec::from_iter(
-        proposed
-            .resharing
-            .iter()
-            .flat_map(|resharing| resharing.list_absent_members()),
-    );
+    let absent = proposed.list_absent_members();
     ensure!(
         absent.is_empty() || arguments.allow_absent,
         "no fresh card from {}. --allow-absent proceeds, but {}",

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_dkg::Stage;
 
-use super::description::describe_tolerance;
+use super::description::{describe_tolerance, format_members};
 use super::key_store::KeyStore;
 use crate::commands::dkg::channel::Channel;
 use crate::commands::dkg::step::{StepArguments, advance_member, publish_messages};
@@ -19,13 +19,32 @@ pub struct Arguments {
     /// The validator's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// The ids of the next members that, as agreed, have no fresh card
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
+    absent: Vec<u16>,
     #[command(flatten)]
     step: StepArguments,
 }
 
-pub fn run(Arguments { config, step }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        config,
+        absent,
+        step,
+    }: Arguments,
+) -> Result<()> {
     let store = KeyStore::open(&config)?;
     let proposed = store.load_change(&step.channel)?;
+    // Approvals do not cover the list of cards, so the channel could drop those of honest members.
+    let absent_members = proposed.list_absent_members();
+    ensure!(
+        absent_members
+            .iter()
+            .all(|member| absent.contains(&member.id.0)),
+        "the change has no fresh card from {}. If the members agreed to that, pass their ids with --absent, but {}",
+        format_members(&absent_members),
+        describe_tolerance(&proposed.change, absent_members.len())
+    );
     let mut member = store.join_ceremony(&step.channel, &proposed)?;
     let channel = Channel::read(&step.channel, &mut member.board)?;
     let dealing = match store.find_sharing(&proposed.current) {

@@ -123,6 +123,20 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
         "is not that of admin key",
     );
 
+    let mut file: serde_json::Value =
+        serde_json::from_slice(&network.read_file("a/change.json")).unwrap();
+    file["cards"].as_array_mut().unwrap().pop();
+    network.write_file("a/change.json", file.to_string());
+    for flags in ["", "--absent 2"] {
+        assert_refusal(
+            &network,
+            &format!("step --channel a {member} {flags}"),
+            1,
+            "no fresh card from validator-3",
+        );
+    }
+    network.run_members(0..1, "step --channel a --absent 3");
+
     network.run_members(0..4, "ready --channel b");
     let text = String::from_utf8(network.read_file("b/change.json")).unwrap();
     network.write_file("b/change.json", text.replace(": 123,", ": 124,"));

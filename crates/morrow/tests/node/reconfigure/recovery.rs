@@ -54,6 +54,9 @@ async fn member_that_lost_its_disk_gets_a_new_identity_and_share() {
 async fn absent_operator_obtains_its_share_after_the_handover() {
     let mut network = TestNetwork::start(&[]);
     network.run_members(0..4, "card --directory . --output {id}.json");
+    let regular_card = network.read_file("3.json");
+    network.run_members(3..4, "card --directory . --output 3.json --spare");
+    assert_ne!(network.read_file("3.json"), regular_card);
     network
         .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
     network.approve_change(0..3, "c");
