@@ -20,7 +20,7 @@ pub const VALIDATOR_COUNT: usize = 4;
 /// The index of the directory and ports of a second process with a validator's key.
 pub const TWIN: usize = VALIDATOR_COUNT;
 /// Leaves room for a twin or for joiners.
-const MAX_PROCESS_COUNT: usize = 10;
+pub const MAX_PROCESS_COUNT: usize = 10;
 const PORT_COUNT: u16 = 3 * MAX_PROCESS_COUNT as u16 + 1;
 
 pub fn create_command(arguments: &[&str]) -> Command {

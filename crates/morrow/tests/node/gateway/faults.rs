@@ -169,3 +169,44 @@ fn stopped_network_gives_unknown_results_and_stored_receipts() {
     client.wait_for_status("GET /readyz", 200);
     assert_paid_once(&network, &account, 2, &client.pay_until_acknowledged(1..=2));
 }
+
+#[test]
+fn gateway_pays_once_while_epochs_replace_its_validator() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    network.write_file("backup.state", account.read_state());
+    let end_ms = account.get_slot_end_ms(&network);
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let clients = [gateway.client.clone()];
+    let first_receipts = clients[0].pay_until_acknowledged(1..=ROUND_SIZE);
+    let blocks = clients[0].stream_blocks("from_height=1");
+    run_under_load(
+        &mut network,
+        &account,
+        &clients,
+        |network, wait_for_progress| {
+            network.read_output("reconfigure rehearse --directory . --add 1");
+            network.start_validators(4..5);
+            wait_for_progress();
+            network.read_output("reconfigure rehearse --directory . --remove 0");
+            wait_for_progress();
+            let status = network
+                .run_json("status --directory . --validator 1")
+                .remove(0);
+            assert_eq!(status["members"], json!([1, 2, 3, 4]));
+            let height = status["durable_height"].as_u64().unwrap();
+            let heights = blocks.map(|block| block["height"].as_u64().unwrap());
+            assert!(heights.take(height as usize).eq(1..=height));
+
+            // This state file has to learn the payments of all three epochs from the log.
+            wait_for_time(end_ms);
+            gateway.stop(Signal::KILL);
+            gateway = GatewayProcess::spawn(network, &account, 0, "--state backup.state");
+            assert_eq!(
+                clients[0].pay_until_acknowledged(1..=ROUND_SIZE),
+                first_receipts
+            );
+            wait_for_progress();
+        },
+    );
+}

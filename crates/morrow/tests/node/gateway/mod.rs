@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::payments::Account;
-use crate::support::{TIMEOUT, TWIN, TestNetwork, send_signal, wait_until};
+use crate::support::{MAX_PROCESS_COUNT, TIMEOUT, TestNetwork, send_signal, wait_until};
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
@@ -32,7 +32,7 @@ impl GatewayProcess {
         if !token_path.exists() {
             morrow_node::create_secret_file(&token_path, format!("{TOKEN}\n")).unwrap();
         }
-        let address = network.get_address(TWIN, port_offset);
+        let address = network.get_address(MAX_PROCESS_COUNT - 1, port_offset);
         let flags = format!("--listen {address} --token-file token {flags}");
         let log_path = token_path.with_file_name(format!("gateway-{port_offset}.log"));
         let mut command = network.create_client_command(&account.format_command("gateway", &flags));
