@@ -25,8 +25,8 @@ use crate::policy::delays::get_retransmission_timeout;
 
 /// The limit on running admission jobs.
 const MAX_JOB_COUNT: usize = 4;
-/// Above this upload rate for direct broadcast, a quarter of 1 Gbit/s, batches are erasure-coded.
-const DIRECT_BYTES_PER_SECOND: usize = 30 << 20;
+/// Batches are erasure-coded once direct broadcast would take over this fraction of the upload.
+const DIRECT_FRACTION: usize = 3;
 /// On a slow link a batch takes at most this fraction of a second's upload for each copy.
 const RATE_FRACTION: usize = 24;
 
@@ -60,6 +60,8 @@ pub(super) struct BatchProducer {
     /// When the queue last stopped being empty.
     queued_at: Duration,
     submitted: ByteRate,
+    /// When an own batch last became available or proposable.
+    progress_at: Duration,
     /// By number. Batches keep this order.
     jobs: BTreeMap<u64, AdmissionJob>,
     next_job_number: u64,
@@ -77,6 +79,7 @@ impl BatchProducer {
             queue: SubmissionQueue::default(),
             queued_at: io.now,
             submitted: ByteRate::default(),
+            progress_at: io.now,
             jobs: BTreeMap::new(),
             next_job_number: 0,
             sent: BTreeMap::new(),
@@ -149,7 +152,8 @@ impl BatchProducer {
             .submitted
             .get_bytes_per_second(io.now)
             .max(self.queue.get_byte_count());
-        let is_quiet = rate * (io.network.validator_count - 1) <= DIRECT_BYTES_PER_SECOND
+        let is_quiet = rate * (io.network.validator_count - 1)
+            <= controller.get_rate_limit() / DIRECT_FRACTION
             && store.count_unordered() < table.limits.unordered_count / 2;
         let limit = if is_quiet {
             get_max_direct_bytes(&io.network)
@@ -180,9 +184,12 @@ impl BatchProducer {
                 }
                 limit = limit.min(cap.get_batch_limit());
             }
-            let flush_at = schedule
-                .ticks
-                .get_next_flush(io, schedule.timing, self.queued_at);
+            let flush_at = schedule.ticks.get_next_flush(
+                io,
+                schedule.timing,
+                self.queued_at,
+                limit > get_max_direct_bytes(&io.network),
+            );
             if self.queue.get_byte_count() < limit && !io.poll_timer(Timer::Flush, flush_at) {
                 return;
             }
@@ -269,6 +276,11 @@ impl BatchProducer {
         Some(hashed)
     }
 
+    /// A lane that moves has lost nothing yet, and repeating its batches would only slow it further.
+    pub fn record_progress(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+
     /// Repeats the batches that are not proposable, once a probe shows that they are in no queue.
     pub fn retransmit_batches(
         &mut self,
@@ -296,7 +308,9 @@ impl BatchProducer {
                 } else {
                     1
                 };
-            if lane.availability.is_proposable(&id) || io.now < sent.sent_at + timeout {
+            if lane.availability.is_proposable(&id)
+                || io.now < sent.sent_at.max(self.progress_at) + timeout
+            {
                 continue;
             }
             if !controller.is_drained(sent.sent_at + timeout / 2) {

@@ -23,6 +23,7 @@ mod observer;
 mod payments;
 mod peer_connections;
 mod privacy;
+mod reconfigure;
 mod signals;
 mod signatures;
 mod submit;
