@@ -52,6 +52,7 @@ pub use io::{
 };
 pub use lanes::{LaneLimits, encode_fragments, get_shard_threshold};
 pub use machine::{EpochMachine, EpochStart, Inheritance, Machine};
+pub use policy::delays::get_inactivity_timeout;
 pub use policy::{BoundaryRules, GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};
 pub use restart::VotingState;
 pub use status::{PackageStatus, PeerStatus, Status};

@@ -70,6 +70,8 @@ struct Run {
     attempts: HashMap<usize, (TransferId, Option<i64>)>,
     /// Block time is known to be at least this, because an id has expired.
     min_block_ms: u64,
+    /// The unchecked tags of the references that new orders may be rewritings of.
+    similar_tags: Vec<Tag>,
     /// By the index of the order. It is empty unless the caller asks for receipts.
     receipts: Vec<Option<Receipt>>,
 }
@@ -137,7 +139,14 @@ impl Payer {
             if tags.as_ref().is_some_and(Vec::is_empty) {
                 break;
             }
-            let latest = match self.prepare_slot(tags.as_deref(), run.min_block_ms).await {
+            let (similar_tags, min_block_ms) =
+                (std::mem::take(&mut run.similar_tags), run.min_block_ms);
+            let check_log = async {
+                let latest = self.prepare_slot(tags.as_deref(), min_block_ms).await?;
+                self.log.find_recent_payments(&similar_tags, latest).await?;
+                anyhow::Ok(latest)
+            };
+            let latest = match check_log.await {
                 Ok(latest) => latest,
                 Err(error) => {
                     self.decide_orders(run, None).await?;
@@ -239,28 +248,34 @@ impl Payer {
         let margin_ms = (2 * (parameters.block_interval_ms + parameters.delay_bound_ms))
             .min(parameters.transfer_lifetime_ms);
         let is_usable = |header: &LogHeader, age_ms: u64| {
+            // The margin already allows for an age of one block interval.
+            let overdue_ms = age_ms.saturating_sub(parameters.block_interval_ms);
             let block_ms = header.timestamp_ms;
             block_ms >= min_block_ms
-                && get_slot(block_ms) == get_slot(block_ms + age_ms + margin_ms)
+                && get_slot(block_ms) == get_slot(block_ms + overdue_ms + margin_ms)
         };
-        // The record holds every block up to a followed one, so no earlier slot is unread.
-        if let Some((header, age_ms)) = self.log.get_followed_header()
-            && is_usable(&header, age_ms)
-        {
-            return Ok(header);
-        }
-        let mut checked_slot = None;
-        loop {
-            let latest = self
-                .log
-                .wait_for_header(|header| is_usable(header, 0))
-                .await?;
-            // The check can take longer than a slot.
-            if checked_slot == Some(get_slot(latest.timestamp_ms)) {
-                return Ok(latest);
+        let poll_validators = async {
+            // Thousands of waiting payments would queue for one lock, long after a block is usable.
+            self.log.wait_until_not_following().await;
+            let mut checked_slot = None;
+            loop {
+                let latest = self
+                    .log
+                    .wait_for_header(|header| is_usable(header, 0))
+                    .await?;
+                // The check can take longer than a slot.
+                if checked_slot == Some(get_slot(latest.timestamp_ms)) {
+                    return Ok(latest);
+                }
+                self.log.find_earlier_payments(tags, latest).await?;
+                checked_slot = Some(get_slot(latest.timestamp_ms));
             }
-            self.log.find_earlier_payments(tags, latest).await?;
-            checked_slot = Some(get_slot(latest.timestamp_ms));
+        };
+        tokio::select! {
+            biased;
+            // The record holds every block up to a followed one, so no earlier slot is unread.
+            header = self.log.wait_for_followed_header(is_usable) => Ok(header),
+            result = poll_validators => result,
         }
     }
 
@@ -313,7 +328,13 @@ impl Payer {
                 Decision::Refused(refusal) => {
                     run.statuses[index] = Some(PaymentStatus::Refused(refusal))
                 }
-                Decision::New { tag, .. } => tags.push(tag),
+                Decision::New {
+                    tag, similar_tags, ..
+                } => {
+                    tags.push(tag);
+                    tags.extend(&similar_tags);
+                    run.similar_tags.extend(similar_tags);
+                }
                 Decision::Attempted { tag, entry } => {
                     tags.push(tag);
                     run.attempts.insert(index, (entry.id, entry.row_id));
@@ -426,6 +447,7 @@ impl Run {
             orders,
             attempts: HashMap::new(),
             min_block_ms: 0,
+            similar_tags: Vec::new(),
             receipts: Vec::new(),
         }
     }

@@ -7,6 +7,7 @@ mod driver;
 mod epochs;
 mod faults;
 mod hardware;
+mod ingress;
 mod job_cache;
 mod lanes;
 mod lifecycle;
@@ -19,6 +20,7 @@ mod rolling_wipe;
 mod sampling;
 mod storage;
 mod temporary_disk;
+mod timeline;
 mod work;
 
 use std::collections::BTreeMap;
@@ -38,8 +40,9 @@ use self::network::Links;
 use self::process::Process;
 use self::progress::Phase;
 use self::queue::EventQueue;
+use self::timeline::Timeline;
 use crate::adversary::Adversary;
-use crate::check::{Checkers, ViewRecord};
+use crate::check::Checkers;
 use crate::keys::Keys;
 use crate::random::create_stream;
 use crate::report::{Counters, Report};
@@ -65,23 +68,31 @@ pub fn run_with_options(scenario: &Scenario, options: RunOptions) -> Result<Repo
     Ok(run_world(scenario, options, false)?.0)
 }
 
-/// Returns the report, and a record of every view if `keeps_timeline`.
+/// Returns the report, and a timeline that is empty unless `keeps_timeline`.
 pub(crate) fn run_world(
     scenario: &Scenario,
     options: RunOptions,
     keeps_timeline: bool,
-) -> Result<(Report, Vec<ViewRecord>), ScenarioError> {
+) -> Result<(Report, Timeline), ScenarioError> {
     scenario.validate()?;
     let keys = Keys::new(scenario);
     let mut world = World::new(scenario, &keys, options, keeps_timeline)?;
+    if keeps_timeline {
+        world.start_timeline();
+    }
     world.run_to_end();
-    let timeline = world.checkers.views.timeline.take();
-    Ok((world.into_report(), timeline.unwrap_or_default()))
+    let timeline = world.take_timeline();
+    Ok((world.into_report(), timeline))
 }
 
 /// Something that is due at a virtual time. It is eight bytes, because a view has 200,000.
 #[derive(Clone, Copy)]
 enum Action {
+    /// A packet reaches a machine whose ingress may be limited.
+    Arrive {
+        process: u16,
+        packet: u32,
+    },
     Deliver {
         process: u16,
         packet: u32,
@@ -131,6 +142,7 @@ struct Packet {
     message: Message,
     from: ValidatorIndex,
     copy_count: u32,
+    byte_count: u32,
     hash: u64,
 }
 
@@ -243,6 +255,7 @@ impl<'a, 'sink> World<'a, 'sink> {
             {
                 self.get_process(process).deferred.push(action);
             }
+            Action::Arrive { process, packet } => self.enqueue_packet(process, packet),
             Action::Deliver { process, packet } => self.deliver_packet(process, packet as usize),
             Action::Timer { process } => self.fire_timer(process),
             Action::FinishJob { process, job } => self.finish_job(process, job as usize),
@@ -266,6 +279,19 @@ impl<'a, 'sink> World<'a, 'sink> {
         }
     }
 
+    fn enqueue_packet(&mut self, process: u16, packet: u32) {
+        let Packet {
+            message,
+            byte_count,
+            ..
+        } = &self.packets[packet as usize];
+        let ingress = self.processes[usize::from(process)].ingress.as_mut();
+        let time = ingress.map_or(self.now, |ingress| {
+            ingress.enqueue_message(self.now, message.get_channel(), (*byte_count).into())
+        });
+        self.queue.push(time, Action::Deliver { process, packet });
+    }
+
     #[inline]
     fn deliver_packet(&mut self, process: u16, key: usize) {
         let packet = &mut self.packets[key];
@@ -284,6 +310,9 @@ impl<'a, 'sink> World<'a, 'sink> {
             .record(self.now, Some(process), Entry::Receive, hash, describe);
         match message {
             Message::Batch(batch) => self.deliver_batch(process, from, batch),
+            Message::Fragment(fragment) if fragment.index.0 == process => {
+                self.deliver_own_shard(process, from, fragment);
+            }
             _ => self.handle_input(process, Input::Message { from, message }),
         }
     }
