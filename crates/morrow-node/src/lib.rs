@@ -55,7 +55,7 @@ pub use keyring::{
 pub use keys::ValidatorKeys;
 pub use layout::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, Host, NetworkLayout, get_validator_directory,
-    read_hosts_file, write_development_joiner, write_joiner_directory, write_validator_directory,
+    read_hosts_file, write_development_joiner, write_validator_directory,
 };
 pub use node::run_node;
 pub use replica::{BlockSink, Replica, ReplicaApi};

@@ -19,12 +19,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use morrow_api::{NODES_FILE_NAME, Node, NodeList};
 use morrow_storage::create_directory;
-use morrow_types::{Configuration, Genesis, ValidatorIndex};
+use morrow_types::{Genesis, ValidatorIndex};
 
 pub use self::hosts::{Host, read_hosts_file};
 pub use self::joiner::write_development_joiner;
 use crate::config::{ApiConfig, Config, HttpConfig, Limits, PeerConfig};
-use crate::keyring::save_epoch_keys;
 use crate::{ValidatorKeys, create_public_file, storage};
 
 /// The name of the genesis file in a network directory.
@@ -59,62 +58,12 @@ pub fn write_validator_directory(
     config: &Config,
     keys: &ValidatorKeys,
 ) -> Result<()> {
-    let save_keys = || {
-        keys.save(
-            &directory.join(&config.key_file),
-            config.sealing.as_ref(),
-            0,
-        )
-    };
-    write_member_directory(
-        directory,
-        genesis,
-        config,
-        keys.find_index(genesis)?,
-        save_keys,
-    )
-}
-
-/// Like [`write_validator_directory`], for a member that first appears in `configuration` and has
-/// never run. Paths in `config` start at `directory`.
-pub fn write_joiner_directory(
-    directory: &Path,
-    genesis: &Genesis,
-    config: &Config,
-    configuration: &Configuration,
-    keys: &ValidatorKeys,
-) -> Result<()> {
-    let identity = keys.identity.public_key();
-    let member = configuration
-        .change
-        .members
-        .iter()
-        .find(|member| member.identity == identity);
-    let member =
-        member.with_context(|| format!("identity {identity} is not in the configuration"))?;
-    let mut resolved = config.clone();
-    resolved.resolve_paths(directory);
-    let save_keys = || save_epoch_keys(&resolved, configuration, keys).map(drop);
-    write_member_directory(
-        directory,
-        genesis,
-        config,
-        member.id.to_address(),
-        save_keys,
-    )
-}
-
-fn write_member_directory(
-    directory: &Path,
-    genesis: &Genesis,
-    config: &Config,
-    index: ValidatorIndex,
-    save_keys: impl FnOnce() -> Result<()>,
-) -> Result<()> {
     config.validate()?;
+    let index = keys.find_index(genesis)?;
     create_directory(&std::path::absolute(directory)?.with_file_name(""), 0o777)?;
     create_directory(directory, 0o700)?;
-    save_keys()?;
+    let key_path = directory.join(&config.key_file);
+    keys.save(&key_path, config.sealing.as_ref(), 0)?;
     let data_directory = directory.join(&config.data_directory);
     storage::initialize(&data_directory, &genesis.to_network(), index)?;
     create_public_file(&directory.join(CONFIG_FILE_NAME), config.to_toml()?)

@@ -8,7 +8,7 @@ use morrow_api::Node;
 use morrow_client::{Connector, Lookup, Outcome, get_unix_ms};
 use morrow_crypto::{Bls, SigningKey, deal_keys};
 use morrow_node::{
-    Config, ValidatorKeys, save_epoch_keys, write_joiner_directory, write_validator_directory,
+    Config, ValidatorKeys, initialize_data_directory, save_epoch_keys, write_validator_directory,
 };
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberId, Package,
@@ -145,14 +145,16 @@ impl Operators {
         (config.key_file, config.data_directory) = ("validator.key".into(), "data".into());
         [config.peer.listen, config.api.listen, config.http.listen] =
             [0, 1, 2].map(|offset| network.get_address(JOINER, offset).parse().unwrap());
-        write_joiner_directory(
-            &network.get_path(JOINER, ""),
-            &self.genesis,
-            &config,
-            &configuration,
-            &keys[3],
+        std::fs::create_dir(network.get_path(JOINER, "")).unwrap();
+        std::fs::write(
+            network.get_path(JOINER, "config.toml"),
+            config.to_toml().unwrap(),
         )
         .unwrap();
+        let (config, address) = (load_config(network, JOINER), MemberId(4).to_address());
+        save_epoch_keys(&config, &configuration, &keys[3]).unwrap();
+        initialize_data_directory(&config.data_directory, &self.genesis.to_network(), address)
+            .unwrap();
         network.spawn(JOINER, network.create_validator_command(JOINER));
         self.activate_under_load(configuration).await;
     }
