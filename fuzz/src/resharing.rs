@@ -50,8 +50,9 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
             signature: key.sign(&message),
         }))
     };
-    let approvals = sign_message(change.get_approval_message());
     let resharing = Resharing::new(current, change.clone(), &cards).unwrap();
+    let cards_digest = resharing.compute_cards_digest();
+    let approvals = sign_message(change.get_approval_message(cards_digest));
     let roster = Arc::new(resharing.create_roster(&approvals).unwrap());
     let participants = Vec::from_iter((0..).zip(&identities).map(|(id, key)| {
         Participant::with_identity(&roster, create_secret(id), key.clone()).unwrap()
@@ -78,6 +79,7 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
     let package = Package {
         readiness: sign_message(configuration.get_readiness_message()),
         configuration,
+        cards_digest,
         approvals,
     };
     Refresh {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::CertificateVerifier;
+use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,16 @@ pub struct ProposedChange {
 }
 
 impl ProposedChange {
+    /// Computes the digest that members compare and approve.
+    pub fn compute_digest(&self) -> Digest {
+        self.change.compute_digest(self.compute_cards_digest())
+    }
+
+    /// Computes the package's `cards_digest`.
+    pub fn compute_cards_digest(&self) -> Digest {
+        (self.resharing.as_ref()).map_or(Digest::ZERO, Resharing::compute_cards_digest)
+    }
+
     /// Returns the next members that need a new share and have no fresh card.
     pub fn list_absent_members(&self) -> Vec<&EpochMember> {
         (self.resharing.as_ref()).map_or(Vec::new(), Resharing::list_absent_members)

@@ -73,11 +73,21 @@ impl Dealing {
         secret: &Polynomial<Scalar>,
         key: &EphemeralSecret,
     ) -> Self {
-        let nonce = Zeroizing::new(draw_scalar());
         let shares = roster.iter_members().map(|recipient| {
             let share = Zeroizing::new(secret.evaluate_share(recipient.0));
             encrypt_share(roster, dealer, recipient, key, &share)
         });
+        Self::create_with_shares(roster, dealer, secret, key, shares.collect())
+    }
+
+    pub fn create_with_shares(
+        roster: &Roster,
+        dealer: ValidatorIndex,
+        secret: &Polynomial<Scalar>,
+        key: &EphemeralSecret,
+        shares: Vec<EncryptedShare>,
+    ) -> Self {
+        let nonce = Zeroizing::new(draw_scalar());
         let mut dealing = Self {
             g1_commitments: encode_points::<G1, _>(&secret.commit(), PublicShare),
             g2_commitments: encode_points::<G2, _>(&secret.commit(), GroupKey),
@@ -86,7 +96,7 @@ impl Dealing {
                 g2_nonce: GroupKey((G2::generator() * *nonce).to_bytes()),
                 response: [0; 32],
             },
-            shares: shares.collect(),
+            shares,
             ephemeral_key: key.prove_public_key(roster, dealer),
         };
         let challenge = dealing.derive_challenge(roster, dealer);
@@ -98,7 +108,16 @@ impl Dealing {
         let nonces = (self.proof.g1_nonce, self.proof.g2_nonce);
         let commitments = (&self.g1_commitments, &self.g2_commitments);
         let statement = (roster.get_id(), dealer, commitments, nonces);
-        hash_to_scalar(&hash_value("morrow/v1/dkg-proof", &statement).0)
+        let digest = match roster.get_resharing() {
+            None => hash_value("morrow/v1/dkg-proof", &statement),
+            // Otherwise a thief of the identity key could sign a copy with damaged ciphertexts. The
+            // complaints about that copy would open the original, and so the dealer's current share.
+            Some(_) => hash_value(
+                "morrow/v1/resharing-proof",
+                &(statement, &self.shares, &self.ephemeral_key),
+            ),
+        };
+        hash_to_scalar(&digest.0)
     }
 }
 

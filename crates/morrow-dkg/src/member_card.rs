@@ -17,6 +17,8 @@ pub struct MemberCard {
     pub sharing: Digest,
     /// `None` for a joiner, which has no id yet.
     pub member: Option<MemberId>,
+    /// Whether the card's secret has been stored beside the current share since that was dealt.
+    pub is_spare: bool,
     /// The member's admin key in the next epoch.
     pub admin_key: PublicKey,
     /// A plain Ed25519 signature over [`Self::get_signed_bytes`].
@@ -37,6 +39,7 @@ impl MemberCard {
             network: current.change.network,
             sharing: compute_sharing_digest(current),
             member,
+            is_spare: false,
             admin_key,
             admin_signature: Signature([0; 64]),
             keys,
@@ -49,6 +52,7 @@ impl MemberCard {
             self.network,
             self.sharing,
             self.member,
+            self.is_spare,
             self.admin_key,
             &self.keys,
         );

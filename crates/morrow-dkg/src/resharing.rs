@@ -106,10 +106,20 @@ impl Resharing {
             .collect()
     }
 
+    /// Approvals cover this, so that one approved change has exactly one roster.
+    pub fn compute_cards_digest(&self) -> Digest {
+        let cards = self
+            .iter_cards()
+            .map(|(_, card)| card.map(MemberCard::get_signed_bytes));
+        hash_value("morrow/v1/member-cards", &Vec::from_iter(cards))
+    }
+
     /// Returns the ceremony's roster. It takes a quorum of `approvals`, because a dealing gives the
     /// next members the group secret even if the change never activates.
     pub fn create_roster(&self, approvals: &[AdminSignature]) -> Result<Roster, ResharingError> {
-        self.current.verify_approvals(&self.change, approvals)?;
+        let cards_digest = self.compute_cards_digest();
+        self.current
+            .verify_approvals(&self.change, cards_digest, approvals)?;
         let dealers = self
             .current
             .change
@@ -124,13 +134,8 @@ impl Resharing {
                 identity: member.identity,
                 encryption_keys: card.map_or(Vec::new(), |card| card.keys.encryption_keys.clone()),
             });
-        let cards = Vec::from_iter(
-            self.cards
-                .iter()
-                .map(|card| card.as_ref().map(MemberCard::get_signed_bytes)),
-        );
         Ok(Roster {
-            id: hash_value("morrow/v1/resharing", &(&self.change, cards)),
+            id: hash_value("morrow/v1/resharing", &(&self.change, cards_digest)),
             parties: parties.collect(),
             member_count: self.cards.len(),
             purpose: Purpose::Resharing(self.clone()),

@@ -19,6 +19,8 @@ use crate::{Config, ValidatorKeys, create_public_file};
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 const CONFIGURATION_FILE_NAME: &str = "configuration.json";
 const KEY_FILE_NAME: &str = "validator.key";
+/// Marks a sharing's directory whose erasure has begun.
+const RETIRED_EXTENSION: &str = "retired";
 
 /// A member's keys, with the configuration that introduced its share.
 pub struct Sharing {
@@ -139,16 +141,30 @@ fn list_identities(sharings: &Sharings) -> Vec<SigningKey> {
         .collect()
 }
 
+fn is_marked_retired(path: &Path) -> bool {
+    path.extension() == Some(RETIRED_EXTENSION.as_ref())
+}
+
 fn list_sharing_paths(config: &Config) -> Result<Vec<PathBuf>> {
     let mut paths = Vec::from_iter(config.key_file.exists().then(|| config.key_file.clone()));
+    let is_usable =
+        |path: &PathBuf| !is_marked_retired(path) && path.join(CONFIGURATION_FILE_NAME).exists();
+    paths.extend(
+        list_epoch_directories(config)?
+            .into_iter()
+            .filter(is_usable),
+    );
+    Ok(paths)
+}
+
+fn list_epoch_directories(config: &Config) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
     let directory = get_epochs_directory(config);
     if directory.exists() {
         for entry in fs::read_dir(&directory)
             .with_context(|| format!("cannot list {}", directory.display()))?
         {
-            paths.extend(
-                Some(entry?.path()).filter(|path| path.join(CONFIGURATION_FILE_NAME).exists()),
-            );
+            paths.push(entry?.path());
         }
     }
     Ok(paths)
@@ -217,6 +233,7 @@ impl FileKeyring {
     /// Loads every key file. Fails if one is invalid or there is none.
     pub(crate) fn load(config: &Config, genesis: &Genesis) -> Result<Self> {
         let genesis = Arc::new(Configuration::from_genesis(genesis));
+        finish_erasures(config)?;
         let (member, sharings) = load_sharings(config, &genesis)?;
         let keyring = Self {
             config: config.clone(),
@@ -305,15 +322,39 @@ impl FileKeyring {
         result
     }
 
+    /// Deleting a directory is not atomic, so it is first renamed for the next start to finish.
     fn erase_sharing(&self, path: &Path) -> std::io::Result<()> {
-        // A link's target holds the secret.
-        let target = fs::canonicalize(path)?;
-        match path == self.config.key_file {
-            true => fs::remove_file(&target)?,
-            false => fs::remove_dir_all(&target)?,
+        if path == self.config.key_file {
+            return delete_secrets(path);
         }
-        File::open(target.with_file_name(""))?.sync_all()
+        let retired_path = path.with_added_extension(RETIRED_EXTENSION);
+        // An earlier attempt may have failed after the rename.
+        if path.exists() {
+            fs::rename(path, &retired_path)?;
+        }
+        File::open(get_epochs_directory(&self.config))?.sync_all()?;
+        delete_secrets(&retired_path)
     }
+}
+
+fn finish_erasures(config: &Config) -> Result<()> {
+    for path in list_epoch_directories(config)? {
+        if is_marked_retired(&path) && path.exists() {
+            delete_secrets(&path)
+                .with_context(|| format!("cannot erase the retired share in {}", path.display()))?;
+        }
+    }
+    Ok(())
+}
+
+fn delete_secrets(path: &Path) -> std::io::Result<()> {
+    // A link's target holds the secret.
+    let target = fs::canonicalize(path)?;
+    match target.is_file() {
+        true => fs::remove_file(&target)?,
+        false => fs::remove_dir_all(&target)?,
+    }
+    File::open(target.with_file_name(""))?.sync_all()
 }
 
 impl Keyring for FileKeyring {

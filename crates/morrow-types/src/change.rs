@@ -127,14 +127,14 @@ pub enum ChangeError {
 }
 
 impl Change {
-    /// Computes the digest that approvals sign.
-    pub fn compute_digest(&self) -> Digest {
-        hash_value("morrow/v1/change", self)
+    /// Computes the digest that approvals sign. It covers the cards that receive the new shares.
+    pub fn compute_digest(&self, cards_digest: Digest) -> Digest {
+        hash_value("morrow/v1/change", &(self, cards_digest))
     }
 
     /// Returns the bytes that a current member's admin key signs to approve the change.
-    pub fn get_approval_message(&self) -> Vec<u8> {
-        encode(&("morrow/v1/approval", self.compute_digest()))
+    pub fn get_approval_message(&self, cards_digest: Digest) -> Vec<u8> {
+        encode(&("morrow/v1/approval", self.compute_digest(cards_digest)))
     }
 
     /// Returns the validator index of member `id`.

@@ -47,6 +47,8 @@ pub struct AdminSignature {
 pub struct Package {
     /// The next configuration.
     pub configuration: Arc<Configuration>,
+    /// The digest of the resharing's cards, or zero if there are none.
+    pub cards_digest: Digest,
     /// From a quorum of the current members, over [`Change::get_approval_message`].
     pub approvals: Vec<AdminSignature>,
     /// From a quorum of the next members, over [`Configuration::get_readiness_message`].
@@ -130,13 +132,14 @@ impl Configuration {
     pub fn verify_approvals(
         &self,
         change: &Change,
+        cards_digest: Digest,
         approvals: &[AdminSignature],
     ) -> Result<(), ChangeError> {
         self.validate_change(change)?;
         verify_quorum(
             "approval",
             &self.change,
-            &change.get_approval_message(),
+            &change.get_approval_message(cards_digest),
             approvals,
         )
     }
@@ -183,7 +186,7 @@ impl Package {
     /// Checks that the package may follow `current`. Building the key set checks the curve points.
     pub fn verify(&self, current: &Configuration) -> Result<(), ChangeError> {
         let Configuration { change, threshold } = &*self.configuration;
-        current.verify_approvals(change, &self.approvals)?;
+        current.verify_approvals(change, self.cards_digest, &self.approvals)?;
         let member_count = change.members.len();
         check_equal(
             "public share count",

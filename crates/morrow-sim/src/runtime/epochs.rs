@@ -290,9 +290,12 @@ impl<'a> World<'a, '_> {
             signers.members.iter().map(sign).collect()
         };
         Arc::new(Package {
+            cards_digest: morrow_crypto::Digest::ZERO,
             approvals: collect_signatures(
                 &current.change,
-                configuration.change.get_approval_message(),
+                configuration
+                    .change
+                    .get_approval_message(morrow_crypto::Digest::ZERO),
             ),
             readiness: collect_signatures(
                 &configuration.change,

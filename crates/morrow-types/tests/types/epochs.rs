@@ -61,7 +61,8 @@ impl Replacement {
             [1, 2, 3].map(sign_as).to_vec()
         };
         Package {
-            approvals: sign(next.change.get_approval_message()),
+            cards_digest: Digest::ZERO,
+            approvals: sign(next.change.get_approval_message(Digest::ZERO)),
             readiness: sign(next.get_readiness_message()),
             configuration: Arc::new(next),
         }

@@ -89,9 +89,12 @@ impl Operators {
             }))
         };
         Package {
+            cards_digest: morrow_crypto::Digest::ZERO,
             approvals: sign(
                 &self.current.change,
-                configuration.change.get_approval_message(),
+                configuration
+                    .change
+                    .get_approval_message(morrow_crypto::Digest::ZERO),
             ),
             readiness: sign(&configuration.change, configuration.get_readiness_message()),
             configuration: configuration.clone(),

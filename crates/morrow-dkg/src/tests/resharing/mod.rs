@@ -16,6 +16,7 @@ use morrow_types::{
 
 use super::fixture::*;
 use crate::dealing::{Dealing, draw_polynomial_through};
+use crate::key_exchange::EphemeralSecret;
 use crate::message::Body;
 use crate::{
     Board, Card, MemberCard, MemberSecret, Message, Participant, Resharing, ResharingError,
@@ -141,6 +142,7 @@ impl Draft {
     }
 
     fn sign_approvals(&self) -> Vec<AdminSignature> {
+        let cards_digest = self.create_resharing().unwrap().compute_cards_digest();
         let signers = self
             .current
             .configuration
@@ -151,7 +153,7 @@ impl Draft {
         signers
             .map(|(member, key)| AdminSignature {
                 member: member.id,
-                signature: key.sign(&self.change.get_approval_message()),
+                signature: key.sign(&self.change.get_approval_message(cards_digest)),
             })
             .collect()
     }
@@ -202,12 +204,11 @@ impl Attempt {
         let (roster, dealer) = (&self.ceremony.roster, to_index(self.get_dealer(position)));
         let constant_term =
             self.current.shares[position].to_scalar::<Scalar>().unwrap() + Scalar::from_u64(offset);
-        let mut dealing = Dealing::create(
-            roster,
-            dealer,
-            &draw_polynomial_through(constant_term, roster.get_quorum()),
-        );
-        victims.for_each(|victim| dealing.shares[victim].ciphertext[0] ^= 1);
+        let polynomial = draw_polynomial_through(constant_term, roster.get_quorum());
+        let key = EphemeralSecret::generate();
+        let mut shares = Dealing::create_with_key(roster, dealer, &polynomial, &key).shares;
+        victims.for_each(|victim| shares[victim].ciphertext[0] ^= 1);
+        let dealing = Dealing::create_with_shares(roster, dealer, &polynomial, &key, shares);
         self.insert_message(&Message::sign(
             roster,
             dealer,

@@ -100,6 +100,22 @@ fn roster_requires_a_quorum_of_approvals() {
 }
 
 #[test]
+fn approvals_are_invalid_for_any_other_list_of_cards() {
+    let mut draft = Epoch::create(4).draft_change(0, 0);
+    let (approvals, key) = (draft.sign_approvals(), &draft.current.identities[3]);
+    draft.cards[3] = (draft.current).sign_card(MemberId(3), &MemberSecret::generate(), key, key);
+    for card_count in [4, 3] {
+        draft.cards.truncate(card_count);
+        let expected = ChangeError::InvalidSignature {
+            purpose: "approval",
+            member: MemberId(0),
+        };
+        let result = draft.create_resharing().unwrap().create_roster(&approvals);
+        assert_eq!(result.err(), Some(expected.into()));
+    }
+}
+
+#[test]
 fn substituted_repeated_and_missing_cards_are_refused() {
     let epoch = Epoch::create(4);
     let get_error = |edit: &dyn Fn(&mut Vec<MemberCard>)| {
@@ -207,4 +223,36 @@ fn cheated_absentee_gets_its_share_and_only_the_cheater_is_exposed() {
     attempt.run_round(0..5);
     assert_eq!(*attempt.finish_attempt().configuration, decided);
     assert_eq!(risks::list_revealed_dealers(&attempt), [0].into());
+}
+
+/// The copy has the original's ephemeral key, so each complaint about it would open one share of
+/// the original, and a quorum of those yields the dealer's current share.
+#[test]
+fn dealing_copied_with_a_stolen_identity_key_discloses_no_share() {
+    let mut attempt = Epoch::create(4).draft_change(0, 0).start_attempt();
+    attempt.deal_honestly(0..1);
+    let original = attempt.board.dealings.values().next().unwrap().clone();
+    let mut copy = Dealing::clone(&original.dealing);
+    for share in &mut copy.shares {
+        share.ciphertext[0] ^= 1;
+    }
+    attempt.insert_message(&Message::sign(
+        &attempt.ceremony.roster,
+        original.dealer,
+        &attempt.current.identities[0],
+        Body::Dealing(copy.into()),
+    ));
+    attempt.deal_honestly(1..4);
+    attempt.run_round(0..4);
+    let mut disclosed_count = 0;
+    for message in attempt.board.messages.values() {
+        if let Body::Review(review) = &message.body {
+            disclosed_count += (review.complaints.iter())
+                .filter_map(|complaint| original.verify_disclosure(message.author, &complaint.key))
+                .filter(|key| original.has_valid_share(message.author, key))
+                .count();
+        }
+    }
+    assert_eq!(disclosed_count, 0);
+    attempt.finish_attempt();
 }

@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "nothing was signed; to approve this change, pass its digest with --digest".into(),
         )
     })?;
-    let digest = proposed.change.compute_digest();
+    let digest = proposed.compute_digest();
     ensure!(
         digest == expected,
         "the channel holds change {digest}, but --digest is {expected}; nothing was signed"

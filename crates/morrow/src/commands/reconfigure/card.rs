@@ -119,6 +119,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .unwrap_or(keys.identity);
     let default_signer = (admin_key == keys.identity).then_some(secret.identity);
     let mut card = MemberCard::new(&current, id, admin_key, keys);
+    card.is_spare = arguments.spare;
     let Some(signature) =
         arguments
             .signer

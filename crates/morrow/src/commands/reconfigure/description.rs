@@ -71,6 +71,17 @@ pub fn describe_change(proposed: &ProposedChange) -> String {
         None => lines.push("- Keeps the current shares.".to_owned()),
         Some(resharing) => {
             lines.push("- Replaces every share. A quorum of the next members can sign for the network once the dealings exist, even if the change never activates.".to_owned());
+            let spare_owners = Vec::from_iter(
+                resharing
+                    .iter_cards()
+                    .filter_map(|(member, card)| card?.is_spare.then_some(member)),
+            );
+            if !spare_owners.is_empty() {
+                lines.push(format!(
+                    "- Uses the spare card of {}: any earlier copy of their key files also yields their next share.",
+                    format_members(&spare_owners)
+                ));
+            }
             let absent = resharing.list_absent_members();
             if !absent.is_empty() {
                 lines.push(format!(
@@ -89,7 +100,7 @@ pub fn describe_change(proposed: &ProposedChange) -> String {
             humantime::format_rfc3339(UNIX_EPOCH + Duration::from_millis(time_ms))
         ),
     });
-    lines.push(format!("Digest: {}", next.compute_digest()));
+    lines.push(format!("Digest: {}", proposed.compute_digest()));
     lines.join("\n")
 }
 

@@ -185,10 +185,8 @@ impl KeyStore {
             self.get_card_directory().display()
         );
         let ceremonies = self.config.key_file.with_file_name(CEREMONY_DIRECTORY_NAME);
-        let directory = MemberDirectory::create(
-            &ceremonies.join(proposed.change.compute_digest().to_string()),
-        )?;
-        // One set of cards per change, so that at most one configuration results from it.
+        let directory =
+            MemberDirectory::create(&ceremonies.join(proposed.compute_digest().to_string()))?;
         directory.save_roster(&roster)?;
         Member::open(directory, roster, recipient)
     }

@@ -233,7 +233,6 @@ impl Rehearsal {
             &network.genesis,
             &network.verifier,
         )?
-        .change
         .compute_digest();
         self.run_members("approve", &self.current_ids, |_| {
             format!("--directory . --channel {channel} --digest {digest}")

@@ -31,7 +31,9 @@ impl<'a> SignatureSet<'a> {
             channel,
             purpose: "approval",
             signers: &proposed.current.change,
-            message: proposed.change.get_approval_message(),
+            message: proposed
+                .change
+                .get_approval_message(proposed.compute_cards_digest()),
         }
     }
 

@@ -33,8 +33,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     let proposed = load_change(channel, &network.genesis, &network.verifier)?;
     let latest = get_configuration(&network.genesis, network.fetch_handover()?.as_deref());
-    let mut report =
-        json!({ "digest": proposed.change.compute_digest(), "change": proposed.change });
+    let mut report = json!({ "digest": proposed.compute_digest(), "change": proposed.change });
     let mut lines = vec![describe_change(&proposed)];
     let mut report_signatures = |field: &str, set: SignatureSet, lines: &mut Vec<String>| {
         let (signatures, missing) = set.read_signatures();

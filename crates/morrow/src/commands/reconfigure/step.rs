@@ -35,7 +35,7 @@ pub fn run(
 ) -> Result<()> {
     let store = KeyStore::open(&config)?;
     let proposed = store.load_change(&step.channel)?;
-    // Approvals do not cover the list of cards, so the channel could drop those of honest members.
+    // Joiners and members outside the approving quorum also accept the lower fault tolerance.
     let absent_members = proposed.list_absent_members();
     ensure!(
         absent_members

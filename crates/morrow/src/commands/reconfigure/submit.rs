@@ -60,6 +60,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let package = Package {
         configuration: next.clone(),
+        cards_digest: proposed.compute_cards_digest(),
         approvals,
         readiness,
     };

@@ -135,7 +135,23 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
             "no fresh card from validator-3",
         );
     }
+    let step = format!("step --channel a {member}");
+    assert_refusal(
+        &network,
+        &format!("{step} --absent 3"),
+        1,
+        "0 of 4 approval",
+    );
+    network.approve_change(0..3, "a");
     network.run_members(0..1, "step --channel a --absent 3");
+
+    network.run_members(3..4, "card --directory . --output spare.json --spare");
+    let spare_card = serde_json::from_slice(&network.read_file("spare.json")).unwrap();
+    file["cards"].as_array_mut().unwrap().push(spare_card);
+    network.write_file("a/change.json", file.to_string());
+    assert_refusal(&network, &step, 1, "0 of 4 approval");
+    let description = network.read_output("reconfigure status --directory . --channel a");
+    assert!(description.contains("Uses the spare card of validator-3"));
 
     network.run_members(0..4, "ready --channel b");
     let text = String::from_utf8(network.read_file("b/change.json")).unwrap();

@@ -90,3 +90,16 @@ async fn absent_operator_obtains_its_share_after_the_handover() {
     network.run_members(3..4, "finish --channel c");
     assert_last_member_votes(&mut network).await;
 }
+
+/// Each directory is what a power cut leaves after one of its two files was deleted.
+#[test]
+fn restart_finishes_an_interrupted_erasure() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script(
+        "cd validator-0 && mkdir -p epochs/a.retired epochs/b.retired \
+         && cp validator.key epochs/a.retired && touch epochs/b.retired/configuration.json",
+    );
+    assert_eq!(network.count_sharings(0), 3);
+    network.start_validators(0..4);
+    assert_eq!(network.count_sharings(0), 1);
+}
