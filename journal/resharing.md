@@ -38,6 +38,7 @@ while indexes shift. `complaint_opens_a_share_of_another_ceremony_only_in_versio
   identity key. The card's secret file now holds both.
 - **Signed cards need no further check.** Approvals cover the admin keys, and those sign the cards, but nothing covers the *list*. After the approvals, the channel
   could drop f honest cards, and f hostile members could then activate the change and lose the key. `step` now refuses to deal unless the operator names each absent member.
+  That was not enough either, and [approvals now cover the cards](epoch-review.md).
 - **One card secret per epoch.** A spare card's secret is on disk for the whole epoch, so a thief of the old share would have read the refreshed one too. A spare has its own secret.
 - **Joiners can always start after a rehearsal.** From 4 to 7 members the next quorum is 5, so no block follows the handover without one. The rehearsal runs them for that block.
 - **The Python client of commit 6cbc05c needs no change.** It verifies later receipts and blocks, but refuses a node list with an index that genesis lacks. With
