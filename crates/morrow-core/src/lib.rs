@@ -50,7 +50,7 @@ pub use io::{
     NoCache, Now, Output, PeerTable, Priority, Refusal, Ticket, Timer, TokenBucket, ViewStage,
     Work,
 };
-pub use lanes::{LaneLimits, encode_fragments, get_shard_threshold};
+pub use lanes::{LaneLimits, encode_fragments, encode_shards, get_shard_threshold};
 pub use machine::{EpochMachine, EpochStart, Inheritance, Machine};
 pub use policy::delays::get_inactivity_timeout;
 pub use policy::{BoundaryRules, GUARD_AGE, Mode, Timing, get_rank_count, scale_timeout};
