@@ -91,15 +91,16 @@ impl EpochManager {
             return;
         };
         for (from, epoch, message) in previous.exchange.early_messages {
-            // A replaced identity key does not speak for its member in the new epoch.
-            let [before, after] =
-                [&previous.configuration, &self.epoch.configuration].map(|configuration| {
-                    configuration
-                        .change
-                        .find_member(from)
-                        .map(|member| member.identity)
-                });
-            if before.is_none() || before == after {
+            // Neither a replaced identity key nor one from a rival package authenticates `from`.
+            let current = self.epoch.configuration.change.find_member(from);
+            let identity = current.map(|member| member.identity);
+            let packages = previous.packages.pending.values();
+            let is_authentic = packages
+                .map(|pending| &pending.package.configuration)
+                .chain([&previous.configuration])
+                .filter_map(|configuration| configuration.change.find_member(from))
+                .all(|member| Some(member.identity) == identity);
+            if is_authentic {
                 self.receive_in_epoch(from, epoch, message);
             }
         }
