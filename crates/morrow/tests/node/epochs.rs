@@ -161,6 +161,10 @@ impl Operators {
 
     /// Checks that member `id` serves exactly the acknowledged transfers, each once.
     fn check_log(&self, id: usize) {
+        self.check_stream_and_archive(id, &format!("validator-{id}/data"));
+    }
+
+    fn check_stream_and_archive(&self, id: usize, data_directory: &str) {
         let sequences = BTreeSet::from_iter(self.receipts.iter().map(Receipt::get_sequence));
         assert!(sequences.into_iter().eq(1..=self.receipts.len() as u64));
         let height = get_max_height(&self.receipts);
@@ -168,7 +172,7 @@ impl Operators {
             self.network.read_blocks(id, height),
             self.network.read_blocks(1, height)
         );
-        self.network.read_output(&format!("archive export --data-directory validator-{id}/data --genesis genesis.json --output log.archive"));
+        self.network.read_output(&format!("archive export --data-directory {data_directory} --genesis genesis.json --output log.archive"));
         self.network
             .read_output("archive verify log.archive --genesis genesis.json");
     }
@@ -315,12 +319,12 @@ async fn observer_serves_handovers_and_fills_a_disk_across_them() {
             .activate_under_load(Arc::new(Configuration { change, threshold }))
             .await;
         if block_interval_ms == 50 {
-            operators.check_log(OBSERVER);
+            operators.check_stream_and_archive(OBSERVER, "observer");
             operators.network.stop_validator(OBSERVER, Signal::KILL);
         }
     }
     operators.network.start_observer("");
-    operators.check_log(OBSERVER);
+    operators.check_stream_and_archive(OBSERVER, "observer");
     let (genesis, verifier) = Genesis::load(&operators.network.get_genesis_path()).unwrap();
     let (network, observer) = (genesis.to_network(), operators.connect(OBSERVER));
     for epoch in [Some(1), Some(2), Some(3), None] {
