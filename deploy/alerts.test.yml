@@ -353,3 +353,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="MorrowArithmeticFault",instance="a"}', value: 1}
       - {expr: *firing, eval_time: 25m, exp_samples: []}
+  - name: MorrowChangeOverdue
+    interval: 1m
+    input_series:
+      - {series: 'morrow_change_activation_timestamp_seconds{instance="a"}', values: '30x20'}
+      - {series: 'morrow_change_activation_timestamp_seconds{instance="b"}', values: '3600x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MorrowChangeOverdue",instance="a"}', value: 1}
+  - name: MorrowRetiredShare
+    interval: 1m
+    input_series:
+      - {series: 'morrow_retired_keys{instance="a"}', values: '1x5'}
+      - {series: 'morrow_retired_keys{instance="b"}', values: '0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MorrowRetiredShare",instance="a"}', value: 1}

@@ -163,3 +163,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Valid shares combined to an invalid certificate, which was discarded. Check the machine's CPU and memory.
+      - alert: MorrowChangeOverdue
+        expr: time() > morrow_change_activation_timestamp_seconds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: An approved change is past its activation time. The status page names the members that are not prepared.
+      - alert: MorrowRetiredShare
+        expr: morrow_retired_keys == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A retired key share could not be erased. The log names the file. Delete it and restart.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{
-    Config, Event, Input, LaneLimits, Machine, Mode, Now, Output, Status, Timing, Validator,
+    Config, EpochMachine, EpochStart, Event, Inheritance, Input, LaneLimits, Machine, Mode,
+    NextEpoch, Now, Output, Status, Timing, Validator,
 };
 use morrow_crypto::{Forger, Verifier};
 use morrow_types::{Message, Restored, ValidatorSet};
@@ -32,7 +33,7 @@ pub struct MemberSetup {
 }
 
 /// Returns a hostile validator that resumes from `restored`.
-pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn Machine> {
+pub fn create_adversary(setup: MemberSetup, restored: Restored, now: Now) -> Box<dyn EpochMachine> {
     let validator = Validator::with_rules(
         setup.config,
         setup.forger.clone(),
@@ -107,7 +108,9 @@ impl Adversary {
                 scheduler.observe_event(member, &event);
                 member.outputs.push_back(Output::Event(event));
             }
-            Output::Durable { ref block, .. } => {
+            Output::Durable { ref block, .. }
+                if block.certified.header.view.get_epoch() == member.network.get_epoch() =>
+            {
                 member.tips.remove_ordered(&block.lane_indexes);
                 scheduler.observe_block(member, block);
                 member.outputs.push_back(output);
@@ -163,5 +166,23 @@ impl Machine for Adversary {
 
     fn get_status(&self, now: Now) -> Status {
         self.validator.get_status(now)
+    }
+}
+
+impl EpochMachine for Adversary {
+    fn start_epoch(&mut self, start: EpochStart) {
+        self.validator.start_epoch(start);
+    }
+
+    /// Proposes and supports every handover at once, whether or not honest members are prepared.
+    fn set_next_epochs(&mut self, mut next_epochs: Vec<NextEpoch>) {
+        for next in &mut next_epochs {
+            (next.is_reported, next.is_proposable) = (true, true);
+        }
+        self.validator.set_next_epochs(next_epochs);
+    }
+
+    fn into_inheritance(self: Box<Self>) -> Inheritance {
+        Box::new(self.validator).into_inheritance()
     }
 }

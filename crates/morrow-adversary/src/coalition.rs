@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use morrow_types::{Network, ValidatorIndex, ValidatorSet, View};
 
@@ -25,8 +25,8 @@ pub struct Coalition {
     pub(crate) coordinator: ValidatorIndex,
     pub(crate) honest: ValidatorSet,
     pub(crate) everyone: ValidatorSet,
-    actions: Mutex<Actions>,
-    is_submitting: AtomicBool,
+    actions: Arc<Mutex<Actions>>,
+    is_submitting: Arc<AtomicBool>,
 }
 
 impl Coalition {
@@ -44,8 +44,17 @@ impl Coalition {
             coordinator: members.iter().copied().min().unwrap_or_default(),
             honest: select(false),
             everyone: network.iter_validators().collect(),
-            actions: Mutex::default(),
-            is_submitting: AtomicBool::new(true),
+            actions: Arc::default(),
+            is_submitting: Arc::new(AtomicBool::new(true)),
+        }
+    }
+
+    /// Returns the coalition of another epoch, in which its validator indexes are `members`.
+    pub fn enter_epoch(&self, network: &Network, members: &[ValidatorIndex]) -> Self {
+        Self {
+            actions: self.actions.clone(),
+            is_submitting: self.is_submitting.clone(),
+            ..Self::new(network, self.strategy.clone(), members)
         }
     }
 

@@ -1,11 +1,14 @@
 //! The rule for believing `expired`, which has no proof.
 
-use morrow_types::{Network, ValidatorIndex, ValidatorSet};
+use morrow_types::{Configuration, Network, ValidatorIndex, ValidatorSet, get_fault_count};
 
 /// An expiry needs the claims of f + 1 distinct validators, or that of the trusted one. The
 /// client's clock takes no part in it.
 #[derive(Clone, Copy, Debug)]
 pub struct ExpiryRule {
+    epoch: u64,
+    /// A departed member is bound by no limit on faults, so its claim does not count.
+    members: ValidatorSet,
     honest_threshold: usize,
     trusted: Option<ValidatorIndex>,
 }
@@ -13,8 +16,23 @@ pub struct ExpiryRule {
 impl ExpiryRule {
     pub fn new(network: &Network, trusted: Option<ValidatorIndex>) -> Self {
         Self {
+            epoch: 0,
+            members: network.iter_validators().collect(),
             honest_threshold: network.get_honest_threshold(),
             trusted,
+        }
+    }
+
+    /// Adopts the members of a verified `configuration`, unless a later one is known.
+    pub fn enter_epoch(&mut self, Configuration { change, .. }: &Configuration) {
+        if change.epoch > self.epoch {
+            self.epoch = change.epoch;
+            self.members = change
+                .members
+                .iter()
+                .map(|member| member.id.to_address())
+                .collect();
+            self.honest_threshold = get_fault_count(change.members.len()) + 1;
         }
     }
 
@@ -23,6 +41,42 @@ impl ExpiryRule {
         if self.trusted.is_some_and(|index| claimants.contains(index)) {
             return 0;
         }
-        self.honest_threshold.saturating_sub(claimants.len())
+        let members = claimants
+            .iter()
+            .filter(|index| self.members.contains(*index));
+        self.honest_threshold.saturating_sub(members.count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Bls;
+    use morrow_types::{Genesis, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn later_epoch_raises_the_threshold_and_discounts_departed_members() {
+        let deal =
+            |count, quorum| Genesis::deal::<Bls>(count, quorum, Parameters::default(), [1; 32]).0;
+        let mut rule = ExpiryRule::new(&deal(4, 3).to_network(), None);
+        let count_missing = |rule: &ExpiryRule, ids: &[u16]| {
+            rule.count_missing_claims(&ids.iter().copied().map(ValidatorIndex).collect())
+        };
+        assert_eq!(
+            (count_missing(&rule, &[0, 1]), count_missing(&rule, &[4, 5])),
+            (0, 2)
+        );
+        let mut next = Configuration::from_genesis(&deal(8, 6));
+        next.change.epoch = 1;
+        next.change.members.remove(0);
+        rule.enter_epoch(&next);
+        assert_eq!(
+            (
+                count_missing(&rule, &[0, 1]),
+                count_missing(&rule, &[1, 4, 5])
+            ),
+            (2, 0)
+        );
     }
 }

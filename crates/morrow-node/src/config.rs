@@ -9,6 +9,8 @@ use morrow_core::Ticket;
 use morrow_types::read_text_file;
 use serde::{Deserialize, Serialize};
 
+use crate::SealingConfig;
+
 const MAX_THREAD_COUNT: usize = 256;
 const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 
@@ -18,7 +20,7 @@ const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 pub struct Config {
     /// The network's genesis file.
     pub genesis: PathBuf,
-    /// The validator's secret keys. Their position in genesis is the validator's index.
+    /// The validator's secret keys. Those of later epochs are in the directory `epochs` beside it.
     pub key_file: PathBuf,
     /// The vote log and the blocks.
     pub data_directory: PathBuf,
@@ -39,6 +41,9 @@ pub struct Config {
     pub http: HttpConfig,
     /// The connections between validators.
     pub peer: PeerConfig,
+    /// The commands that encrypt key files. Without it, new key files are plaintext.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealing: Option<SealingConfig>,
     /// Limits on clients, peers and the disk.
     #[serde(default, skip_serializing_if = "Limits::is_default")]
     pub limits: Limits,
@@ -50,7 +55,7 @@ pub struct Config {
 pub struct PeerConfig {
     /// Where other validators connect.
     pub listen: SocketAddr,
-    /// `HOST:PORT` of every validator, by index. The validator's own entry is not used.
+    /// `HOST:PORT` of every member, by id. An empty entry and the validator's own are not dialed.
     pub addresses: Vec<String>,
 }
 
@@ -196,7 +201,7 @@ impl Config {
                 .rsplit_once(':')
                 .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
             ensure!(
-                is_valid,
+                is_valid || address.is_empty(),
                 "peer.addresses[{index}] is {address:?}, expected HOST:PORT"
             );
         }
@@ -206,7 +211,7 @@ impl Config {
     pub(crate) fn check_address_count(&self, validator_count: usize) -> Result<()> {
         let address_count = self.peer.addresses.len();
         ensure!(
-            address_count == validator_count,
+            address_count >= validator_count,
             "peer.addresses has {address_count} entries, but genesis has {validator_count} validators"
         );
         Ok(())
@@ -218,7 +223,7 @@ impl Config {
         Ok(config)
     }
 
-    fn resolve_paths(&mut self, directory: &Path) {
+    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
         let mut paths = vec![
             &mut self.genesis,
             &mut self.key_file,

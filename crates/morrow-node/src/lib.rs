@@ -24,10 +24,12 @@ mod driver;
 mod fair_queue;
 mod files;
 mod http;
+mod keyring;
 mod keys;
 mod layout;
 mod listener;
 mod lock;
+mod membership;
 mod metrics;
 mod node;
 mod observer;
@@ -35,6 +37,7 @@ mod peer;
 mod rate;
 mod reload;
 mod replica;
+mod sealing;
 mod setup;
 mod signals;
 mod snapshot;
@@ -46,13 +49,18 @@ mod workers;
 pub use check::check_setup;
 pub use config::{ApiConfig, ApiTlsConfig, Config, HttpConfig, Limits, PeerConfig};
 pub use files::{create_file_atomically, create_public_file, create_secret_file, read_secret_file};
+pub use keyring::{
+    FileKeyring, Sharing, get_sharing_directory, load_identities, read_sharings, save_epoch_keys,
+};
 pub use keys::ValidatorKeys;
 pub use layout::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, Host, NetworkLayout, get_validator_directory,
-    read_hosts_file, write_validator_directory,
+    read_hosts_file, write_development_joiner, write_validator_directory,
 };
 pub use node::run_node;
 pub use replica::{BlockSink, Replica, ReplicaApi};
+pub use sealing::{SealingConfig, create_sealed_file, read_sealed_file};
 pub use setup::Setup;
+pub use storage::initialize as initialize_data_directory;
 
 const MIB: usize = 1024 * 1024;

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use morrow_types::{Batch, BatchId, DataRecord, DurableBlock, Evidence, Height, encode};
+use morrow_types::{
+    Batch, BatchId, DataRecord, DurableBlock, EpochRecord, Evidence, Height, encode,
+};
 
 use crate::block_writer::write_block;
 use crate::error::{Poisonable, Result, ignore_damage};
-use crate::evidence::write_evidence;
 use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
 use crate::manifest::{Manifest, get_segment_name};
+use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
 use crate::retention::{Pruner, find_first_retained, has_prunable_gap};
 use crate::store::Store;
@@ -32,17 +34,21 @@ impl DataLog {
         replay: Replay,
         lane_indexes: Vec<u64>,
         evidence: &[Evidence],
+        epochs: &[EpochRecord],
     ) -> Result<Self> {
         let height = store.get_catalog().height;
         let segment = match replay.last_file {
             Some(file) => file,
             None => create_segment(&store, replay.next_segment, height, &replay.batches)?,
         };
-        let evidence = (!evidence.is_empty()).then(|| write_evidence(&store.directory, evidence));
+        epochs
+            .iter()
+            .for_each(|record| follow_epoch(&store, record));
         let mut writer = Writer {
+            evidence: PermanentLog::resume(&store.directory, evidence)?,
+            epochs: PermanentLog::resume(&store.directory, epochs)?,
             store,
             segment,
-            evidence: evidence.transpose()?,
             batches: replay.batches,
             height,
             lane_indexes,
@@ -70,7 +76,8 @@ impl DataLog {
 struct Writer {
     store: Arc<Store>,
     segment: LogFile,
-    evidence: Option<LogFile>,
+    evidence: PermanentLog<Evidence>,
+    epochs: PermanentLog<EpochRecord>,
     /// The batches above `lane_indexes`.
     batches: BTreeMap<BatchId, Location>,
     /// The highest appended block.
@@ -99,14 +106,20 @@ impl Writer {
         let start = self.segment.get_end();
         match record {
             DataRecord::Batch(batch) => {
-                if is_unordered(&batch.id, &self.lane_indexes)
+                if batch.id.is_unordered(&self.lane_indexes)
                     && !self.batches.contains_key(&batch.id)
                 {
                     self.append_batch(batch)?;
                 }
             }
             DataRecord::Block(block) => self.append_block(block)?,
-            DataRecord::Evidence(evidence) => self.append_evidence(evidence)?,
+            DataRecord::Evidence(evidence) => {
+                self.evidence.append(&self.store.directory, evidence)?
+            }
+            DataRecord::Epoch(record) => {
+                self.epochs.append(&self.store.directory, record)?;
+                follow_epoch(&self.store, record);
+            }
         }
         self.bytes_since_manifest += u64::from(self.segment.get_end() - start);
         Ok(())
@@ -136,17 +149,9 @@ impl Writer {
             (self.store.get_catalog_mut()).pin_blocks(&self.store.network, &block.lane_indexes);
             self.lane_indexes.clone_from(&block.lane_indexes);
             self.batches
-                .retain(|id, _| is_unordered(id, &block.lane_indexes));
+                .retain(|id, _| id.is_unordered(&block.lane_indexes));
         }
         Ok(())
-    }
-
-    fn append_evidence(&mut self, evidence: &Evidence) -> Result<()> {
-        let file = match &mut self.evidence {
-            Some(file) => file,
-            none => none.insert(write_evidence(&self.store.directory, &[])?),
-        };
-        file.append_value(FrameKind::Evidence, evidence).map(drop)
     }
 
     /// Syncs the current segment first, so that only the last segment can have a torn tail.
@@ -168,9 +173,8 @@ impl Writer {
 
     fn sync(&mut self) -> Result<()> {
         self.segment.sync()?;
-        if let Some(file) = &mut self.evidence {
-            file.sync()?;
-        }
+        self.evidence.sync()?;
+        self.epochs.sync()?;
         let has_new_block = !self.unsynced_blocks.is_empty();
         for (height, entry) in self.unsynced_blocks.drain(..) {
             self.store.get_catalog_mut().insert_block(height, entry);
@@ -215,8 +219,10 @@ impl Writer {
     }
 }
 
-pub(crate) fn is_unordered(id: &BatchId, lane_indexes: &[u64]) -> bool {
-    id.index > lane_indexes.get(id.lane.as_usize()).copied().unwrap_or(0)
+fn follow_epoch(store: &Store, record: &EpochRecord) {
+    if let Some(handover) = record.get_handover() {
+        store.get_catalog_mut().epoch_network = Some(handover.to_network(&store.network));
+    }
 }
 
 fn create_segment(

@@ -44,6 +44,7 @@ define_commands! {
     #[cfg(feature = "simulation")]
     Attack => attack,
     Dkg => dkg,
+    Reconfigure => reconfigure,
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{Answer, proto};
-use morrow_crypto::{Digest, PublicKey};
+use morrow_crypto::PublicKey;
 use morrow_types::{Receipt, TransferId, ValidatorIndex, ValidatorSet};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::client::Shared;
+use super::membership::EpochTracker;
 use super::{ClientError, Connector, await_response, check_identity};
 use crate::expiry::ExpiryRule;
 use crate::{ReceiptVerifier, UnknownCause};
@@ -34,7 +35,7 @@ pub enum Lookup {
 /// One validator, and the connection that its lookups share.
 struct Target {
     index: ValidatorIndex,
-    network_id: Digest,
+    epochs: Arc<EpochTracker>,
     connector: Connector,
     /// The connection, and the number of connections before it.
     channel: Mutex<(ValidatorClient<Channel>, u64)>,
@@ -44,6 +45,7 @@ pub struct LookupClient {
     targets: Vec<Arc<Target>>,
     verifier: Mutex<ReceiptVerifier>,
     expiry_rule: ExpiryRule,
+    epochs: Arc<EpochTracker>,
     honest_threshold: usize,
     /// The time without an answer after which more validators are asked.
     hedge_delay: Duration,
@@ -63,13 +65,14 @@ impl LookupClient {
         let targets = shared.connectors.iter().map(|(index, connector)| {
             Arc::new(Target {
                 index: *index,
-                network_id: shared.network.id,
+                epochs: shared.epochs.clone(),
                 connector: connector.clone(),
                 channel: Mutex::new((connector.open_channel(), 0)),
             })
         });
         Self {
             targets: targets.collect(),
+            epochs: shared.epochs.clone(),
             verifier: Mutex::new(ReceiptVerifier::new(
                 shared.network,
                 shared.verifier.clone(),
@@ -130,7 +133,7 @@ impl LookupClient {
             }
             concurrency = self.count_missing_denials(&tally);
             if concurrency == 0 {
-                let is_expired = self.expiry_rule.count_missing_claims(&tally.expired_by) == 0;
+                let is_expired = self.count_missing_claims(&tally) == 0;
                 return Ok(if is_expired {
                     Lookup::Expired
                 } else {
@@ -143,7 +146,15 @@ impl LookupClient {
     fn count_missing_denials(&self, tally: &Tally) -> usize {
         self.honest_threshold
             .saturating_sub(tally.not_yet_known_count)
-            .min(self.expiry_rule.count_missing_claims(&tally.expired_by))
+            .min(self.count_missing_claims(tally))
+    }
+
+    fn count_missing_claims(&self, tally: &Tally) -> usize {
+        let mut rule = self.expiry_rule;
+        if let Some(configuration) = self.epochs.get_latest() {
+            rule.enter_epoch(&configuration);
+        }
+        rule.count_missing_claims(&tally.expired_by)
     }
 
     fn check_answer(
@@ -199,11 +210,10 @@ impl Target {
         self: Arc<Self>,
         request: proto::GetReceiptRequest,
     ) -> Result<Answer, String> {
-        let identity = (self.network_id, self.index);
         let (channel, generation) = self.get_channel(0);
-        match request_receipt(channel, request.clone(), identity).await {
+        match request_receipt(channel, request.clone(), &self).await {
             Ok(answer) => Ok(answer),
-            Err(_) => request_receipt(self.get_channel(generation + 1).0, request, identity).await,
+            Err(_) => request_receipt(self.get_channel(generation + 1).0, request, &self).await,
         }
     }
 
@@ -220,13 +230,21 @@ impl Target {
 async fn request_receipt(
     mut channel: ValidatorClient<Channel>,
     request: proto::GetReceiptRequest,
-    identity: (Digest, ValidatorIndex),
+    target: &Target,
 ) -> Result<Answer, String> {
     let response = await_response(channel.get_receipt(request)).await?;
     let answer = Answer::try_from(response).map_err(|error| error.to_string())?;
     if matches!(answer, Answer::Expired | Answer::NotYetKnown) {
         let status = await_response(channel.get_status(proto::GetStatusRequest {})).await?;
-        check_identity((&status.network_id, status.validator_index), identity)?;
+        check_identity(
+            (&status.network_id, status.validator_index),
+            (target.epochs.network.id, target.index),
+        )?;
+        let result = target
+            .epochs
+            .reach_epoch(&target.connector, status.epoch)
+            .await;
+        result.map_err(|error| error.to_string())?;
     }
     Ok(answer)
 }

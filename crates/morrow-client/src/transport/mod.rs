@@ -10,6 +10,7 @@ mod hedge;
 mod id_clock;
 mod lag_probe;
 mod lookup;
+mod membership;
 mod resolver;
 mod stream;
 mod submitter_group;
@@ -37,7 +38,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum ClientError {
     #[error(transparent)]
     NodeList(#[from] NodeListError),
-    #[error("validator {0} is not in both genesis and the node list")]
+    #[error("validator {0} is not in the node list, or is above the highest possible member id")]
     UnknownValidator(ValidatorIndex),
     #[error("cannot use node URL {url:?}: {reason}")]
     InvalidUrl { url: String, reason: String },

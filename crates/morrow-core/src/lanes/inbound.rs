@@ -20,7 +20,13 @@ use crate::io::{BatchStage, Event, Io};
 
 impl Lanes {
     /// Gives an owner's batch a slot if its lane has room, and returns whether it has one.
-    fn admit_batch(&mut self, io: &Io, view: View, id: BatchId, byte_count: usize) -> bool {
+    pub(super) fn admit_batch(
+        &mut self,
+        io: &Io,
+        view: View,
+        id: BatchId,
+        byte_count: usize,
+    ) -> bool {
         if !self.table.is_unordered(&id)
             || id.index > get_max_index(view)
             || io
@@ -34,9 +40,11 @@ impl Lanes {
         } else {
             Role::Receiver
         };
+        let rate_cap = self.table.get_lane(id.lane).rate_cap.as_ref();
         let is_admitted = self.table.get_lane(id.lane).store.get_slot_bytes(&id)
             >= Some(byte_count)
-            || self.table.get_room(id.lane, role, Usage::default()) >= Some(byte_count);
+            || (rate_cap.is_none_or(|cap| io.now >= cap.get_ready_time())
+                && self.table.get_room(id.lane, role, Usage::default()) >= Some(byte_count));
         if is_admitted {
             self.table.admit(io.now, id, byte_count);
         }

@@ -59,6 +59,8 @@ pub(super) struct BatchStore {
     byte_count: usize,
     /// The bytes that became proposable in about the last three seconds.
     recent_bytes: usize,
+    /// The lane's weight, in percent of the mean weight.
+    pub share_percent: usize,
 }
 
 impl BatchStore {
@@ -68,6 +70,7 @@ impl BatchStore {
             slots: BTreeMap::new(),
             byte_count: 0,
             recent_bytes: 0,
+            share_percent: 100,
         }
     }
 
@@ -94,7 +97,7 @@ impl BatchStore {
     }
 
     fn get_earned_window_bytes(&self, limits: &LaneLimits) -> usize {
-        limits.base_window_bytes + (self.recent_bytes / 2).min(MAX_WINDOW_BYTES)
+        limits.get_base_window(self.share_percent) + (self.recent_bytes / 2).min(MAX_WINDOW_BYTES)
     }
 
     pub fn get_window_usage(&self) -> Usage {

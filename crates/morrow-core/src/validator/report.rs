@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use morrow_crypto::Digest;
-use morrow_types::Subject;
+use morrow_types::{MemberId, Subject};
 
 use super::state::Validator;
 use crate::io::Now;
@@ -59,6 +59,13 @@ impl Validator {
         let peers: Vec<PeerStatus> = peers.collect();
         Status {
             index: io.index,
+            epoch: io.network.get_epoch(),
+            members: io
+                .network
+                .iter_validators()
+                .map(MemberId::from_address)
+                .collect(),
+            packages: Vec::new(),
             view,
             leader: self.consensus.get_leader(),
             is_guarded: self.consensus.is_guarded(),
@@ -75,6 +82,7 @@ impl Validator {
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
             is_whole: missing_block_count == 0,
+            has_history: self.is_caught_up(clocks) && history.is_complete(io.network.quorum - 1),
             missing_block_count,
             unavailable_block_count: history.count_refused(io.network.quorum - 1),
             pruned_block_count: history.get_pruned_count(),

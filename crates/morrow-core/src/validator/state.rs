@@ -140,7 +140,7 @@ impl Validator {
             .get_state(&self.io, &self.consensus.voter, self.consensus.get_view())
     }
 
-    fn update_position(&mut self) {
+    pub(super) fn update_position(&mut self) {
         let Progress {
             view,
             finalized_view,
@@ -214,6 +214,11 @@ impl Validator {
         );
         while let Some(commit) = log.poll_commit(io) {
             let block = &commit.block;
+            if block.certified.header.view.get_epoch() != io.network.get_epoch() {
+                // Its lanes are not these lanes.
+                log.answer_clients(io, commit, Vec::new(), Vec::new());
+                continue;
+            }
             if block.finality.is_none() {
                 lanes.skip_to(io, view, block.certified.header.view, &block.lane_indexes);
             }
@@ -237,20 +242,27 @@ impl Validator {
             log.answer_clients(io, commit, settlement.receipts, settlement.lookups);
         }
         lanes.set_behind(log.is_behind(), !log.is_next_block_refused());
-        if let Some((parent_view, parent)) = log.get_sequencing_parent()
-// Sequenced blocks keep their batches until they are durable.
-&& (log.get_awaited_subject().is_none() || !lanes.get_table().is_full())
+        // Sequenced blocks keep their batches until they are durable, so a full pool waits for that.
+        if let Some((parent_view, parent)) = log.get_sequencing_parent(io)
+            && (log.get_awaited_subject().is_none() || !lanes.get_table().is_full())
             && let Some(block) = self
                 .consensus
                 .find_finalized_child(io, parent_view, &parent)
-            && let Some(expansion) =
-                lanes.expand_cut(io, view, &block.finality.proposal, &block.lane_seed)
         {
-            log.start_sequencing(io, block.digest, block.finality, expansion);
+            let proposal = &block.finality.proposal;
+            if let Some(digest) = proposal.get_handover() {
+                if let Some(next) = self.consensus.find_next_epoch(&digest) {
+                    log.start_handover(io, digest, next.lane_count, block.finality);
+                }
+            } else if let Some(expansion) = lanes.expand_cut(io, view, proposal, &block.lane_seed) {
+                log.start_sequencing(io, block.digest, block.finality, expansion);
+            }
         }
-        log.start_downloads(io);
+        log.start_downloads(io, true);
         while let Some(floor) = log.poll_synced(io) {
-            self.consensus.prune(io, floor);
+            if floor.get_epoch() == io.network.get_epoch() {
+                self.consensus.prune(io, floor);
+            }
         }
     }
 

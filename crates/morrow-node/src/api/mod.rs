@@ -10,6 +10,7 @@ mod client;
 mod connection;
 mod local_user;
 mod lookup;
+mod membership;
 mod quota;
 mod read_only;
 mod request_body;
@@ -44,6 +45,7 @@ use self::router::Router;
 pub use self::router::{Reply, ReplySender};
 use crate::Setup;
 use crate::descriptors::get_max_client_connections;
+use crate::driver::InputSender;
 use crate::metrics::Metrics;
 use crate::peer::Wakeup;
 use crate::snapshot::SnapshotCell;
@@ -69,6 +71,7 @@ struct Api {
     submissions: Sender<Vec<(Ticket, Transfer)>>,
     wakeup: Arc<Wakeup>,
     router: Arc<Router>,
+    inputs: InputSender,
     lookups: Lookups,
     blocks: Arc<BlockSource>,
     metrics: Arc<Metrics>,
@@ -102,6 +105,7 @@ pub fn spawn_api(
     let api = Api {
         network_id: setup.network.id,
         index: setup.index,
+        inputs: reader.inputs.clone(),
         lookups: Lookups::spawn(supervisor, &reader, Arc::new(parts.snapshot.clone()))?,
         blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
         clients: Client::create_all(limits, max_connection_count, &metrics),

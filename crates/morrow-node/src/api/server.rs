@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use morrow_api::proto::membership_server::MembershipServer;
 use morrow_api::proto::validator_server::{SERVICE_NAME, Validator, ValidatorServer};
 use morrow_api::{FILE_DESCRIPTOR_SET, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use tokio::net::TcpListener;
@@ -14,6 +15,7 @@ use tonic_health::server::HealthReporter;
 use super::access_monitor::spawn_access_monitor;
 use super::backend::{Backend, Health};
 use super::connection::Connection;
+use super::membership::MembershipService;
 use super::service::Service;
 use super::{Api, Authenticator};
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connections};
@@ -30,7 +32,10 @@ pub fn spawn_server(
         health: Arc::new(api.snapshot.clone()),
         metrics: api.metrics.clone(),
     };
-    let routes = create_routes(Service(api), &backend)?;
+    let routes = create_routes(Service(api.clone()), &backend)?.add_service(
+        MembershipServer::new(MembershipService::new(api.clone()))
+            .max_decoding_message_size(MAX_REQUEST_BYTES),
+    );
     serve_routes(routes, backend, listener, authenticator)
 }
 

@@ -106,6 +106,8 @@ function renderDiagnosis(report, diagnosis) {
     report.unready_reason && `This validator is not ready: ${report.unready_reason}.`,
     report.abstention && `This validator is not voting: ${report.abstention}.`,
     !report.unready_reason && report.incomplete_reason && `This validator's history is incomplete; ${report.incomplete_reason}.`,
+    ...report.status.packages.map(({ activation_ms, unprepared }) =>
+      `A change is pending from ${new Date(activation_ms).toUTCString()}. Unprepared members: ${unprepared.join(", ") || "none"}.`),
   ];
   setContent("notices", notices.filter(Boolean).map((text) => createElement("li", text)));
 }
@@ -159,7 +161,7 @@ function renderReport(report) {
   const keys = report.key_origin === "dealer" ? " · development keys" : "";
   document.title = `${name} · Morrow`;
   setContent("title", name);
-  setContent("identity", `Morrow ${report.version} · validator ${report.status.index}${keys} · network ${report.network_id}`);
+  setContent("identity", `Morrow ${report.version} · validator ${report.status.index} · epoch ${report.status.epoch}${keys} · network ${report.network_id}`);
   renderDiagnosis(report, diagnosis);
   renderFigures(report, validators);
   const getPriority = (validator) => 4 * (validator.offenses.length > 0) + 2 * validator.isFailed + validator.isSkipped;

@@ -107,6 +107,8 @@ impl<'a> World<'a, '_> {
                 self.processes[usize::from(process)]
                     .disk
                     .roll_back(&backups[position]);
+                self.checkers
+                    .observe_restore(self.processes[usize::from(process)].validator);
             }
         }
         self.backups.remove(&index);
@@ -155,7 +157,10 @@ impl<'a> World<'a, '_> {
             }
             FaultKind::Rollback { recover: true, .. } => state.recover = true,
             FaultKind::Rollback { .. } => state.is_on_backup = true,
-            FaultKind::Wipe {} => state.disk.wipe(),
+            FaultKind::Wipe {} => {
+                state.disk.wipe();
+                self.checkers.observe_wipe(state.validator);
+            }
             FaultKind::Corruption { bit_count } => {
                 for _ in 0..bit_count {
                     let prefix = FILE_PREFIXES[random.usize(..FILE_PREFIXES.len())];

@@ -13,10 +13,13 @@ use crate::time::{MILLISECOND, to_milliseconds};
 impl World<'_, '_> {
     /// A validator logs a proposal before its vote leaves.
     pub(super) fn check_logged_proposal(&mut self, proposal: &Arc<Proposal>) {
-        if !self.checkers.holders.register_proposal(proposal) {
+        let configuration = self.epochs.get_latest();
+        if proposal.view.get_epoch() != configuration.change.epoch
+            || !self.checkers.holders.register_proposal(proposal)
+        {
             return;
         }
-        let (trusted, required_count) = self.list_trusted_disks();
+        let (trusted, required_count) = self.list_trusted_disks(configuration);
         let disks: Vec<_> = trusted
             .iter()
             .map(|index| &self.processes[*index].synced.restored)
@@ -59,6 +62,7 @@ impl World<'_, '_> {
         let draw = usize::from(process) + usize::from(id.digest.0[0]);
         draw.is_multiple_of(self.scenario.validators / 4)
             && self.processes[usize::from(process)].role == Role::Honest
+            && self.scenario.changes.is_empty()
             && self.checkers.stable_batches.contains(id)
     }
 

@@ -2,6 +2,7 @@
 
 mod clock;
 mod encoding;
+mod epochs;
 mod evidence;
 mod fixture;
 mod merkle;

@@ -9,7 +9,7 @@ use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, OBSERVER_IN
 use morrow_client::{Client, ClientConfig, Connector, get_first_status};
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
-use morrow_types::{Genesis, Network, ValidatorIndex};
+use morrow_types::{Genesis, MAX_MEMBER_IDS, Network, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use crate::output::UsageError;
@@ -151,13 +151,10 @@ impl NodeArguments {
             let url = self.node[position].clone();
             // The client checks the identity behind each denial, so only an observer's receipts count.
             let is_unused = |index: &_| nodes.iter().all(|node| node.index != *index);
-            let Some(index) = index.or_else(|| network.iter_validators().find(is_unused)) else {
-                tracing::warn!(
-                    url,
-                    "ignoring an observer, because every validator is listed"
-                );
-                continue;
-            };
+            let mut indexes = (0..MAX_MEMBER_IDS as u16).map(ValidatorIndex);
+            let index = index
+                .or_else(|| indexes.find(is_unused))
+                .unwrap_or_default();
             if !is_unused(&index) {
                 tracing::warn!(url, %index, "ignoring a second URL for one validator");
             } else {
@@ -241,10 +238,10 @@ async fn identify_node(connector: &Connector, network: &Network) -> Result<Optio
     let index = u16::try_from(status.validator_index)
         .ok()
         .map(ValidatorIndex);
-    let index = index.filter(|index| network.contains(*index));
+    let index = index.filter(|index| index.as_usize() < MAX_MEMBER_IDS);
     index.map(Some).with_context(|| {
         format!(
-            "{url} claims index {}, which is not in genesis",
+            "{url} claims index {}, which is above the highest possible member id",
             status.validator_index
         )
     })

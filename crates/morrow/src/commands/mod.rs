@@ -16,6 +16,7 @@ pub mod keygen;
 pub mod observe;
 pub mod receipt;
 pub mod reconcile;
+pub mod reconfigure;
 #[cfg(feature = "simulation")]
 pub mod sim;
 pub mod status;

@@ -13,6 +13,7 @@ mod commands;
 mod disk_shim;
 #[cfg(target_os = "linux")]
 mod durability;
+mod epochs;
 mod explain;
 mod faults;
 mod gateway;
@@ -22,6 +23,7 @@ mod observer;
 mod payments;
 mod peer_connections;
 mod privacy;
+mod reconfigure;
 mod signals;
 mod signatures;
 mod submit;

@@ -119,6 +119,7 @@ impl MockValidator {
         let mut network_id = self.log.lock().unwrap().network.id.0;
         network_id[0] ^= u8::from(self.behavior == Behavior::Foreign);
         proto::Heartbeat {
+            epoch: 0,
             network_id: network_id.to_vec().into(),
             validator_index: if self.behavior == Behavior::Alias {
                 0
