@@ -145,8 +145,8 @@ impl Operators {
         (config.key_file, config.data_directory) = ("validator.key".into(), "data".into());
         [config.peer.listen, config.api.listen, config.http.listen] =
             [0, 1, 2].map(|offset| network.get_address(JOINER, offset).parse().unwrap());
-        std::fs::create_dir(network.get_path(JOINER, "")).unwrap();
-        std::fs::write(
+        fs::create_dir(network.get_path(JOINER, "")).unwrap();
+        fs::write(
             network.get_path(JOINER, "config.toml"),
             config.to_toml().unwrap(),
         )
@@ -175,6 +175,12 @@ impl Operators {
         self.network.read_output(&format!("archive export --data-directory {data_directory} --genesis genesis.json --output log.archive"));
         self.network
             .read_output("archive verify log.archive --genesis genesis.json");
+        fs::remove_file(
+            self.network
+                .get_genesis_path()
+                .with_file_name("log.archive"),
+        )
+        .unwrap();
     }
 }
 
