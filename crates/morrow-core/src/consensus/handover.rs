@@ -2,20 +2,7 @@
 
 use morrow_crypto::Digest;
 
-use super::state::Consensus;
-
-/// A configuration whose package this validator has synced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct NextEpoch {
-    /// The configuration's digest.
-    pub digest: Digest,
-    /// The number of its members.
-    pub lane_count: usize,
-    /// Whether this validator votes for the handover.
-    pub is_reported: bool,
-    /// Whether a quorum has reported it, so that every honest validator does within Δ.
-    pub is_proposable: bool,
-}
+use super::state::{Consensus, NextEpoch};
 
 impl Consensus {
     pub fn find_next_epoch(&self, digest: &Digest) -> Option<&NextEpoch> {

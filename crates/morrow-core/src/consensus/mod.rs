@@ -25,7 +25,7 @@ mod store;
 mod view;
 mod voter;
 
-pub use self::handover::NextEpoch;
 pub(crate) use self::state::Consensus;
+pub use self::state::NextEpoch;
 pub(crate) use self::view::Offer;
 pub(crate) use self::voter::Voter;

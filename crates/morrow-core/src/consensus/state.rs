@@ -7,7 +7,6 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::{Certificate, LogRecord, Message, Subject, ValidatorIndex, View};
 
-use super::handover::NextEpoch;
 use super::ready::Readiness;
 use super::schedule::ProposalSchedule;
 use super::skip_list::{SkipList, Turn};
@@ -19,6 +18,19 @@ use crate::io::{AbandonCause, Event, Io, Timer, ViewStage};
 use crate::lanes::LaneTable;
 use crate::policy::delays::ROUND_TRIP;
 use crate::policy::{GUARD_AGE, Mode, Policy, get_rank_count};
+
+/// A configuration whose package this validator has synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NextEpoch {
+    /// The configuration's digest.
+    pub digest: Digest,
+    /// The number of its members.
+    pub lane_count: usize,
+    /// Whether this validator votes for the handover.
+    pub is_reported: bool,
+    /// Whether a quorum has reported it, so that every honest validator does within Δ.
+    pub is_proposable: bool,
+}
 
 pub(crate) struct Consensus {
     pub(super) current: CurrentView,

@@ -1,8 +1,7 @@
 //! Distributes packages and handovers. A member announces what it has, and the others fetch it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use morrow_types::{Channel, EpochStatus, Handover, MemberId, Message, Package};
 
@@ -12,38 +11,6 @@ use crate::policy::delays::{EPOCH_STEP_PERIOD, FETCH_TIMEOUT, get_heartbeat_peri
 
 /// The limit on one peer's messages that wait for this validator to enter their epoch.
 const MAX_EARLY_BYTES: usize = 256 << 10;
-
-#[derive(Default)]
-pub(super) struct Exchange {
-    /// The peers that may have something new, and whether each claims a later epoch. They are
-    /// asked in turn, so false claims delay a request but cannot prevent it.
-    sources: BTreeMap<MemberId, bool>,
-    last_source: MemberId,
-    next_request_at: Duration,
-    /// The peers whose next answer is verified.
-    asked: BTreeSet<MemberId>,
-    /// By peer and message kind.
-    next_answer_at: BTreeMap<(MemberId, &'static str), Duration>,
-    announced: Arc<EpochStatus>,
-    announced_at: Duration,
-    pub early_messages: Vec<(MemberId, u64, Message)>,
-    early_bytes: BTreeMap<MemberId, usize>,
-}
-
-impl Exchange {
-    pub fn has_sources(&self) -> bool {
-        !self.sources.is_empty()
-    }
-
-    fn pop_source(&mut self) -> Option<(MemberId, bool)> {
-        let mut sources = self
-            .sources
-            .range(self.last_source.plus(1)..)
-            .chain(&self.sources);
-        self.last_source = *sources.next()?.0;
-        self.sources.remove_entry(&self.last_source)
-    }
-}
 
 impl EpochManager {
     fn send(&mut self, to: MemberId, message: Message) {

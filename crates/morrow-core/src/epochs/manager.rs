@@ -7,16 +7,15 @@ use std::time::Duration;
 use morrow_crypto::{Digest, PublicKey, Signer};
 use morrow_types::{
     Configuration, DataRecord, EpochRecord, Handover, LogRecord, MemberId, Network,
-    PROTOCOL_VERSIONS, Package, Restored,
+    PROTOCOL_VERSIONS, Package, Restored, Transfer,
 };
 
-use super::exchange::Exchange;
+use super::exchange_state::Exchange;
 use super::keys::{EpochKeys, KeySlot, Keyring};
 use super::packages::{LocalState, Packages};
 use super::records::{RecordCounter, StoredState};
-use super::transition::Transition;
 use crate::consensus::NextEpoch;
-use crate::io::{Input, Job, Now, Output, PeerTable, Priority, Worker};
+use crate::io::{Input, Job, Now, Output, PeerTable, Priority, Ticket, Worker};
 use crate::machine::EpochMachine;
 use crate::policy::BoundaryRules;
 use crate::policy::delays::{DEPARTURE_PERIOD, EPOCH_STEP_PERIOD, get_heartbeat_period};
@@ -120,6 +119,14 @@ impl Epoch {
             .get_signer()
             .filter(|_| PROTOCOL_VERSIONS.contains(&version))
     }
+}
+
+#[derive(Default)]
+pub(super) struct Transition {
+    /// `None` if the epoch stays.
+    pub next: Option<Epoch>,
+    /// Those that have arrived since the transition began.
+    pub submissions: Vec<(Ticket, Transfer)>,
 }
 
 /// The results of the manager's own jobs. `None` is a document that did not verify.

@@ -6,6 +6,7 @@
 //! - `follower` stands in for the validator in an epoch in which the member cannot vote.
 
 mod exchange;
+mod exchange_state;
 mod follower;
 mod keys;
 mod manager;

@@ -6,22 +6,14 @@
 use std::sync::Arc;
 
 use morrow_crypto::hash_parts;
-use morrow_types::{DurableBlock, EpochRecord, Handover, Transfer};
+use morrow_types::{DurableBlock, EpochRecord, Handover};
 
 use super::follower::Follower;
-use super::manager::{Epoch, EpochManager};
-use crate::io::{Input, Ticket};
+use super::manager::{Epoch, EpochManager, Transition};
+use crate::io::Input;
 use crate::log::Log;
 use crate::machine::{EpochStart, Inheritance};
 use crate::validator::Config;
-
-#[derive(Default)]
-pub(super) struct Transition {
-    /// `None` if the epoch stays.
-    pub next: Option<Epoch>,
-    /// Those that have arrived since the transition began.
-    pub submissions: Vec<(Ticket, Transfer)>,
-}
 
 impl EpochManager {
     /// Begins the handover if `block` activates a pending package.
