@@ -69,7 +69,7 @@ fn ask_validators(
                 Some(height) => height,
                 None => Height(connector.get_status().await?.durable_height.max(1)),
             };
-            request_header(
+            request_block_time(
                 connector,
                 client.get_network(),
                 client.get_verifier(),
@@ -89,12 +89,12 @@ fn ask_validators(
 }
 
 /// Requests the block at `height` from one validator, and verifies the header of its first chunk.
-pub(super) async fn request_header(
+pub(super) async fn request_first_chunk(
     connector: &Connector,
     network: &Network,
     verifier: &dyn CertificateVerifier,
     height: Height,
-) -> Result<BlockTime, ClientError> {
+) -> Result<BlockChunk, ClientError> {
     let request = StreamBlocksRequest {
         from_height: height.0,
         to_height: Some(height.0),
@@ -108,6 +108,17 @@ pub(super) async fn request_header(
         .ok_or_else(|| create_error(connector, "the block stream is empty"))?;
     let chunk = BlockChunk::try_from(message).map_err(|error| create_error(connector, error))?;
     (chunk.certified.verify(network, verifier)).map_err(|error| create_error(connector, error))?;
+    Ok(chunk)
+}
+
+/// Also verifies the lane indexes, which hold the clock state.
+async fn request_block_time(
+    connector: &Connector,
+    network: &Network,
+    verifier: &dyn CertificateVerifier,
+    height: Height,
+) -> Result<BlockTime, ClientError> {
+    let chunk = request_first_chunk(connector, network, verifier, height).await?;
     let header = chunk.certified.header;
     if header.height != height || header.lanes_digest != hash_lane_indexes(&chunk.lane_indexes) {
         return Err(create_error(

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::Connector;
-use super::headers::request_header;
+use super::headers::request_first_chunk;
 
 pub struct LagProbe {
     network: Network,
@@ -51,15 +51,9 @@ impl LagProbe {
         let (connector, verifier) = (others[index].clone(), self.verifier.clone());
         let (network, stall_timeout) = (self.network, self.stall_timeout);
         self.probes.spawn(async move {
-            let probe = request_header(&connector, &network, &*verifier, Height(from_height));
-            Some(
-                timeout(stall_timeout, probe)
-                    .await
-                    .ok()?
-                    .ok()?
-                    .header
-                    .height,
-            )
+            let probe = request_first_chunk(&connector, &network, &*verifier, Height(from_height));
+            let chunk = timeout(stall_timeout, probe).await.ok()?.ok()?;
+            Some(chunk.certified.header.height)
         });
     }
 
