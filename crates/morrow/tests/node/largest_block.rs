@@ -1,4 +1,4 @@
-//! A block that holds every lane's whole share, through lanes, catch-up and the client stream.
+//! A block that holds all that every lane may send, through lanes, catch-up and the client stream.
 
 use std::fs;
 use std::sync::Arc;
@@ -14,8 +14,10 @@ use tonic::transport::Channel;
 
 use crate::support::*;
 
-/// The total above which validators refuse the batches of a lane that has its equal share.
-const BLOCK_BYTES: usize = 256 << 20;
+/// The owners' memory pool: with equal shares, no owner sends a batch above this total.
+const POOL_BYTES: usize = 128 << 20;
+/// A lane is also full at 48 batches, whose size grows with its window from 340 KiB to 1 MiB.
+const MIN_FULL_BYTES: usize = VALIDATOR_COUNT * 48 * (340 << 10);
 const INTERVAL_MS: u64 = 60_000;
 const TRANSFER_BYTES: usize = 4096;
 const REQUEST_TRANSFERS: usize = 128;
@@ -86,25 +88,38 @@ async fn block_of_full_lanes_is_ordered_fetched_and_streamed() {
         (3_000..10_000).contains(&(get_unix_ms() % INTERVAL_MS))
     });
     let mut streams = Vec::new();
-    for held_bytes in (ROUND_BYTES..=BLOCK_BYTES).step_by(ROUND_BYTES) {
+    // A partial batch waits for the next proposal, so validators must hold only the earlier rounds.
+    for held_bytes in (0..=POOL_BYTES).step_by(ROUND_BYTES) {
         for index in 0..VALIDATOR_COUNT {
             streams.push(submit_round(&network, index).await);
         }
-        wait_until("every validator holds every batch", || {
-            (0..VALIDATOR_COUNT).all(|index| {
-                network.get_metric(index, "morrow_lane_pending_bytes") == held_bytes as f64
-            })
+        // A lane that has no free slot takes nothing more before the block.
+        let is_ordered = || network.get_metric(1, "morrow_window_keys") > 0.0;
+        wait_until("every validator holds every full batch", || {
+            is_ordered()
+                || (0..VALIDATOR_COUNT).all(|index| {
+                    network.get_metric(index, "morrow_lane_pending_bytes") >= held_bytes as f64
+                })
         });
+        if is_ordered() {
+            break;
+        }
     }
-    assert_eq!(measure_first_block(&network, 1).await, BLOCK_BYTES);
+    // The last batch of each lane may cross its share.
+    let block_bytes = measure_first_block(&network, 1).await;
+    let expected = MIN_FULL_BYTES..POOL_BYTES + ROUND_BYTES;
+    assert!(
+        expected.contains(&block_bytes),
+        "block_bytes is {block_bytes}"
+    );
 
     network.stop_validator(0, Signal::KILL);
     fs::remove_dir_all(network.get_path(0, "data")).unwrap();
     network.start_validators(0..1);
     wait_until("validator 0 has every block", || {
-        network.get_metric(0, "morrow_window_keys") == (BLOCK_BYTES / TRANSFER_BYTES) as f64
+        network.get_metric(0, "morrow_window_keys") >= (block_bytes / TRANSFER_BYTES) as f64
     });
-    assert_eq!(measure_first_block(&network, 0).await, BLOCK_BYTES);
+    assert_eq!(measure_first_block(&network, 0).await, block_bytes);
     for index in 0..VALIDATOR_COUNT {
         assert_eq!(network.get_metric(index, "morrow_offenders"), 0.0);
     }
