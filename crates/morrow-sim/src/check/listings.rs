@@ -40,10 +40,13 @@ impl ExcusedListings {
     }
 
     /// The notarization of its current, unguarded view ends the observer's entry for that leader.
+    /// The entry still covers that view, in which the observer has already voted nullify.
     pub fn observe_notarization(&mut self, observer: ValidatorIndex, view: View) {
         let (current_view, leader) = self.current_turns[observer.as_usize()];
-        if view == current_view {
-            self.ends[leader.as_usize()].remove(&observer);
+        if view == current_view
+            && let Some(end) = self.ends[leader.as_usize()].get_mut(&observer)
+        {
+            *end = (*end).min(view.plus(1));
         }
     }
 
