@@ -1,5 +1,7 @@
 # Congestion collapse on a saturated link
 
+`lane-leases.md` has the design that replaced parts of this one.
+
 ## Problem
 
 Every overload test had been short of CPU time. The independent check instead capped the links: 4 validators on

@@ -1,5 +1,7 @@
 # When a lane flushes, and when the leader cuts
 
+`leader-rules.md` has the design that replaced parts of this one.
+
 ## Problem
 
 A transfer's latency is the wait for its lane's last flush, plus the time from that flush to the proposal, plus about

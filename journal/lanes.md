@@ -1,5 +1,7 @@
 # Moving the data
 
+`lane-leases.md` has the design that replaced parts of this one.
+
 ## Problem
 
 A block at the base load is 3.4 MB. A leader that sends it to 149 peers needs 4 Gbit/s, and 20,000 signature

@@ -1,5 +1,7 @@
 # The pace, and when timeouts start
 
+`leader-rules.md` has the design that replaced parts of this one.
+
 ## Problem
 
 Blocks come once a second, so most of a view is idle waiting, and a hostile leader can spend that second too: by

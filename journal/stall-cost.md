@@ -1,5 +1,7 @@
 # What a stall may cost clients
 
+`leader-rules.md` has the design that replaced parts of this one.
+
 ## Problem
 
 The guard bounds views, not time. The target is a p99 of 2.5 s under the worst sustained attack.
