@@ -55,18 +55,20 @@ p99 in ms, with 150 validators at 20,000 transfers/s unless stated.
 | The first that passed the simulator | 1,506 | 1,890 | 3,755 | 15,742 |
 | Statements wait 0.4Δ or leave with a vote, and only a stuck lane retransmits | | 1,458 | 1,560 | |
 | A data rate that follows the time from finality to durability | 1,465, 1,564, 1,568 | 1,240 | 1,689 | 4,820 |
-| f + 1 shards restore a small batch, and late stored votes lower the data rate | 1,495, 1,476, 1,188 | | 2,262 | 5,394 |
+| f + 1 shards restore a small batch, and late stored votes lower the data rate | 1,495, 1,476, 1,188 | | 2,262, 2,022 | 5,394 |
 
 Packets cost far more than the simulator charges: each statement is a packet to 149 peers.
 
 ## What is still wrong
 
-- **The healthy network is about 110 ms slower than before.** The busiest lane's last flush is erasure-coded. In the slowest transfers it
+- **The healthy network is 110 to 210 ms slower than before.** The busiest lane's last flush is erasure-coded. In the slowest transfers it
   took 172 ms to disperse, and missed the block. The guess that it waited for distant shards was at best a small part: a threshold of f + 1 took it
   from 185 ms only to that. An earlier flush would catch the block and add the same time. Not tried: sending the last flush whole, in
-  several small batches.
+  several small batches. Clock drift was the next guess, because the clocks had moved 175 ms apart. Setting them ended the extra blocks (29 in 20 s, then 20), but
+  left the p99 at 1,422, 1,506 and 1,529, against 1,316, 1,313 and 1,316. A last flush is available after a median of 117 ms and proposable after 154, so
+  the leader mostly waits until its deadline.
 - **Saturation costs about 5 s**, against a target of 2 s. The data rate reacts to queues that have already formed.
-- The last row's 160,000/s is worse than the two before it. Each is one run, and the machines were slower by then, so it is not known
+- The last row's 160,000/s is worse than the two before it. Those are single runs, so it is not known
   whether the rule on late stored votes is the cause.
 
 `lane-review.md` has the seven attacks that a model's review found. Of 100,100 later seeds, one raised `honest-shard-refused`. The trace showed the

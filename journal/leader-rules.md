@@ -50,7 +50,8 @@ validator's turns for hours after one slow disk sync.
 
 ## What is still wrong
 
-- Attackers that stall rarely keep their identities, and hold the simulated p99.9 at 2.0 to 2.2 s.
+- Attackers that stall rarely keep their identities, and hold the simulated p99.9 at 2.0 to 2.3 s.
 - A leader that omits only batches younger than 3.4Δ is never caught. That is the best that the search found: 1,505 ms.
 - A leader can waste Δ at each turn without being listed, and hostile lanes can keep the short interval on.
-- Real machines are worse than the simulator at an attack's start, and their healthy runs have extra blocks, because a late flush looks like censorship.
+- Real machines are worse than the simulator at an attack's start: 2,308 ms under `censor-stall`, against 1,707.
+- Ticks need good clocks. With clocks 175 ms apart, a healthy network makes extra blocks, because a late flush looks like censorship.

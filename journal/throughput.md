@@ -105,3 +105,9 @@ it. The same network then made one block per second with no failed view, also wi
 shares: 31 blocks in 30.9 s at 2,000 transfers/s, p99 1,509 ms, and all 101 honest validators listed exactly the 49
 (`morrow devnet --validators 150 --byzantine 49 --behavior offset-shares`, data on tmpfs). Guarded views keep their
 fixed timings, on which validators must agree.
+
+## The first release on 150 machines
+
+p99 in ms at 20,000/s, at commits 7a3f4de and 9c1d04a, three runs each: no faults 1,304, 1,312 and 1,293; 49 crashed 1,400, 1,377 and 1,416;
+`invalid-shares` 1,450, 1,456 and 1,460; `censor-stall` 6,599, 3,203 and 2,103. At 160,000/s it was 1,866, 1,810 and 1,921, or about 2,430 with the busiest validator killed.
+One run each gave 1,964 at 180,000/s and 5,390 at 200,000/s. `lane-leases.md` compares the later lanes with these.
