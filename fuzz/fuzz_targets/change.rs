@@ -16,6 +16,7 @@ static VERIFIER: LazyLock<GroupVerifier> =
 fn check_roster(edits: &[u8]) -> Option<()> {
     let original = RosterFile {
         format_version: FORMAT_VERSION,
+        lanes: None,
         parameters: REFRESH.genesis.parameters,
         members: REFRESH
             .file

@@ -77,6 +77,7 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
     }
     let configuration = Arc::new(board.build_configuration().unwrap());
     let package = Package {
+        skip_list: Default::default(),
         readiness: sign_message(configuration.get_readiness_message()),
         configuration,
         cards_digest,

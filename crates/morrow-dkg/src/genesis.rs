@@ -42,7 +42,7 @@ impl Board {
             name: card.name.clone(),
             identity: card.identity,
         });
-        Some(Genesis {
+        let genesis = Genesis {
             format_version: GENESIS_FORMAT_VERSION,
             key_origin: KeyOrigin::Ceremony,
             transcript: digest,
@@ -50,7 +50,9 @@ impl Board {
             validators: validators.collect(),
             threshold: received.transcript.key.clone(),
             initial_seed: collector.complete(outcome).combined?.vote,
-        })
+            lanes: None,
+        };
+        Some(genesis.with_lanes(roster.lanes.clone()))
     }
 
     /// Repeats every public check, relying on no review, and returns the number of dealers.

@@ -8,7 +8,7 @@ use morrow_crypto::{
     Digest, PublicKey, PublicShare, Signature, SignedMessage, SigningKey, verify_signature,
 };
 use morrow_types::{
-    GenesisError, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex, encode,
+    GenesisError, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex, encode,
     get_fault_count, get_quorum,
 };
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,10 @@ pub struct RosterFile {
     pub parameters: Parameters,
     /// The members, by validator index.
     pub members: Vec<Card>,
+    /// The lane settings for genesis. `None` selects the defaults.
+    #[borsh(serialize_with = "morrow_types::serialize_extension")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lanes: Option<LaneSettings>,
 }
 
 /// A validated roster.
@@ -173,6 +177,9 @@ impl Roster {
         file.parameters.validate()?;
         if !(MIN_VALIDATORS..=MAX_VALIDATORS).contains(&file.members.len()) {
             return Err(RosterError::MemberCount(file.members.len()));
+        }
+        if let Some(lanes) = &file.lanes {
+            lanes.validate(file.members.len())?;
         }
         let mut values = BTreeSet::new();
         for card in &file.members {

@@ -1,22 +1,19 @@
-//! An epoch's configuration, the package that authorizes it, and the handover that activates it.
+//! An epoch's configuration, and the handover that activates it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{
-    CertificateVerifier, Digest, Signature, SignedMessage, ThresholdPublic, verify_signature,
-};
+use morrow_crypto::{CertificateVerifier, Digest, ThresholdPublic};
 use serde::{Deserialize, Serialize};
 
-use crate::change::check_equal;
+use crate::change::BASE_FORMAT_VERSION;
 use crate::{
-    BlockBody, CHANGE_FORMAT_VERSION, CertifiedHeader, Change, ChangeError, DurableBlock,
-    EpochMember, EpochOrigin, Genesis, LanePolicy, MemberId, MerkleTree, Network, encode,
-    get_quorum, hash_lane_indexes, hash_value,
+    BlockBody, CertifiedHeader, Change, ChangeError, DurableBlock, EpochMember, EpochOrigin,
+    Genesis, LanePolicy, MemberId, MerkleTree, Network, hash_lane_indexes, hash_value,
 };
 
-/// The version of the peer protocol in epoch 0, which genesis does not name.
+/// The version of the peer protocol in epoch 0, which genesis does not name. It is part of the
+/// digest that the first change names, so it stays the same in every release.
 const GENESIS_PROTOCOL_VERSION: u32 = 3;
 
 /// The members, keys and parameters of one epoch.
@@ -27,32 +24,6 @@ pub struct Configuration {
     pub change: Change,
     /// The public polynomial and the public shares. The group key is that of genesis.
     pub threshold: ThresholdPublic,
-}
-
-/// A signature of a member's admin key.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct AdminSignature {
-    /// The signer.
-    pub member: MemberId,
-    /// A plain Ed25519 signature.
-    pub signature: Signature,
-}
-
-/// A configuration with everything that validators need in order to activate it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Package {
-    /// The next configuration.
-    pub configuration: Arc<Configuration>,
-    /// The digest of the resharing's cards, or zero if there are none.
-    pub cards_digest: Digest,
-    /// From a quorum of the current members, over [`Change::get_approval_message`].
-    pub approvals: Vec<AdminSignature>,
-    /// From a quorum of the next members, over [`Configuration::get_readiness_message`].
-    pub readiness: Vec<AdminSignature>,
 }
 
 /// The proof that a configuration is active. Genesis alone verifies it.
@@ -79,8 +50,8 @@ impl Configuration {
                 admin_key: member.identity,
                 lane: LanePolicy::default(),
             });
-        let change = Change {
-            format_version: CHANGE_FORMAT_VERSION,
+        let mut change = Change {
+            format_version: BASE_FORMAT_VERSION,
             network: genesis.to_network().id,
             epoch: 0,
             parent: Digest::ZERO,
@@ -90,7 +61,14 @@ impl Configuration {
             reshares: false,
             next_member_id: MemberId(genesis.validators.len() as u16),
             members: members.collect(),
+            data_budget_bytes_per_second: None,
         };
+        if let Some(lanes) = &genesis.lanes {
+            change.set_data_budget(lanes.data_budget_bytes_per_second);
+            for (member, &weight) in change.members.iter_mut().zip(&lanes.weights) {
+                member.lane.weight = weight;
+            }
+        }
         Self {
             change,
             threshold: genesis.threshold.clone(),
@@ -100,11 +78,6 @@ impl Configuration {
     /// Computes the digest that the handover and the next change name.
     pub fn compute_digest(&self) -> Digest {
         hash_value("morrow/v1/configuration", self)
-    }
-
-    /// Returns the bytes that a member's admin key signs once its validator has its share.
-    pub fn get_readiness_message(&self) -> Vec<u8> {
-        encode(&("morrow/v1/readiness", self.compute_digest()))
     }
 
     /// Returns the change to the next epoch that alters nothing, for the caller to edit.
@@ -127,88 +100,6 @@ impl Configuration {
     pub fn validate_change(&self, change: &Change) -> Result<(), ChangeError> {
         change.validate_successor(&self.change, self.compute_digest())
     }
-
-    /// Checks that `change` is valid and that a quorum of this configuration has approved it.
-    pub fn verify_approvals(
-        &self,
-        change: &Change,
-        cards_digest: Digest,
-        approvals: &[AdminSignature],
-    ) -> Result<(), ChangeError> {
-        self.validate_change(change)?;
-        verify_quorum(
-            "approval",
-            &self.change,
-            &change.get_approval_message(cards_digest),
-            approvals,
-        )
-    }
-}
-
-impl AdminSignature {
-    /// Returns whether this is a signature over `message` by the admin key that `signers` lists.
-    pub fn verify(&self, signers: &Change, message: &[u8]) -> bool {
-        signers.find_member(self.member).is_some_and(|member| {
-            verify_signature(&SignedMessage {
-                key: member.admin_key,
-                signature: self.signature,
-                message,
-            })
-        })
-    }
-}
-
-fn verify_quorum(
-    purpose: &'static str,
-    signers: &Change,
-    message: &[u8],
-    signatures: &[AdminSignature],
-) -> Result<(), ChangeError> {
-    let mut members = BTreeSet::new();
-    for signature in signatures {
-        let member = signature.member;
-        if !members.insert(member) || !signature.verify(signers, message) {
-            return Err(ChangeError::InvalidSignature { purpose, member });
-        }
-    }
-    let (count, quorum) = (members.len(), get_quorum(signers.members.len()));
-    if count < quorum {
-        return Err(ChangeError::TooFewSignatures {
-            purpose,
-            count,
-            quorum,
-        });
-    }
-    Ok(())
-}
-
-impl Package {
-    /// Checks that the package may follow `current`. Building the key set checks the curve points.
-    pub fn verify(&self, current: &Configuration) -> Result<(), ChangeError> {
-        let Configuration { change, threshold } = &*self.configuration;
-        current.verify_approvals(change, self.cards_digest, &self.approvals)?;
-        let member_count = change.members.len();
-        check_equal(
-            "public share count",
-            threshold.get_validator_count(),
-            member_count,
-        )?;
-        check_equal(
-            "threshold",
-            threshold.get_quorum(),
-            get_quorum(member_count),
-        )?;
-        check_equal(
-            "group key",
-            threshold.get_group_key(),
-            current.threshold.get_group_key(),
-        )?;
-        if change.reshares == (*threshold == current.threshold) {
-            return Err(ChangeError::WrongSharing);
-        }
-        let message = self.configuration.get_readiness_message();
-        verify_quorum("readiness", change, &message, &self.readiness)
-    }
 }
 
 impl Handover {
@@ -223,6 +114,7 @@ impl Handover {
         network: &Network,
         verifier: &dyn CertificateVerifier,
     ) -> Result<(), ChangeError> {
+        self.configuration.change.validate_format()?;
         // No proposal has a configuration's digest, because their hash domains differ.
         if self.certified.header.proposal != self.configuration.compute_digest()
             || self.certified.header.lanes_digest != hash_lane_indexes(&self.lane_indexes)

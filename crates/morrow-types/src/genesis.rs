@@ -1,6 +1,7 @@
 //! The document that defines a network.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,10 +11,15 @@ use morrow_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_VALIDATORS, MIN_VALIDATORS, Network, encode, get_quorum, hash_value};
+use crate::{
+    DATA_BUDGETS, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Network, encode,
+    get_quorum, hash_value,
+};
 
-/// The version of the genesis file format.
+/// The format of a genesis without lane settings, which clients of every release can load.
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
+/// The format of a genesis that ends with lane settings.
+const LANE_SETTINGS_FORMAT_VERSION: u32 = 2;
 
 /// Protocol settings that all validators share.
 #[derive(
@@ -60,6 +66,17 @@ impl Parameters {
     }
 }
 
+impl LaneSettings {
+    /// Checks that every value is in its supported range.
+    pub fn validate(&self, validator_count: usize) -> Result<(), GenesisError> {
+        let budget = self.data_budget_bytes_per_second;
+        check_range("data_budget_bytes_per_second", budget, DATA_BUDGETS)?;
+        check_equal("lane weight count", self.weights.len(), validator_count)?;
+        let mut weights = self.weights.iter();
+        weights.try_for_each(|&weight| check_range("lane weight", weight.into(), LANE_WEIGHTS))
+    }
+}
+
 /// One validator's public identity. Addresses are configuration, so that they can change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -86,7 +103,7 @@ pub enum KeyOrigin {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// Always [`GENESIS_FORMAT_VERSION`].
+    /// 2 if the genesis has `lanes`, and otherwise [`GENESIS_FORMAT_VERSION`].
     pub format_version: u32,
     /// How the threshold key was made.
     pub key_origin: KeyOrigin,
@@ -100,6 +117,22 @@ pub struct Genesis {
     pub threshold: ThresholdPublic,
     /// `seed(0)`: the threshold signature over [`Genesis::get_initial_seed_message`].
     pub initial_seed: ThresholdSignature,
+    /// `None` selects the defaults. Use [`Genesis::with_lanes`] to set it.
+    #[borsh(
+        serialize_with = "crate::serialize_extension",
+        deserialize_with = "deserialize_lanes"
+    )]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lanes: Option<LaneSettings>,
+}
+
+/// No other value contains a genesis, so the rest of the input belongs to its last field.
+fn deserialize_lanes(reader: &mut impl io::Read) -> io::Result<Option<LaneSettings>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    (!bytes.is_empty())
+        .then(|| borsh::from_slice(&bytes))
+        .transpose()
 }
 
 /// A reason to refuse a genesis.
@@ -158,6 +191,7 @@ impl Genesis {
             validators: validators.collect(),
             initial_seed: dealing.sign(&Self::get_initial_seed_message(&transcript)),
             threshold: dealing.public,
+            lanes: None,
         };
         (
             genesis,
@@ -166,6 +200,20 @@ impl Genesis {
                 shares: dealing.shares,
             },
         )
+    }
+
+    /// Sets `lanes`, and the format version that matches them. This changes the network id.
+    pub fn with_lanes(mut self, lanes: Option<LaneSettings>) -> Self {
+        self.lanes = lanes;
+        self.format_version = self.get_required_version();
+        self
+    }
+
+    fn get_required_version(&self) -> u32 {
+        match self.lanes {
+            Some(_) => LANE_SETTINGS_FORMAT_VERSION,
+            None => GENESIS_FORMAT_VERSION,
+        }
     }
 
     /// Returns the message that `initial_seed` signs. It precedes the network id, so it names none.
@@ -177,7 +225,11 @@ impl Genesis {
     pub fn validate(&self, verifier: &dyn CertificateVerifier) -> Result<(), GenesisError> {
         let count = self.validators.len();
         let version = self.format_version as usize;
-        check_equal("format_version", version, GENESIS_FORMAT_VERSION as usize)?;
+        check_equal(
+            "format_version",
+            version,
+            self.get_required_version() as usize,
+        )?;
         let count_range = MIN_VALIDATORS as u64..=MAX_VALIDATORS as u64;
         check_range("validator count", count as u64, count_range)?;
         check_equal(
@@ -187,6 +239,9 @@ impl Genesis {
         )?;
         check_equal("threshold", self.threshold.get_quorum(), get_quorum(count))?;
         self.parameters.validate()?;
+        if let Some(lanes) = &self.lanes {
+            lanes.validate(count)?;
+        }
         let mut identities = BTreeSet::new();
         if let Some(member) = self
             .validators

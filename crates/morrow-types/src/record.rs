@@ -2,6 +2,7 @@
 //!
 //! The vote log and the data log are synced independently, so that a vote never waits for data.
 
+use std::io::{self, Read};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Batch, Certificate, CertifiedHeader, DurableBlock, Evidence, Handover, Height, Package,
-    Proposal, Subject, TransferKey, View,
+    Proposal, SkipList, Subject, TransferKey, View,
 };
 
 /// An entry of the vote log.
@@ -55,13 +56,40 @@ pub enum DataRecord {
     Epoch(EpochRecord),
 }
 
+const PACKAGE_WITHOUT_SKIP_LIST_TAG: u8 = 0;
+const HANDOVER_TAG: u8 = 1;
+const PACKAGE_TAG: u8 = 2;
+
 /// An entry of the epoch log.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum EpochRecord {
     /// A verified package.
-    Package(Arc<Package>),
+    Package(Arc<Package>) = PACKAGE_TAG,
     /// A verified handover. Epochs ascend, with a gap after a long absence.
-    Handover(Arc<Handover>),
+    Handover(Arc<Handover>) = HANDOVER_TAG,
+}
+
+impl BorshDeserialize for EpochRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            PACKAGE_TAG => Arc::deserialize_reader(reader).map(Self::Package),
+            HANDOVER_TAG => Arc::deserialize_reader(reader).map(Self::Handover),
+            PACKAGE_WITHOUT_SKIP_LIST_TAG => {
+                let (configuration, cards_digest, approvals, readiness) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self::Package(Arc::new(Package {
+                    configuration,
+                    cards_digest,
+                    approvals,
+                    readiness,
+                    skip_list: SkipList::default(),
+                })))
+            }
+            tag => Err(io::Error::other(format!("unknown epoch record tag {tag}"))),
+        }
+    }
 }
 
 impl EpochRecord {

@@ -87,15 +87,19 @@ class Record:
         self._fields: dict[str, object] = value
 
     @classmethod
-    def parse(cls, name: str, text: str, required: str) -> "Record":
-        """Parses a file's top-level object, which also has `format_version`."""
+    def parse(cls, name: str, text: str, required: str, extension: str = "") -> "Record":
+        """Parses a file's top-level object, which also has `format_version`.
+
+        A file has the field `extension` exactly if it is of the second version.
+        """
         try:
             value = json.loads(text.removeprefix("\ufeff"), object_pairs_hook=_build_object)
         except (ValueError, RecursionError) as error:
             raise FormatError(f"{name} is not valid JSON: {error}") from None
-        record = cls(name, value, f"format_version {required}")
-        if (version := record.get_integer("format_version", 32)) != FORMAT_VERSION:
-            raise FormatError(f"{name}.format_version is {version}, expected {FORMAT_VERSION}")
+        record = cls(name, value, f"format_version {required}", extension)
+        expected = FORMAT_VERSION + record.has_field(extension)
+        if (version := record.get_integer("format_version", 32)) != expected:
+            raise FormatError(f"{name}.format_version is {version}, expected {expected}")
         return record
 
     def has_field(self, field: str) -> bool:
@@ -103,6 +107,9 @@ class Record:
 
     def get_integer(self, field: str, bit_count: int) -> int:
         return check_integer(f"{self._name}.{field}", self._fields[field], bit_count)
+
+    def get_integer_list(self, field: str, bit_count: int) -> list[int]:
+        return [check_integer(name, item, bit_count) for name, item in self._get_items(field)]
 
     def get_bytes(self, field: str, length: int | None = None) -> bytes:
         return decode_hex(f"{self._name}.{field}", self._fields[field], length)

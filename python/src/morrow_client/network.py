@@ -5,7 +5,6 @@ from typing import Self
 
 from . import _bls
 from ._encoding import (
-    FORMAT_VERSION,
     Record,
     StrPath,
     encode_integer,
@@ -18,6 +17,8 @@ from .errors import FormatError
 
 _EPOCH = 0
 _VALIDATOR_COUNT_RANGE = (4, 300)
+_DATA_BUDGET_RANGE = (1_000_000, 10_000_000_000)
+_LANE_WEIGHT_RANGE = (1, 100)
 # In encoding order.
 _KEY_ORIGINS = ("dealer", "ceremony")
 _PARAMETER_RANGES = {
@@ -58,7 +59,7 @@ class Network:
     def parse(cls, text: str) -> Self:
         """Validates the text of a genesis file, or raises `FormatError`."""
         fields = "key_origin transcript parameters validators threshold initial_seed"
-        genesis = Record.parse("genesis", text, fields)
+        genesis = Record.parse("genesis", text, fields, "lanes")
         if (origin := genesis.get_text("key_origin")) not in _KEY_ORIGINS:
             raise FormatError(f"genesis.key_origin is {origin!r}, expected one of {_KEY_ORIGINS}")
         parameters = _read_parameters(genesis)
@@ -70,12 +71,13 @@ class Network:
         if not _bls.verify_signature(polynomial[0], seed_message, seed):
             raise FormatError("genesis.initial_seed is not a signature of the group key")
         parts = [
-            encode_integer(FORMAT_VERSION, 4),
+            encode_integer(genesis.get_integer("format_version", 32), 4),
             encode_integer(_KEY_ORIGINS.index(origin), 1),
             transcript,
             *(encode_integer(value, 8) for value in parameters.values()),
             *map(encode_list, (members, polynomial, public_shares)),
             seed,
+            _encode_lanes(genesis, len(members)),
         ]
         network_id = hash_value("morrow/v1/genesis", b"".join(parts))
         return cls(network_id, polynomial[0], len(members), Parameters(**parameters))
@@ -114,6 +116,21 @@ def _encode_members(genesis: Record) -> list[bytes]:
     if len({member.get_bytes("identity", 32) for member in members}) != len(members):
         raise FormatError("genesis lists an identity more than once")
     return [encode_text(m.get_text("name")) + m.get_bytes("identity", 32) for m in members]
+
+
+def _encode_lanes(genesis: Record, validator_count: int) -> bytes:
+    if not genesis.has_field("lanes"):
+        return b""
+    budget_field = "data_budget_bytes_per_second"
+    record = genesis.get_record("lanes", f"{budget_field} weights")
+    budget = _check_range(budget_field, record.get_integer(budget_field, 64), _DATA_BUDGET_RANGE)
+    weights = [
+        encode_integer(_check_range("lane weight", weight, _LANE_WEIGHT_RANGE), 2)
+        for weight in record.get_integer_list("weights", 16)
+    ]
+    if len(weights) != validator_count:
+        raise FormatError(f"genesis has {len(weights)} lane weights, expected {validator_count}")
+    return encode_integer(budget, 8) + encode_list(weights)
 
 
 def _read_threshold(genesis: Record, validator_count: int) -> tuple[list[bytes], list[bytes]]:

@@ -39,6 +39,7 @@ pub fn create_roster_file(secrets: &[MemberSecret]) -> RosterFile {
     };
     RosterFile {
         format_version: FORMAT_VERSION,
+        lanes: None,
         parameters: Parameters::default(),
         members: secrets.par_iter().enumerate().map(create_card).collect(),
     }

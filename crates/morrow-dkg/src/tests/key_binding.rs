@@ -8,6 +8,7 @@ use crate::{DealingError, MemberSecret, Offense, RosterFile, version_1};
 fn create_version_1_roster_file(secrets: &[MemberSecret]) -> RosterFile {
     let mut file = RosterFile {
         format_version: 1,
+        lanes: None,
         ..create_roster_file(secrets)
     };
     for (card, secret) in file.members.iter_mut().zip(secrets) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
-use morrow_types::{Channel, PROTOCOL_VERSIONS, ValidatorIndex, encode};
+use morrow_types::{Channel, ValidatorIndex, WIRE_FORMAT_VERSION, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -52,7 +52,7 @@ impl Handshaker {
     pub fn new(network_id: Digest, roster: Arc<Roster>) -> Self {
         Self {
             index: roster.get_own_address(),
-            versions: PROTOCOL_VERSIONS,
+            versions: WIRE_FORMAT_VERSION..=WIRE_FORMAT_VERSION,
             network_id,
             incarnation: rand::random(),
             roster,

@@ -216,11 +216,11 @@ async fn handshake_names_each_mismatch() {
     expect_error(other_genesis.create_handshaker(1), "another genesis").await;
 
     let mut other_version = network.create_handshaker(1);
-    other_version.versions = 4..=5;
+    other_version.versions = 5..=6;
     expect_error(other_version, "wire format version").await;
 
     let mut newer_build = network.create_handshaker(1);
-    newer_build.versions = 3..=5;
+    newer_build.versions = 4..=6;
     assert!(
         endpoint
             .connect(&newer_build, Channel::Control)

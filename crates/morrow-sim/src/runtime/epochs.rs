@@ -290,6 +290,7 @@ impl<'a> World<'a, '_> {
             signers.members.iter().map(sign).collect()
         };
         Arc::new(Package {
+            skip_list: Default::default(),
             cards_digest: morrow_crypto::Digest::ZERO,
             approvals: collect_signatures(
                 &current.change,

@@ -1,7 +1,7 @@
 //! The changes of members and keys that a scenario schedules, and the `reconfigure` scenario.
 
 use morrow_adversary::Behavior;
-use morrow_types::{MIN_VALIDATORS, get_fault_count};
+use morrow_types::{MIN_VALIDATORS, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
 use super::schedule::ScheduleBuilder;
@@ -147,7 +147,11 @@ fn draw_changes(builder: &mut ScheduleBuilder) -> usize {
         };
         let max_count = get_fault_count(members.len())
             .min(members.len() + usize::from(join_count) - MIN_VALIDATORS);
-        let removed_count = random.usize(..=max_count);
+        let keeps_holder = |count: &usize| {
+            let next_count = members.len() + usize::from(join_count) - count;
+            get_quorum(members.len()) - count > get_fault_count(next_count)
+        };
+        let removed_count = random.usize(..=(0..=max_count).rfind(keeps_holder).unwrap_or(0));
         let removed = draw_subset(random, &members, removed_count);
         members.retain(|id| !removed.contains(id));
         members.extend(next_id..next_id + join_count);

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use morrow_crypto::{Bls, Dealing, Digest, KeySet, ShareSigner, Signer, SigningKey, deal_keys};
 use morrow_types::{
-    AdminSignature, CertifiedHeader, Change, ChangeError, ClockState, Configuration, EpochMember,
-    EpochMessage, Evidence, EvidenceError, Genesis, Handover, Height, LanePolicy, LogHeader,
-    MAX_EPOCH, MemberId, Message, Package, Parameters, Subject, ValidatorIndex, View, Vote, encode,
-    get_base_index, get_first_index, get_index_epoch, hash_lane_indexes,
+    AdminSignature, CertifiedHeader, Change, ChangeError, ClockState, Configuration,
+    DEFAULT_DATA_BUDGET, EpochMember, EpochMessage, EpochRecord, Evidence, EvidenceError, Genesis,
+    Handover, Height, LanePolicy, LaneSettings, LogHeader, MAX_EPOCH, MemberId, Message, Package,
+    Parameters, SkipList, Subject, ValidatorIndex, View, Vote, encode, get_base_index,
+    get_first_index, get_index_epoch, hash_lane_indexes,
 };
 
 use crate::fixture::Fixture;
@@ -52,18 +53,21 @@ impl Replacement {
         }
     }
 
-    fn sign_package(&self, next: Configuration) -> Package {
-        let sign = |message: Vec<u8>| {
-            let sign_as = |id: u16| AdminSignature {
-                member: MemberId(id),
-                signature: self.keys[usize::from(id)].sign(&message),
-            };
-            [1, 2, 3].map(sign_as).to_vec()
+    fn sign_message(&self, signers: &[u16], message: Vec<u8>) -> Vec<AdminSignature> {
+        let sign_as = |&id: &u16| AdminSignature {
+            member: MemberId(id),
+            signature: self.keys[usize::from(id)].sign(&message),
         };
+        signers.iter().map(sign_as).collect()
+    }
+
+    fn sign_package(&self, next: Configuration) -> Package {
         Package {
             cards_digest: Digest::ZERO,
-            approvals: sign(next.change.get_approval_message(Digest::ZERO)),
-            readiness: sign(next.get_readiness_message()),
+            approvals: self
+                .sign_message(&[1, 2, 3], next.change.get_approval_message(Digest::ZERO)),
+            readiness: self.sign_message(&[1, 2, 3, 4], next.get_readiness_message()),
+            skip_list: SkipList::default(),
             configuration: Arc::new(next),
         }
     }
@@ -125,7 +129,15 @@ fn package_needs_a_quorum_of_distinct_signers_from_each_epoch() {
 #[test]
 fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
     let replacement = Replacement::new();
-    let cases: [Case<Change>; 12] = [
+    let cases: [Case<Change>; 14] = [
+        (
+            |change| change.set_data_budget(0),
+            "data_budget_bytes_per_second is 0",
+        ),
+        (
+            |change| change.data_budget_bytes_per_second = Some(1 << 20),
+            "format_version is 1",
+        ),
         (|change| change.parent = Digest::ZERO, "parent"),
         (|change| change.network = Digest::ZERO, "network"),
         (
@@ -172,6 +184,109 @@ fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
             &replacement.sign_package(Configuration { change, threshold }),
             expected,
         );
+    }
+}
+
+#[test]
+fn only_a_quorum_can_skip_a_member_that_is_not_ready() {
+    let replacement = Replacement::new();
+    let skip_members = |members: &[u16], signers: &[u16]| {
+        let mut package = replacement.sign_package(replacement.next.clone());
+        package.readiness.truncate(3);
+        let members = Vec::from_iter(members.iter().copied().map(MemberId));
+        let signatures =
+            replacement.sign_message(signers, replacement.next.get_skip_message(&members));
+        package.skip_list = SkipList {
+            members,
+            signatures,
+        };
+        package
+    };
+    assert_eq!(
+        skip_members(&[4], &[1, 2, 3]).verify(&replacement.current),
+        Ok(())
+    );
+    let mut altered = skip_members(&[3], &[1, 2, 3]);
+    altered.skip_list.members = vec![MemberId(4)];
+    for (package, expected) in [
+        (skip_members(&[], &[]), "member 4 has not signed"),
+        (skip_members(&[3], &[1, 2, 3]), "member 4 has not signed"),
+        (skip_members(&[4], &[2, 3]), "2 skip signatures"),
+        (
+            skip_members(&[3, 4], &[1, 2, 3]),
+            "skipped member count is 2",
+        ),
+        (skip_members(&[0], &[1, 2, 3]), "names member 0"),
+        (altered, "skip signature of member 1"),
+    ] {
+        replacement.assert_refused(&package, expected);
+    }
+}
+
+#[test]
+fn growth_must_keep_a_correct_holder_of_every_block() {
+    let Replacement { current, next, .. } = Replacement::new();
+    let mut change = next.change;
+    let results = [5, 6, 7].map(|id| {
+        let identity = SigningKey::from_seed([id; 32]).public_key();
+        change.members.push(EpochMember {
+            id: MemberId(id.into()),
+            identity,
+            admin_key: identity,
+            ..change.members[3].clone()
+        });
+        change.next_member_id = change.next_member_id.plus(1);
+        current.validate_change(&change)
+    });
+    let error = ChangeError::TooFewBlockHolders {
+        holder_count: 2,
+        fault_count: 2,
+    };
+    assert_eq!(results, [Ok(()), Ok(()), Err(error)]);
+}
+
+#[test]
+fn lane_settings_of_genesis_define_epoch_0_and_carry_over() {
+    let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+    assert_eq!(
+        Configuration::from_genesis(&genesis)
+            .change
+            .get_data_budget(),
+        DEFAULT_DATA_BUDGET
+    );
+    assert!(!genesis.to_json().contains("lanes"));
+    let mut genesis = genesis.with_lanes(Some(LaneSettings {
+        data_budget_bytes_per_second: 7_000_000,
+        weights: vec![1, 20, 1, 1],
+    }));
+    assert_eq!(Genesis::parse(&genesis.to_json()).unwrap().0, genesis);
+    let change = Configuration::from_genesis(&genesis).create_change();
+    assert_eq!(
+        (change.get_data_budget(), change.members[1].lane.weight),
+        (7_000_000, 20)
+    );
+    assert_eq!(
+        borsh::from_slice::<Change>(&encode(&change)).unwrap(),
+        change
+    );
+    genesis.format_version = 1;
+    assert!(Genesis::parse(&genesis.to_json()).is_err());
+}
+
+#[test]
+fn epoch_record_without_a_skip_list_decodes() {
+    let replacement = Replacement::new();
+    let package = replacement.sign_package(replacement.next.clone());
+    let old_bytes = encode(&(
+        0u8,
+        &package.configuration,
+        package.cards_digest,
+        &package.approvals,
+        &package.readiness,
+    ));
+    let record = EpochRecord::Package(Arc::new(package));
+    for bytes in [old_bytes, encode(&record)] {
+        assert_eq!(borsh::from_slice::<EpochRecord>(&bytes).unwrap(), record);
     }
 }
 

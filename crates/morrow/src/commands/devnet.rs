@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use morrow_api::NODES_FILE_NAME;
 use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
-use morrow_types::Genesis;
+use morrow_types::{Genesis, LaneSettings};
 
 use crate::client::connection::read_node_list;
 use crate::network::NetworkArguments;
@@ -122,6 +122,15 @@ fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<Vec<usi
             parameters.block_interval_ms,
             parameters.delay_bound_ms,
             parameters.transfer_lifetime_ms,
+        )));
+    }
+    let default_lanes = LaneSettings::create_default(genesis.validators.len());
+    let lanes = genesis.lanes.unwrap_or(default_lanes);
+    if arguments.parameters.override_lane_settings(lanes.clone())? != lanes {
+        bail!(UsageError(format!(
+            "{} already holds a network with another --data-budget or --lane-weight; \
+             omit the flags that differ, or choose another directory",
+            arguments.directory.display(),
         )));
     }
     Ok(Some(ids))

@@ -5,11 +5,11 @@ pub mod process;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::value_parser;
 use morrow_crypto::Bls;
 use morrow_node::{NetworkLayout, ValidatorKeys, read_hosts_file};
-use morrow_types::{Genesis, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, get_quorum};
+use morrow_types::{Genesis, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, get_quorum};
 
 use crate::output::UsageError;
 
@@ -46,6 +46,17 @@ pub struct ParameterArguments {
     /// How long after its creation a transfer can be ordered [default: 300000]
     #[arg(long, value_name = "MS")]
     pub transfer_lifetime_ms: Option<u64>,
+    /// The limit on the data of all lanes together, in bytes per second [default: 50000000]
+    #[arg(long, value_name = "RATE")]
+    pub data_budget: Option<u64>,
+    /// A validator's relative share of the data budget, from 1 to 100. Repeat it for several validators [default: 1]
+    #[arg(long, value_name = "ID=WEIGHT", value_parser = parse_lane_weight)]
+    pub lane_weight: Vec<(u16, u16)>,
+}
+
+pub fn parse_lane_weight(text: &str) -> Result<(u16, u16)> {
+    let (id, weight) = text.split_once('=').context("expected ID=WEIGHT")?;
+    Ok((id.parse()?, weight.parse()?))
 }
 
 impl ParameterArguments {
@@ -54,6 +65,32 @@ impl ParameterArguments {
         let parameters = self.override_parameters(Parameters::default());
         (parameters.validate()).map_err(|error| UsageError(error.to_string()))?;
         Ok(parameters)
+    }
+
+    /// Returns the validated lane settings, or `None` if no flag sets one.
+    pub fn get_lane_settings(&self, validator_count: usize) -> Result<Option<LaneSettings>> {
+        if self.data_budget.is_none() && self.lane_weight.is_empty() {
+            return Ok(None);
+        }
+        let lanes = self.override_lane_settings(LaneSettings::create_default(validator_count))?;
+        (lanes.validate(validator_count)).map_err(|error| UsageError(error.to_string()))?;
+        Ok(Some(lanes))
+    }
+
+    /// Returns `lanes` with the values of the flags that were given.
+    pub fn override_lane_settings(&self, mut lanes: LaneSettings) -> Result<LaneSettings> {
+        if let Some(budget) = self.data_budget {
+            lanes.data_budget_bytes_per_second = budget;
+        }
+        for &(id, weight) in &self.lane_weight {
+            let error = || {
+                UsageError(format!(
+                    "--lane-weight names validator {id}, which does not exist"
+                ))
+            };
+            *lanes.weights.get_mut(usize::from(id)).ok_or_else(error)? = weight;
+        }
+        Ok(lanes)
     }
 
     /// Returns `base` with the values of the flags that were given.
@@ -86,6 +123,7 @@ impl NetworkArguments {
         let count = self.get_validator_count();
         let (genesis, keys) =
             Genesis::deal::<Bls>(count, get_quorum(count), parameters, rand::random());
+        let genesis = genesis.with_lanes(self.parameters.get_lane_settings(count)?);
         let keys = keys.identities.into_iter().zip(keys.shares);
         let keys = keys.map(|(identity, share)| ValidatorKeys { identity, share });
         layout.write_network(&self.directory, &genesis, keys)?;

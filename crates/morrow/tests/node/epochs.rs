@@ -89,6 +89,7 @@ impl Operators {
             }))
         };
         Package {
+            skip_list: Default::default(),
             cards_digest: morrow_crypto::Digest::ZERO,
             approvals: sign(
                 &self.current.change,

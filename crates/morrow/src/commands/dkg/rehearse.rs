@@ -11,7 +11,7 @@ use morrow_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, NetworkLayout, create_public_file, get_validator_directory,
 };
 use morrow_storage::create_directory;
-use morrow_types::{Genesis, Parameters};
+use morrow_types::{Genesis, LaneSettings, Parameters};
 use rayon::prelude::*;
 
 use super::member_directory::CARD_FILE_NAME;
@@ -47,6 +47,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         network.parameters.get_parameters()?,
         network.create_layout()?,
     );
+    let lanes = (network.parameters).get_lane_settings(network.get_validator_count())?;
     let directory = std::path::absolute(&network.directory)?;
     let ceremony_directory = directory.join(CEREMONY_DIRECTORY_NAME);
     layout.check_unused(&directory)?;
@@ -66,7 +67,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     create_directory(&rehearsal.channel, 0o777)?;
 
-    rehearsal.assemble_roster(&layout, &parameters)?;
+    rehearsal.assemble_roster(&layout, &parameters, lanes)?;
     step_until_complete(|| {
         rehearsal.run_members("step", |command, _| {
             command
@@ -89,7 +90,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 impl Rehearsal {
-    fn assemble_roster(&self, layout: &NetworkLayout, parameters: &Parameters) -> Result<()> {
+    fn assemble_roster(
+        &self,
+        layout: &NetworkLayout,
+        parameters: &Parameters,
+        lanes: Option<LaneSettings>,
+    ) -> Result<()> {
         let addresses = layout.create_config(0).peer.addresses;
         self.run_members("card", |command, index| {
             command.arg(format!("--name=validator-{index}"));
@@ -101,6 +107,13 @@ impl Rehearsal {
             format!("--delay-bound-ms={}", parameters.delay_bound_ms),
             format!("--transfer-lifetime-ms={}", parameters.transfer_lifetime_ms),
         ]);
+        if let Some(lanes) = lanes {
+            let budget = lanes.data_budget_bytes_per_second;
+            command.arg(format!("--data-budget={budget}"));
+            for (index, weight) in lanes.weights.iter().enumerate() {
+                command.arg(format!("--lane-weight={index}={weight}"));
+            }
+        }
         let directories = (0..self.member_count).map(|index| self.get_member_directory(index));
         run_command(command.args(directories.map(|path| path.join(CARD_FILE_NAME))))?;
         let ceremony_id = load_roster(&self.roster)?.get_id();

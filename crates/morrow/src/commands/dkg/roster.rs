@@ -30,6 +30,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let roster = Roster::new(RosterFile {
         format_version: members[0].format_version,
         parameters: arguments.parameters.get_parameters()?,
+        lanes: arguments.parameters.get_lane_settings(members.len())?,
         members,
     })?;
     create_public_file(&arguments.output, format_json(&roster.get_file())?)?;
@@ -46,6 +47,9 @@ pub fn print_roster(roster: &Roster) -> Result<()> {
     }
     let parameters = serde_json::to_string(&file.parameters)?;
     print_line(format_args!("Parameters: {parameters}"))?;
+    if let Some(lanes) = &file.lanes {
+        print_line(format_args!("Lanes: {}", serde_json::to_string(lanes)?))?;
+    }
     print_line(format_args!("Ceremony id: {}", roster.get_id()))
 }
 

@@ -156,5 +156,9 @@ fn list_network_properties(change: &Change) -> Properties {
         ("clock skew limit", format!("{clock_skew_ms} ms")),
         ("transfer lifetime", format!("{transfer_lifetime_ms} ms")),
         ("guard committee size", guard_committee_size.to_string()),
+        (
+            "data budget",
+            format!("{} bytes per second", change.get_data_budget()),
+        ),
     ]
 }

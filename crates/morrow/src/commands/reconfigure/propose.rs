@@ -13,6 +13,7 @@ use super::description::{describe_change, describe_tolerance, format_members};
 use super::network::{RunningNetwork, get_configuration};
 use crate::client::connection::ConnectionArguments;
 use crate::commands::dkg::roster::format_json;
+use crate::network::parse_lane_weight;
 use crate::output::{UsageError, print_line};
 
 /// Write a change to a new channel directory, for the members to approve
@@ -55,8 +56,11 @@ struct SettingArguments {
     /// The next version of the peer protocol
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
+    /// The next limit on the data of all lanes together, in bytes per second
+    #[arg(long, value_name = "RATE")]
+    data_budget: Option<u64>,
     /// The weight of a member's lane, from 1 to 100. Repeat it for several members
-    #[arg(long, value_name = "ID=WEIGHT", value_parser = parse_weight)]
+    #[arg(long, value_name = "ID=WEIGHT", value_parser = parse_lane_weight)]
     lane_weight: Vec<(u16, u16)>,
     /// The limit on a member's lane in bytes per second, or `none`. Repeat it for several members
     #[arg(long, value_name = "ID=RATE", value_parser = parse_rate_cap)]
@@ -122,6 +126,9 @@ impl SettingArguments {
             .unwrap_or(parameters.block_interval_ms);
         parameters.delay_bound_ms = self.delay_bound_ms.unwrap_or(parameters.delay_bound_ms);
         change.protocol_version = self.protocol_version.unwrap_or(change.protocol_version);
+        if let Some(budget) = self.data_budget {
+            change.set_data_budget(budget);
+        }
         for &(id, weight) in &self.lane_weight {
             find_member(change, id)
                 .context("invalid --lane-weight")?
@@ -184,11 +191,6 @@ fn find_member(change: &mut Change, id: u16) -> Result<&mut EpochMember> {
         .iter_mut()
         .find(|member| member.id == MemberId(id)))
     .with_context(|| format!("member {id} does not exist or is removed"))
-}
-
-fn parse_weight(text: &str) -> Result<(u16, u16)> {
-    let (id, weight) = text.split_once('=').context("expected ID=WEIGHT")?;
-    Ok((id.parse()?, weight.parse()?))
 }
 
 fn parse_rate_cap(text: &str) -> Result<(u16, Option<u32>)> {

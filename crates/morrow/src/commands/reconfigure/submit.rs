@@ -59,6 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tracing::warn!("{tolerance}");
     }
     let package = Package {
+        skip_list: Default::default(),
         configuration: next.clone(),
         cards_digest: proposed.compute_cards_digest(),
         approvals,
