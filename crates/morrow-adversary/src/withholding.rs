@@ -86,15 +86,6 @@ impl Withholding {
 
 /// `withhold-votes`: the members propose as the protocol says, and withhold everything else.
 impl Attack for Withholding {
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
-        Self::is_passed(member, from, message)
-    }
-
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
         match message {
             Message::Propose { .. } | Message::Repropose { .. } => member.send(to, message),
@@ -102,7 +93,7 @@ impl Attack for Withholding {
         }
     }
 
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 }

@@ -114,22 +114,16 @@ impl Censor {
 }
 
 impl Attack for Censor {
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         if let Message::Batch(batch) = message {
             *self.transfer_counts.entry(from).or_default() += batch.transfers.len();
         }
         self.timeout.observe_message(member, from, message);
         self.schedule_late_proposal(member);
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {

@@ -118,16 +118,11 @@ impl CensorDeadline {
 }
 
 impl Attack for CensorDeadline {
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         match message {
             Message::Vote(vote) => {
                 if let Some(certificate) = self.combiner.mirror_vote(member, from, vote) {
@@ -140,7 +135,6 @@ impl Attack for CensorDeadline {
             _ => {}
         }
         self.delay.observe_message(member, message);
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {

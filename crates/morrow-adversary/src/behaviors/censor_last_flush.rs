@@ -75,22 +75,16 @@ impl CensorLastFlush {
 }
 
 impl Attack for CensorLastFlush {
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         if let Some(id) = get_data_id(message).filter(|id| id.lane == from) {
             self.arrivals.entry(id).or_insert(member.now.monotonic);
         } else if let Message::Propose { proposal, .. } = message {
             self.proposed = Some((proposal.view, member.now.monotonic));
         }
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use morrow_core::Event;
-use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet};
+use morrow_types::{Message, Subject, ValidatorSet};
 
 use super::Attack;
 use crate::Parameter;
@@ -26,17 +26,8 @@ pub(super) struct ExcusedNullify {
 }
 
 impl Attack for ExcusedNullify {
-    fn takes_submissions(&self) -> bool {
-        false
-    }
-
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
-        Withholding::is_passed(member, from, message)
+    fn is_withholding(&self) -> bool {
+        true
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {

@@ -65,26 +65,20 @@ impl FrameLeaders {
 }
 
 impl Attack for FrameLeaders {
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         if let Message::Vote(vote) = message
             && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
         {
             self.release_certificate(member, certificate);
         }
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
         self.withholding.intercept_send(member, to, message);
     }
 
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {

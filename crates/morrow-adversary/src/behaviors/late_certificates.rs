@@ -146,12 +146,7 @@ impl LateCertificates {
 }
 
 impl Attack for LateCertificates {
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         self.timeout.observe_message(member, from, message);
         self.delay.observe_message(member, message);
         if let Message::Propose { rank, proposal } = message {
@@ -162,7 +157,6 @@ impl Attack for LateCertificates {
             self.receive_certificate(member, certificate);
         }
         self.schedule_notarization(member);
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, mut message: Message) {
@@ -190,8 +184,8 @@ impl Attack for LateCertificates {
         member.send(self.withholding.draw_voters(member, member.view), message);
     }
 
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
     fn get_deadline(&self) -> Duration {

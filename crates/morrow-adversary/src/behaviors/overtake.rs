@@ -37,16 +37,11 @@ fn select_fast_validators(member: &Member) -> ValidatorSet {
 }
 
 impl Attack for Overtake {
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         if let Message::Vote(vote) = message
             && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
         {
@@ -60,7 +55,6 @@ impl Attack for Overtake {
             };
             member.send(recipients, Message::Certificate(Arc::new(certificate)));
         }
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {

@@ -166,16 +166,11 @@ impl SplitVote {
 }
 
 impl Attack for SplitVote {
-    fn takes_submissions(&self) -> bool {
-        false
+    fn is_withholding(&self) -> bool {
+        true
     }
 
-    fn intercept_receive(
-        &mut self,
-        member: &mut Member,
-        from: ValidatorIndex,
-        message: &Message,
-    ) -> bool {
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         match message {
             Message::Vote(vote) => {
                 if let Subject::Nullify { view } = vote.subject
@@ -197,7 +192,6 @@ impl Attack for SplitVote {
         self.timeout.observe_message(member, from, message);
         self.guard_attack.observe_message(member, from, message);
         self.release_due(member);
-        Withholding::is_passed(member, from, message)
     }
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {

@@ -1,12 +1,12 @@
 //! The named scenarios. The seed picks the faulty validators and the fault schedule.
 
 use morrow_adversary::Behavior;
-use morrow_types::{MAX_MEMO_BYTES, get_fault_count};
+use morrow_types::MAX_MEMO_BYTES;
 use serde::Serialize;
 
 use super::schedule::ScheduleBuilder;
 use super::validate::check_name;
-use super::{FaultKind, Scenario, ScenarioError, Sharing, operations};
+use super::{FaultKind, Scenario, ScenarioError, attacks, operations};
 use crate::adversary::list_behaviors;
 use crate::random::draw_subset;
 
@@ -23,12 +23,10 @@ pub struct BuiltinScenario {
 /// fetched in several chunks.
 const BURST_UPLOAD_BYTES: usize = 36 << 20;
 const BURST_PERIOD_SECONDS: u64 = 12;
-/// A machine of half the nominal speed then receives 45 MB/s, as the slowest of 150 real ones did.
-const REFERENCE_INGRESS_MBIT_S: u64 = 720;
 
 type Generator = fn(&mut ScheduleBuilder);
 
-const GENERATORS: [(&str, &str, Generator); 12] = [
+const GENERATORS: [(&str, &str, Generator); 14] = [
     ("honest", "no faults", |_| {}),
     ("crashed", "f validators never start", generate_crashed),
     (
@@ -77,6 +75,16 @@ const GENERATORS: [(&str, &str, Generator); 12] = [
         super::change::generate_reconfigure,
     ),
     (
+        "exclude-leaders-then-withhold",
+        "exclude-leaders during 100 s of partitions, then withhold-votes",
+        attacks::generate_leader_exclusion,
+    ),
+    (
+        "flood-votes-slow",
+        "flood-votes on machines with two workers, some of them four times slower",
+        attacks::generate_slow_vote_flood,
+    ),
+    (
         "chaos",
         "the seed picks the adversary, the faults, the load and the pace",
         generate_chaos,
@@ -119,15 +127,8 @@ impl Scenario {
         {
             Some((_, _, generate)) => generate(&mut builder),
             None => {
-                builder.scenario.behavior = Some(name.to_owned());
-                builder.scenario.network.is_adversary_everywhere =
-                    name.parse().is_ok_and(Behavior::is_timed);
-                builder.scenario.byzantine = builder.draw_honest(get_fault_count(validators));
-                if name.parse() == Ok(Behavior::SaturateLanes) {
-                    builder.scenario.network.ingress_mbit_s = Some(REFERENCE_INGRESS_MBIT_S);
-                    // Its data would fill the memory with one data log per validator.
-                    builder.scenario.sharing = Some(Sharing::Blocks);
-                }
+                let behavior = name.parse().expect("every other listed name is a behavior");
+                attacks::generate_behavior(&mut builder, behavior);
             }
         }
         Ok(builder.finish())

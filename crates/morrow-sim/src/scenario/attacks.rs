@@ -1,0 +1,78 @@
+//! The named scenarios with an adversary, and the faults, machines or load that each attack needs.
+
+use morrow_adversary::{Behavior, Phase, Strategy};
+
+use super::schedule::ScheduleBuilder;
+use super::{DEFAULT_VALIDATOR_COUNT, Fault, FaultKind, Sharing};
+
+/// A machine of half the nominal speed then receives 45 MB/s, as the slowest of 150 real ones did.
+const REFERENCE_INGRESS_MBIT_S: u64 = 720;
+/// Transfers per second at 150 validators. The busiest bank then stays below an equal share of
+/// 20,000, so it must be served in full.
+const STARVATION_RATE: usize = 400;
+/// Transfers per second at 150 validators that give a p99 within a few minutes.
+const SAMPLING_RATE: usize = 20;
+/// The lengths of the consecutive partitions of `exclude-leaders-then-withhold`.
+const PARTITION_SECONDS: [u64; 9] = [55, 5, 5, 5, 5, 5, 5, 5, 5];
+/// More views than pass during those partitions.
+const EXCLUSION_VIEW_COUNT: u32 = 600;
+
+/// Scales `reference_rate`, which is for 150 validators, to the scenario's size.
+fn set_rate(builder: &mut ScheduleBuilder, reference_rate: usize) {
+    let scenario = &mut builder.scenario;
+    let rate = reference_rate * scenario.validators / DEFAULT_VALIDATOR_COUNT;
+    scenario.load.rate = scenario.load.rate.max(rate as u64);
+}
+
+/// Lets f validators run `behavior`.
+pub(super) fn generate_behavior(builder: &mut ScheduleBuilder, behavior: Behavior) {
+    builder.scenario.behavior = Some(behavior.to_string());
+    builder.scenario.network.is_adversary_everywhere = behavior.is_timed();
+    builder.scenario.byzantine = builder.draw_honest(builder.get_fault_count());
+    match behavior {
+        Behavior::SaturateLanes => {
+            builder.scenario.network.ingress_mbit_s = Some(REFERENCE_INGRESS_MBIT_S);
+            // Its data would fill the memory with one data log per validator.
+            builder.scenario.sharing = Some(Sharing::Blocks);
+        }
+        Behavior::StarveUpload => set_rate(builder, STARVATION_RATE),
+        Behavior::DelayReports | Behavior::FloodVotes => set_rate(builder, SAMPLING_RATE),
+        _ => {}
+    }
+}
+
+pub(super) fn generate_slow_vote_flood(builder: &mut ScheduleBuilder) {
+    generate_behavior(builder, Behavior::FloodVotes);
+    builder.scenario.machine.worker_count = 2;
+    builder.scenario.machine.max_cpu_time_percent = 400;
+}
+
+/// Partitions one honest validator at a time, from 3 s to 106 s. At 150 validators the run lasts 300 s.
+pub(super) fn generate_leader_exclusion(builder: &mut ScheduleBuilder) {
+    let create_phase = |(view_count, behavior)| Phase {
+        view_count,
+        leaders: vec![behavior],
+        ..Phase::default()
+    };
+    let phases = [
+        (EXCLUSION_VIEW_COUNT, Behavior::ExcludeLeaders),
+        (u32::MAX, Behavior::WithholdVotes),
+    ];
+    let mut strategy = Strategy::from(Behavior::ExcludeLeaders);
+    strategy.phases = phases.map(create_phase).into();
+    builder.scenario.strategy = Some(strategy);
+    builder.scenario.byzantine = builder.draw_honest(builder.get_fault_count());
+    builder.scenario.duration_seconds = 2 * builder.scenario.validators as u64;
+    set_rate(builder, SAMPLING_RATE);
+    let targets = builder.draw_honest(PARTITION_SECONDS.len());
+    let mut at_ms = 3_000;
+    for (target, seconds) in targets.into_iter().cycle().zip(PARTITION_SECONDS) {
+        builder.scenario.faults.push(Fault {
+            at_ms,
+            duration_ms: seconds * 1_000,
+            validators: vec![target],
+            kind: FaultKind::Partition { one_way: false },
+        });
+        at_ms += (seconds + 1) * 1_000;
+    }
+}
