@@ -15,6 +15,7 @@ use morrow_api::proto::submit_stream_response::Response;
 use morrow_api::{
     Answer, MAX_MESSAGE_ENTRIES, MAX_REQUEST_BYTES, NODES_FILE_NAME, decode_block_receipts, proto,
 };
+use morrow_bench::load::{Payment, Record, Recorder, Signer};
 use morrow_client::{Connector, Outcome, ReceiptVerifier, UnknownCause, get_unix_ms};
 use morrow_node::GENESIS_FILE_NAME;
 use morrow_types::{MAX_MEMO_BYTES, Receipt, Transfer, ValidatorIndex};
@@ -22,7 +23,7 @@ use serde::Serialize;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::load::{HISTORY_FORMAT, Payment, Record, Recorder, Signer, create_output_file};
+use super::load::{HISTORY_FORMAT, create_output_file};
 use super::target::Target;
 use crate::client::connection::{load_network, read_node_list};
 use crate::client::run_async;
@@ -83,10 +84,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .history
         .as_deref()
         .map(|path| create_output_file(path, &HISTORY_FORMAT));
-    let recorder = Recorder {
-        history: history.transpose()?,
-        ..Recorder::default()
-    };
+    let recorder = Recorder::new(history.transpose()?);
     let (record_sender, records) = mpsc::channel();
     let recorder = std::thread::spawn(move || recorder.run(records));
     let thread_count = std::thread::available_parallelism()?.get();

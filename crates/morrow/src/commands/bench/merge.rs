@@ -5,9 +5,9 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use morrow_bench::load::Measurement;
 
-use super::load::measurement::Measurement;
-use super::load::report::Report;
+use super::load::print_report;
 
 /// Combine the histogram files of all shards of one `bench load` run into one report
 #[derive(clap::Args)]
@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let total = total.context("no file was given")?;
     total.check_completeness()?;
-    Report::from(total).print_and_check(arguments.json)
+    print_report(&total.into(), arguments.json)
 }
 
 fn read_measurement(path: &Path) -> Result<Measurement> {

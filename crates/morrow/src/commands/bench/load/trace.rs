@@ -5,9 +5,9 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use morrow_bench::load::{Payment, Schedule, ScheduledSend, Shard};
 use morrow_types::{MAX_MEMO_BYTES, Network, ValidatorIndex};
 
-use super::schedule::{Payment, Schedule, ScheduledSend, Shard};
 use crate::client::table::{Row, read_table};
 
 const COLUMNS: [&str; 8] = [

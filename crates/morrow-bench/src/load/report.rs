@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use anyhow::{Result, ensure};
 use morrow_client::Statistics;
 use serde::Serialize;
 
 use super::measurement::{Histogram, Measurement};
 use super::slowest::SlowTransfer;
-use crate::output::{print_json, print_line};
 
 /// Quantiles in milliseconds.
 #[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs)]
 pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,
@@ -22,6 +21,7 @@ pub struct Percentiles {
 
 /// The transfers of one bank that were acknowledged after the warm-up.
 #[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
 pub struct BankReport {
     pub validator: u16,
     pub acknowledged: u64,
@@ -30,6 +30,7 @@ pub struct BankReport {
 
 /// Shows whether the load generator was the bottleneck.
 #[derive(Debug, Serialize)]
+#[allow(missing_docs)]
 pub struct GeneratorReport {
     /// From the scheduled time to the hand-off to the client library.
     pub send_lag_ms: Percentiles,
@@ -44,6 +45,7 @@ pub struct GeneratorReport {
 
 /// The results of a run. Counts are of distinct transfers.
 #[derive(Debug, Serialize)]
+#[allow(missing_docs)]
 pub struct Report {
     pub submitted: u64,
     pub acknowledged: u64,
@@ -138,24 +140,6 @@ impl From<Measurement> for Report {
                 shard_count: shards.len(),
             },
         }
-    }
-}
-
-impl Report {
-    /// Prints the report, then fails unless every transfer was acknowledged.
-    pub fn print_and_check(&self, is_json: bool) -> Result<()> {
-        if is_json {
-            print_json(self)?
-        } else {
-            print_line(self)?
-        }
-        let missing_count = self.submitted - self.acknowledged;
-        ensure!(
-            missing_count == 0,
-            "{missing_count} of {} transfers were not acknowledged",
-            self.submitted
-        );
-        Ok(())
     }
 }
 

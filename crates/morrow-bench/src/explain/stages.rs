@@ -9,7 +9,7 @@ use std::ops::Bound;
 use serde::Serialize;
 
 use super::index::{BatchTimes, TimelineIndex, ViewTimes};
-use crate::commands::bench::load::slowest::{AttemptReport, SlowTransfer};
+use crate::load::{AttemptReport, SlowTransfer};
 
 #[derive(Debug, Serialize)]
 pub struct Stage {

@@ -2,17 +2,14 @@
 //!
 //! A client routes each bank's transfers separately. More than one is needed only for CPU.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use morrow_client::{Client, ClientConfig};
+use morrow_client::Client;
 use morrow_types::MAX_MEMBER_IDS;
 use tokio::time::sleep;
 
-use super::PROGRESS_INTERVAL;
 use super::schedule::ScheduledSend;
-use crate::client::connection::open_directory;
 
 /// A client verifies a block's receipts in one burst, at about 2 µs each. Above this rate the
 /// load is split between clients, so that the burst adds about 50 ms at most.
@@ -26,19 +23,13 @@ const TURN_PERIOD_US: u64 = 100_000;
 /// Once a quorum is ready, how long to wait for validators that are reachable and not ready.
 const READY_GRACE: Duration = Duration::from_secs(3);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns `first` and as many further clients as `peak_rate` needs.
-pub fn open_clients(
-    first: Client,
-    directory: &Path,
-    config: &ClientConfig,
-    peak_rate: u64,
-) -> Result<Vec<Client>> {
-    let mut clients = vec![first];
-    for _ in 1..peak_rate.div_ceil(RATE_PER_CLIENT).min(MAX_CLIENT_COUNT) {
-        clients.push(open_directory(directory, config.clone())?.0);
-    }
-    Ok(clients)
+/// Returns the number of clients that `peak_rate` transfers a second need.
+pub fn choose_client_count(peak_rate: u64) -> usize {
+    peak_rate
+        .div_ceil(RATE_PER_CLIENT)
+        .clamp(1, MAX_CLIENT_COUNT) as usize
 }
 
 pub struct ClientSelector<'a> {
@@ -69,8 +60,8 @@ impl<'a> ClientSelector<'a> {
 }
 
 /// Waits until all but f of the listed validators are ready, then briefly for the others.
-pub async fn wait_until_ready(client: &Client, node_count: usize, timeout: Duration) -> Result<()> {
-    let network = client.get_network();
+pub async fn wait_until_ready(client: &Client, timeout: Duration) -> Result<()> {
+    let (network, node_count) = (client.get_network(), client.get_connectors().count());
     let required_count = node_count
         .saturating_sub(network.validator_count - network.quorum)
         .max(1);

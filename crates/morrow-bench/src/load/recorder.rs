@@ -36,7 +36,7 @@ pub struct Record {
     #[serde(skip)]
     position: Option<u32>,
     #[serde(skip)]
-    pub attempts: Vec<AttemptRecord>,
+    pub(super) attempts: Vec<AttemptRecord>,
 }
 
 impl Record {
@@ -83,20 +83,29 @@ impl Record {
     }
 }
 
+/// Adds each [`Record`] to a measurement and to a history.
 #[derive(Default)]
 pub struct Recorder {
-    pub measurement: Measurement,
-    pub warmup_us: u64,
-    pub history: Option<BufWriter<File>>,
+    pub(super) measurement: Measurement,
+    pub(super) warmup_us: u64,
+    pub(super) history: Option<BufWriter<File>>,
     /// The start of the run, which the report of the slowest transfers needs.
-    pub start: Option<Instant>,
+    pub(super) start: Option<Instant>,
     /// When to stop waiting for outcomes.
-    pub deadline: Option<Instant>,
+    pub(super) deadline: Option<Instant>,
     /// Enough transfers are known to be at least this slow.
-    pub slowest_threshold_us: u64,
+    pub(super) slowest_threshold_us: u64,
 }
 
 impl Recorder {
+    /// `history` gets one JSON line for each distinct transfer.
+    pub fn new(history: Option<BufWriter<File>>) -> Self {
+        Self {
+            history,
+            ..Self::default()
+        }
+    }
+
     /// Runs until every sender of `records` is dropped, or until the deadline.
     pub fn run(mut self, records: mpsc::Receiver<Record>) -> io::Result<Measurement> {
         let mut repeated = BTreeMap::<u64, Record>::new();

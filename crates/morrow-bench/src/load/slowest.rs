@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// One transmission. Times in milliseconds count from the transfer's scheduled send.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
 pub struct AttemptReport {
     pub validator: u16,
     pub sent_ms: f64,
@@ -20,7 +21,9 @@ pub struct AttemptReport {
     pub answered_unix_us: Option<u64>,
 }
 
+/// One transfer, with its outcome and every attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
 pub struct SlowTransfer {
     pub sender: PublicKey,
     pub id: TransferId,
@@ -38,7 +41,11 @@ pub struct SlowTransfer {
 
 impl AttemptReport {
     /// `scheduled_at` and `scheduled_unix_us` are the same moment on both clocks.
-    pub fn new(record: &AttemptRecord, scheduled_at: Instant, scheduled_unix_us: u64) -> Self {
+    pub(super) fn new(
+        record: &AttemptRecord,
+        scheduled_at: Instant,
+        scheduled_unix_us: u64,
+    ) -> Self {
         let to_us = |time: Instant| time.duration_since(scheduled_at).as_micros() as u64;
         let (sent_us, answered_us) = (to_us(record.sent_at), record.answer.map(|it| to_us(it.0)));
         Self {
@@ -53,7 +60,7 @@ impl AttemptReport {
 }
 
 impl SlowTransfer {
-    pub fn get_latency_us(&self) -> u64 {
+    pub(super) fn get_latency_us(&self) -> u64 {
         self.finished_unix_us.saturating_sub(self.scheduled_unix_us)
     }
 }

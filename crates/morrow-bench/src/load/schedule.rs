@@ -9,6 +9,7 @@ const SHARE_SAMPLE_SIZE: usize = 10_000;
 
 /// The contents of one distinct transfer. Equal values sign to identical bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
 pub struct Payment {
     /// Unique in the run, across shards.
     pub index: u64,
@@ -27,6 +28,7 @@ pub struct Payment {
 
 /// One scheduled submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
 pub struct ScheduledSend {
     pub offset_us: u64,
     pub validator: ValidatorIndex,
@@ -34,6 +36,7 @@ pub struct ScheduledSend {
 }
 
 impl ScheduledSend {
+    /// Returns the first send of `payment`.
     pub fn new(payment: Payment) -> Self {
         Self {
             offset_us: payment.offset_us,
@@ -42,13 +45,14 @@ impl ScheduledSend {
         }
     }
 
-    pub fn get_offset(&self) -> Duration {
+    pub(super) fn get_offset(&self) -> Duration {
         Duration::from_micros(self.offset_us)
     }
 }
 
 /// This process's part of a run: the transfers whose index is `index` modulo `count`.
 #[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
 pub struct Shard {
     pub index: u64,
     pub count: u64,

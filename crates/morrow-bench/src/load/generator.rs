@@ -17,6 +17,7 @@ const CURRENCIES: [&str; 4] = ["USD", "EUR", "GBP", "JPY"];
 const RETRY_DELAYS_US: [u64; 2] = [100_000, 3_000_000];
 
 /// The shape of the traffic of all shards together.
+#[allow(missing_docs)]
 pub struct TrafficConfig {
     pub rate: u64,
     pub duration_seconds: u64,

@@ -107,32 +107,32 @@ impl ShardCost {
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Measurement {
-    pub format_version: u32,
-    pub run: RunIdentity,
-    pub shards: Vec<ShardCost>,
+    pub(super) format_version: u32,
+    pub(super) run: RunIdentity,
+    pub(super) shards: Vec<ShardCost>,
     /// The number of distinct transfers with each status.
-    pub status_counts: BTreeMap<String, u64>,
+    pub(super) status_counts: BTreeMap<String, u64>,
     /// Scheduled sends of a transfer other than its first.
-    pub retry_count: u64,
+    pub(super) retry_count: u64,
     /// The time of the last receipt, from the start of the run.
-    pub last_receipt_us: u64,
-    pub client: Statistics,
+    pub(super) last_receipt_us: u64,
+    pub(super) client: Statistics,
     /// From the scheduled time to the hand-off to the client library.
-    pub send_lag: Histogram,
+    pub(super) send_lag: Histogram,
     /// Samples of the time that a request waits for the client library's task.
-    pub client_lag: Histogram,
+    pub(super) client_lag: Histogram,
     /// Latency after the warm-up.
-    pub latency: Histogram,
+    pub(super) latency: Histogram,
     /// The same without the banks of `run.faulty_validators`.
     #[serde(default)]
-    pub honest_latency: Histogram,
+    pub(super) honest_latency: Histogram,
     /// Latency after the warm-up by bank. Two digits keep the file small.
-    pub bank_latencies: BTreeMap<u16, Histogram<2>>,
+    pub(super) bank_latencies: BTreeMap<u16, Histogram<2>>,
     /// Latency by the second of the scheduled send, including the warm-up.
-    pub second_latencies: BTreeMap<u64, Histogram<2>>,
+    pub(super) second_latencies: BTreeMap<u64, Histogram<2>>,
     /// Slowest first.
     #[serde(default)]
-    pub slowest: Vec<SlowTransfer>,
+    pub(super) slowest: Vec<SlowTransfer>,
 }
 
 impl Measurement {
