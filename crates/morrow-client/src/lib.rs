@@ -23,5 +23,5 @@ pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
     AttemptRecord, BlockTime, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower,
-    Lookup, Snapshot, get_first_status, get_unix_ms,
+    Lookup, NodeSurvey, Snapshot, claims_membership, get_first_status, get_unix_ms,
 };

@@ -1,9 +1,8 @@
 //! Streams verified blocks as lines of JSON.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use axum::body::Body;
 use axum::extract::{RawQuery, State};
 use axum::http::header::CONTENT_TYPE;
@@ -14,21 +13,21 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::{ApiError, Gateway, parse_block_range};
+use crate::{ApiError, Server, parse_block_range};
 
 const MAX_QUEUED_PARTS: usize = 4;
 
 pub async fn stream_blocks(
-    State(gateway): State<Arc<Gateway>>,
+    State(server): State<Server>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
     let config = parse_block_range(&query.unwrap_or_default())?;
-    let permit = gateway.capacity.streams.acquire_permit(1)?;
+    let permit = server.get_gateway().capacity.streams.acquire_permit(1)?;
     let (sender, parts) = mpsc::channel(MAX_QUEUED_PARTS);
     tokio::spawn(async move {
         let _permit = permit;
         let result = tokio::select! {
-            result = send_blocks(&gateway, config, &sender) => result,
+            result = send_blocks(&server, config, &sender) => result,
             () = sender.closed() => return,
         };
         // The status code has been sent, so the last line reports the failure.
@@ -42,16 +41,25 @@ pub async fn stream_blocks(
 }
 
 async fn send_blocks(
-    gateway: &Gateway,
-    config: FollowConfig,
+    server: &Server,
+    mut config: FollowConfig,
     sender: &mpsc::Sender<Vec<u8>>,
 ) -> Result<()> {
-    let mut follower = gateway.client.follow(config);
+    let (mut reloads, shutdown) = (server.0.subscribe(), server.get_gateway().shutdown.clone());
+    let mut follower = server.get_gateway().client.follow(config);
     loop {
-        let next = gateway.shutdown.run_until_cancelled(follower.next_block());
-        let Some(block) = next.await.context("the gateway is stopping")?? else {
+        let block = tokio::select! {
+            block = follower.next_block() => block?,
+            () = shutdown.cancelled() => bail!("the gateway is stopping"),
+            _ = reloads.changed() => {
+                follower = server.get_gateway().client.follow(config);
+                continue;
+            }
+        };
+        let Some(block) = block else {
             return Ok(());
         };
+        config.from_height = block.get_header().height.plus(1);
         let sender = sender.clone();
         spawn_blocking(move || block.write_json(|part| sender.blocking_send(part.to_vec())))
             .await??;

@@ -1,19 +1,17 @@
 //! The limits on work in progress. A request above one is refused at once, and never queued.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::bodies::BODY_TIMEOUT;
 use crate::error::{ApiError, ErrorCode};
 
 const MAX_TOTAL_BODY_BYTES: usize = 256 * 1024 * 1024;
 const MAX_STREAM_COUNT: usize = 16;
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Limit {
     semaphore: Arc<Semaphore>,
@@ -47,6 +45,10 @@ impl Limit {
         })
     }
 
+    pub fn is_exhausted(&self) -> bool {
+        self.semaphore.available_permits() == 0
+    }
+
     pub fn get_used_count(&self) -> usize {
         self.max_count - self.semaphore.available_permits()
     }
@@ -72,24 +74,31 @@ impl Capacity {
         &self,
         body: Body,
         max_bytes: usize,
-    ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let create_size_error =
-            || ErrorCode::TooLarge.with_message(format_args!("the body exceeds {max_bytes} bytes"));
-        let declared_bytes = body.size_hint().upper().unwrap_or(max_bytes as u64);
-        if declared_bytes > max_bytes as u64 {
-            return Err(create_size_error());
+    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), ApiError> {
+        let result = timeout(BODY_TIMEOUT, self.collect_body(body, max_bytes)).await;
+        result.map_err(|_| {
+            ErrorCode::RequestTimeout.with_message(format_args!(
+                "the body did not arrive within {BODY_TIMEOUT:?}"
+            ))
+        })?
+    }
+
+    /// Counts bytes as they arrive, so that a slow upload holds no capacity that it does not use.
+    async fn collect_body(
+        &self,
+        mut body: Body,
+        max_bytes: usize,
+    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), ApiError> {
+        let (mut bytes, mut permit) = (Vec::new(), self.body_bytes.acquire_permit(0)?);
+        while body.size_hint().lower().saturating_add(bytes.len() as u64) <= max_bytes as u64 {
+            let Some(frame) = body.frame().await else {
+                return Ok((bytes, permit));
+            };
+            let frame = frame.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+            let data = frame.into_data().unwrap_or_default();
+            permit.merge(self.body_bytes.acquire_permit(data.len())?);
+            bytes.extend_from_slice(&data);
         }
-        let mut permit = self.body_bytes.acquire_permit(declared_bytes as usize)?;
-        let bytes = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-            Ok(Ok(collected)) => collected.to_bytes(),
-            Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(create_size_error()),
-            Ok(Err(error)) => return Err(ErrorCode::InvalidRequest.with_message(error)),
-            Err(_) => {
-                let message = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-                return Err(ErrorCode::RequestTimeout.with_message(message));
-            }
-        };
-        drop(permit.split(permit.num_permits().saturating_sub(bytes.len())));
-        Ok((bytes, permit))
+        Err(ErrorCode::TooLarge.with_message(format_args!("the body exceeds {max_bytes} bytes")))
     }
 }

@@ -1,20 +1,20 @@
-//! The bearer token and the TLS certificate.
+//! The bearer tokens and the TLS certificate.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use morrow_crypto::{Digest, hash_parts};
-use rustls::ServerConfig;
-use rustls::crypto::aws_lc_rs;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use morrow_service::tls::TlsServer;
+use rustls::server::NoClientAuth;
 use subtle::ConstantTimeEq;
-use tokio_rustls::TlsAcceptor;
 
+const PUBLIC_PATHS: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 const MIN_REMOTE_TOKEN_BYTES: usize = 32;
 
 /// The secret that a request must present.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Token {
     /// Comparing digests hides the token's length as well as its bytes.
     digest: Digest,
@@ -49,46 +49,99 @@ impl Token {
 
 /// Credentials that are strong enough for the address that they protect.
 pub struct Credentials {
-    pub(crate) token: Token,
-    pub(crate) tls: Option<TlsAcceptor>,
+    token: Token,
+    metrics_token: Option<Token>,
+    is_loopback: bool,
+    pub(crate) tls: Option<TlsServer>,
+}
+
+/// A token that a request has presented, and what it permitted at that time.
+#[derive(PartialEq)]
+pub(crate) struct Grant {
+    token: Token,
+    can_pay: bool,
+}
+
+/// The result of checking a request's token.
+pub(crate) enum Access {
+    Granted(Grant),
+    /// The request has no valid token, and its path needs none.
+    Public,
+    Denied,
 }
 
 impl Credentials {
-    /// Requires TLS and a long token unless `address` is loopback.
-    pub fn new(address: SocketAddr, token: Token, tls: Option<TlsAcceptor>) -> Result<Self> {
-        if !address.ip().to_canonical().is_loopback() {
+    /// Requires TLS and long tokens unless `address` is loopback. `token` permits every request,
+    /// and `metrics_token` only `/metrics`.
+    pub fn new(
+        address: SocketAddr,
+        token: Token,
+        metrics_token: Option<Token>,
+        tls: Option<TlsServer>,
+    ) -> Result<Self> {
+        let is_loopback = address.ip().to_canonical().is_loopback();
+        if !is_loopback {
             ensure!(
                 tls.is_some(),
                 "{address} is not a loopback address, so it needs --server-certificate and --server-private-key"
             );
+            let mut tokens = metrics_token.iter().chain([&token]);
             ensure!(
-                token.byte_count >= MIN_REMOTE_TOKEN_BYTES,
-                "{address} is not a loopback address, so the token needs at least {MIN_REMOTE_TOKEN_BYTES} characters"
+                tokens.all(|token| token.byte_count >= MIN_REMOTE_TOKEN_BYTES),
+                "{address} is not a loopback address, so each token needs at least {MIN_REMOTE_TOKEN_BYTES} characters"
             );
         }
-        Ok(Self { token, tls })
+        ensure!(
+            metrics_token != Some(token),
+            "--metrics-token-file holds the token of --token-file, which can pay"
+        );
+        Ok(Self {
+            token,
+            metrics_token,
+            is_loopback,
+            tls,
+        })
+    }
+
+    /// `header` is the value of `Authorization`, or empty.
+    pub(crate) fn check_access(&self, path: &str, header: &[u8]) -> Access {
+        let is_metrics = path == "/metrics";
+        let metrics_token = self.metrics_token.as_ref().filter(|_| is_metrics);
+        let mut tokens = [&self.token].into_iter().chain(metrics_token);
+        match tokens.find(|token| token.matches_header(header)) {
+            Some(&token) => Access::Granted(Grant {
+                token,
+                can_pay: token == self.token,
+            }),
+            None if PUBLIC_PATHS.contains(&path) => Access::Public,
+            // The metrics show the bank's payment volume, so other machines need a token.
+            None if is_metrics && self.is_loopback && metrics_token.is_none() => Access::Public,
+            None => Access::Denied,
+        }
+    }
+
+    /// Returns whether the token of `grant` has lost a permission.
+    pub(crate) fn has_withdrawn(&self, grant: &Grant) -> bool {
+        grant.token != self.token && (grant.can_pay || Some(grant.token) != self.metrics_token)
     }
 }
 
-/// Builds a TLS 1.3 server from a certificate chain and its private key.
-pub fn create_tls_acceptor(chain_pem: &[u8], key_pem: &[u8]) -> Result<TlsAcceptor> {
-    // The parser's own message can quote a line of the key, which may be in either file.
-    let chain = CertificateDer::pem_slice_iter(chain_pem).collect::<Result<Vec<_>, _>>();
-    let chain =
-        (chain.ok().filter(|chain| !chain.is_empty())).context("found no PEM certificate")?;
-    let key = PrivateKeyDer::from_pem_slice(key_pem)
-        .ok()
-        .context("found no PEM private key")?;
-    let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)?;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(Arc::new(config).into())
+/// Reads the gateway's certificate chain and its private key.
+pub fn load_tls_server(chain_path: &Path, key_path: &Path) -> Result<TlsServer> {
+    TlsServer::load(
+        chain_path,
+        key_path,
+        Arc::new(NoClientAuth),
+        &["h2", "http/1.1"],
+    )
 }
 
 #[cfg(test)]
 mod tests {
+    use morrow_service::certificates::CertificateFile;
+    use rustls::ServerConfig;
+    use rustls::crypto::aws_lc_rs;
+
     use super::*;
 
     #[test]
@@ -117,7 +170,13 @@ mod tests {
             .unwrap()
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(rustls::server::ResolvesServerCertUsingSni::new()));
-        let tls = TlsAcceptor::from(Arc::new(config));
+        let create_tls = || TlsServer {
+            acceptor: Arc::new(config.clone()).into(),
+            chain: CertificateFile {
+                path: "unused".into(),
+                certificates: Vec::new(),
+            },
+        };
         for (address, token_bytes, has_tls, is_accepted) in [
             ("127.0.0.1:1", 8, false, true),
             ("[::1]:1", 8, false, true),
@@ -129,13 +188,18 @@ mod tests {
             let result = Credentials::new(
                 address.parse().unwrap(),
                 token,
-                has_tls.then(|| tls.clone()),
+                None,
+                has_tls.then(create_tls),
             );
             assert_eq!(
                 result.is_ok(),
                 is_accepted,
                 "{address}, {token_bytes} bytes"
             );
+            if let Ok(credentials) = result {
+                let access = credentials.check_access("/metrics", b"");
+                assert_eq!(matches!(access, Access::Denied), has_tls, "{address}");
+            }
         }
     }
 }

@@ -1,18 +1,81 @@
-//! Keeps the record current with the log, and reports whether it is.
+//! Follows the log, watches the node list and the certificate, and reports whether payments can work.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::State;
+use morrow_client::NodeSurvey;
+use morrow_service::certificates::{CertificateLog, CertificateReport};
+use morrow_service::health::{CHECK_INTERVAL, SignalLog};
+use morrow_service::logging::report_dropped_lines;
 use tokio::time::{sleep, timeout};
 
-use crate::{ApiError, Gateway};
+use crate::error::ErrorCode;
+use crate::{ApiError, Gateway, Server};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub async fn follow_log(gateway: Arc<Gateway>) {
+impl Gateway {
+    pub fn get_unready_reason(&self) -> Option<&'static str> {
+        if self.payer.get_followed_header().is_none() {
+            Some(
+                "the state file has no recent block: it is catching up, or no listed validator sends blocks",
+            )
+        } else if self.capacity.payments.is_exhausted() {
+            Some("the payments in progress have reached --max-pending")
+        } else {
+            self.check_certificates().get_server_problem()
+        }
+    }
+
+    fn check_certificates(&self) -> CertificateReport {
+        let chain = self.credentials.tls.as_ref().map(|tls| &tls.chain);
+        CertificateReport::new(chain, std::iter::empty())
+    }
+}
+
+/// Runs the background work without end, and starts it again with the settings of each reload.
+pub async fn monitor_health(server: Server) {
+    let (mut gateways, mut readiness) = (server.0.subscribe(), SignalLog::new("ready", 10));
+    loop {
+        let gateway = gateways.borrow_and_update().clone();
+        tokio::select! {
+            () = follow_log(&gateway) => {}
+            () = monitor_nodes(&gateway) => {}
+            () = log_problems(&gateway, &mut readiness) => {}
+            _ = gateways.changed() => {}
+        }
+    }
+}
+
+async fn log_problems(gateway: &Gateway, readiness: &mut SignalLog) {
+    let mut certificates = CertificateLog::default();
+    loop {
+        certificates.record_report(gateway.check_certificates());
+        readiness.record_state(gateway.get_unready_reason());
+        gateway
+            .metrics
+            .dropped_log_lines
+            .inc_by(report_dropped_lines());
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+async fn monitor_nodes(gateway: &Gateway) {
+    let client = &gateway.client;
+    let connectors: Vec<_> = client.get_connectors().cloned().collect();
+    NodeSurvey::monitor_nodes(
+        &connectors,
+        (client.get_network(), client.get_verifier()),
+        || (gateway.payer.get_followed_header()).map_or(0, |header| header.view.get_epoch()),
+        |survey| gateway.metrics.record_survey(&survey),
+    )
+    .await;
+}
+
+async fn follow_log(gateway: &Gateway) {
     loop {
         let Err(error) = gateway.payer.follow_log().await;
         gateway.metrics.log_failures.inc();
@@ -32,11 +95,10 @@ pub async fn get_health(State(gateway): State<Arc<Gateway>>) -> Result<&'static 
     Ok("ok\n")
 }
 
-/// Ready means that the state file has caught up with the log, and that blocks keep arriving.
+/// Ready means that a new payment would be sent at once.
 pub async fn get_readiness(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, ApiError> {
-    let header = gateway.payer.get_followed_header();
-    header.context(
-        "the state file has no recent block: it is catching up, or no validator sends blocks",
-    )?;
-    Ok("ready\n")
+    match gateway.get_unready_reason() {
+        None => Ok("ready\n"),
+        Some(reason) => Err(ErrorCode::Unavailable.with_message(reason)),
+    }
 }

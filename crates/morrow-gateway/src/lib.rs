@@ -4,7 +4,9 @@
 //! encoding that `openapi.json` describes, and keeps no durable state of its own.
 
 mod blocks;
+mod bodies;
 mod capacity;
+mod connection;
 mod credentials;
 mod error;
 mod health;
@@ -15,14 +17,14 @@ mod routes;
 mod server;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
-pub use credentials::{Credentials, Token, create_tls_acceptor};
+pub use credentials::{Credentials, Token, load_tls_server};
 pub use error::ApiError;
 use morrow_client::Client;
 use morrow_payments::Payer;
 pub use request::{MAX_BATCH_COUNT, parse_batch, parse_block_range, parse_order};
-pub use server::bind_listener;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -30,46 +32,87 @@ use tokio_util::sync::CancellationToken;
 use crate::capacity::Capacity;
 use crate::metrics::Metrics;
 
-/// The state that all requests share.
-pub struct Gateway {
+/// What a reload replaces.
+pub struct Settings {
+    /// The connections to the validators.
+    pub client: Client,
+    /// Pays through `client`.
+    pub payer: Payer,
+    /// Authenticates the hub and the gateway to each other.
+    pub credentials: Credentials,
+}
+
+/// The limits that an operator chooses.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// The most payments and lookups in progress.
+    pub max_pending_count: usize,
+    /// How long one of them waits for the validators and the state file.
+    pub timeout: Duration,
+}
+
+/// The state that a request uses. It keeps the settings with which it began.
+struct Gateway {
     client: Client,
     payer: Payer,
-    credentials: watch::Receiver<Credentials>,
-    capacity: Capacity,
-    metrics: Metrics,
+    credentials: Credentials,
+    timeout: Duration,
+    capacity: Arc<Capacity>,
+    metrics: Arc<Metrics>,
     shutdown: CancellationToken,
 }
 
-impl Gateway {
-    /// `max_pending_count` limits the payments and lookups in progress. A new value of
-    /// `credentials` applies from the next request and the next TLS handshake.
-    pub fn new(
-        client: Client,
-        payer: Payer,
-        credentials: watch::Receiver<Credentials>,
-        max_pending_count: usize,
-    ) -> Result<Self> {
-        Ok(Self {
-            client,
-            payer,
-            credentials,
-            capacity: Capacity::new(max_pending_count),
-            metrics: Metrics::new()?,
+/// A handle to the gateway. Clones share it.
+#[derive(Clone)]
+pub struct Server(watch::Sender<Arc<Gateway>>);
+
+impl Server {
+    /// Prepares a gateway that does not listen yet.
+    pub fn new(settings: Settings, limits: Limits) -> Result<Self> {
+        let gateway = Gateway {
+            client: settings.client,
+            payer: settings.payer,
+            credentials: settings.credentials,
+            timeout: limits.timeout,
+            capacity: Capacity::new(limits.max_pending_count).into(),
+            metrics: Metrics::new()?.into(),
             shutdown: CancellationToken::new(),
-        })
+        };
+        Ok(Self(watch::Sender::new(gateway.into())))
+    }
+
+    /// Applies the result of a reload. Connections that have presented a withdrawn token close, and
+    /// block streams move to the new client. An error is returned, and changes only the metrics.
+    pub fn apply_reload(&self, settings: Result<Settings>) -> Result<()> {
+        let previous = self.get_gateway();
+        previous.metrics.reload_failed.set(settings.is_err().into());
+        let settings = settings?;
+        self.0.send_replace(Arc::new(Gateway {
+            client: settings.client,
+            payer: settings.payer,
+            credentials: settings.credentials,
+            timeout: previous.timeout,
+            capacity: previous.capacity.clone(),
+            metrics: previous.metrics.clone(),
+            shutdown: previous.shutdown.clone(),
+        }));
+        Ok(())
     }
 
     /// Serves `listener` until `stop` completes, and then lets the requests in progress finish.
-    pub async fn serve_requests(self, listener: TcpListener, stop: impl Future) -> Result<()> {
+    pub async fn serve_requests(&self, listener: TcpListener, stop: impl Future) -> Result<()> {
         let max_connection_count = server::reserve_descriptors()?;
-        let gateway = Arc::new(self);
-        let follower = tokio::spawn(health::follow_log(gateway.clone()));
-        let server = server::serve_connections(gateway.clone(), listener, max_connection_count);
+        let monitor = tokio::spawn(health::monitor_health(self.clone()));
+        let server = server::serve_connections(self.clone(), listener, max_connection_count);
         let server = tokio::spawn(server);
         stop.await;
-        gateway.shutdown.cancel();
+        self.get_gateway().shutdown.cancel();
         server.await?;
-        follower.abort();
+        monitor.abort();
         Ok(())
+    }
+
+    fn get_gateway(&self) -> Arc<Gateway> {
+        self.0.borrow().clone()
     }
 }

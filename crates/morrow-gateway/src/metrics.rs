@@ -6,10 +6,12 @@ use anyhow::{Context, Result};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use morrow_client::NodeSurvey;
 use morrow_payments::PaymentStatus;
 use prometheus::core::Collector;
 use prometheus::{
-    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
+    TextEncoder,
 };
 
 use crate::{ApiError, Gateway};
@@ -28,6 +30,9 @@ pub struct Metrics {
     block_streams: IntGauge,
     ready: IntGauge,
     height: IntGauge,
+    pub reload_failed: IntGauge,
+    pub dropped_log_lines: IntCounter,
+    nodes: IntGaugeVec,
 }
 
 fn register_metric<M: Collector + Clone + 'static>(registry: &Registry, metric: M) -> Result<M> {
@@ -52,6 +57,11 @@ impl Metrics {
         )
         .buckets(prometheus::exponential_buckets(0.02, 1.25, 38)?);
         let log_failures = IntCounter::new("log_failures_total", "Failures to follow the log")?;
+        let dropped_lines = IntCounter::new(
+            "dropped_log_lines_total",
+            "Log lines that standard error did not accept",
+        )?;
+        let nodes = IntGaugeVec::new(Opts::new("nodes", "Listed nodes by state"), &["state"])?;
         Ok(Self {
             responses: add_counters("responses_total", "Responses by status code", "status")?,
             payment_seconds: register_metric(&registry, Histogram::with_opts(latency)?)?,
@@ -62,8 +72,26 @@ impl Metrics {
             block_streams: add_gauge("block_streams", "Open block streams")?,
             ready: add_gauge("ready", "1 while /readyz succeeds")?,
             height: add_gauge("height", "The latest block in the state file")?,
+            reload_failed: add_gauge("reload_failed", "1 if the latest reload failed")?,
+            dropped_log_lines: register_metric(&registry, dropped_lines)?,
+            nodes: register_metric(&registry, nodes)?,
             registry,
         })
+    }
+
+    pub fn record_survey(&self, survey: &NodeSurvey) {
+        for (state, count) in [
+            ("current", survey.current.len()),
+            ("departed", survey.departed_urls.len()),
+            ("unavailable", survey.unavailable_count),
+        ] {
+            self.nodes.with_label_values(&[state]).set(count as i64);
+        }
+    }
+
+    pub fn count_unknown_payments(&self, count: usize) {
+        let [.., unknown] = &self.payments;
+        unknown.inc_by(count as u64);
     }
 
     pub fn count_payment(&self, status: &PaymentStatus) {
@@ -87,9 +115,10 @@ pub async fn get_metrics(
     metrics
         .block_streams
         .set(capacity.streams.get_used_count() as i64);
-    let header = gateway.payer.get_followed_header();
-    metrics.ready.set(header.is_some().into());
-    if let Some(header) = header {
+    metrics
+        .ready
+        .set(gateway.get_unready_reason().is_none().into());
+    if let Some(header) = gateway.payer.get_followed_header() {
         metrics.height.set(header.height.0 as i64);
     }
     // The default registry has the process's metrics.

@@ -9,7 +9,6 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use morrow_client::ReceiptFile;
 use morrow_payments::{Order, PaymentStatus, Reference, ReferenceState, Settlement};
@@ -20,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Gateway;
+use crate::bodies::attach_guard;
 use crate::error::{ApiError, ErrorCode};
 use crate::request::{parse_batch, parse_field, parse_order};
 
@@ -28,6 +28,8 @@ const MAX_PAYMENT_BYTES: usize = 32 * 1024;
 const MAX_BATCH_BYTES: usize = 16 * 1024 * 1024;
 const MAX_CONCURRENT_FETCHES: usize = 64;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// Lets the payer's own timeout come first, because it names the cause for each reference.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
 
 type ReferencePath = Result<Path<String>, PathRejection>;
 type PaymentResult = Result<ReceiptFile, ApiError>;
@@ -45,18 +47,6 @@ struct BatchEntry<'a> {
     receipt: Option<&'a ReceiptFile>,
     #[serde(flatten)]
     error: Option<&'a ApiError>,
-}
-
-/// Counts as pending until it is written, so that a slow reader cannot accumulate responses.
-struct ResponseBuffer {
-    json: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for ResponseBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
-    }
 }
 
 pub async fn put_payment(
@@ -101,6 +91,12 @@ pub async fn get_payment(
     State(gateway): State<Arc<Gateway>>,
     path: ReferencePath,
 ) -> Result<Response, ApiError> {
+    let limit = gateway.timeout;
+    let result = timeout(limit + TIMEOUT_MARGIN, look_up_payment(gateway, path)).await;
+    result.with_context(|| format!("the lookup has no result within {limit:?}"))?
+}
+
+async fn look_up_payment(gateway: Arc<Gateway>, path: ReferencePath) -> Result<Response, ApiError> {
     let reference = parse_reference(path)?;
     let permit = gateway.capacity.payments.acquire_permit(1)?;
     let record = gateway.payer.get_record();
@@ -131,14 +127,14 @@ pub async fn get_payment(
     }
 }
 
-/// Runs as a task, so that a disconnect releases no permit while its transfers are still pending.
+/// A disconnect cancels this, and frees its permits. A transfer that was sent can still be ordered.
 async fn pay_orders(
     gateway: Arc<Gateway>,
     orders: Arc<[Order]>,
     body_permit: OwnedSemaphorePermit,
 ) -> Result<(Vec<PaymentResult>, OwnedSemaphorePermit), ApiError> {
     let permit = gateway.capacity.payments.acquire_permit(orders.len())?;
-    let task = tokio::spawn(async move {
+    let payment = async {
         let _guards = (body_permit, gateway.metrics.payment_seconds.start_timer());
         let statuses = gateway.payer.pay_with_receipts(orders.clone()).await?;
         let deadline = Instant::now() + FETCH_TIMEOUT;
@@ -157,8 +153,14 @@ async fn pay_orders(
             results.buffered(MAX_CONCURRENT_FETCHES).collect().await,
             permit,
         ))
-    });
-    task.await.context("the payment task has stopped")?
+    };
+    timeout(gateway.timeout + TIMEOUT_MARGIN, payment).await.map_err(|_| {
+        gateway.metrics.count_unknown_payments(orders.len());
+        ErrorCode::UnknownResult.with_message(format_args!(
+            "no result within {:?}, so each reference may or may not be paid. Send the same request again",
+            gateway.timeout
+        ))
+    })?
 }
 
 async fn resolve_status(
@@ -210,9 +212,7 @@ fn create_response(
     permit: OwnedSemaphorePermit,
 ) -> Result<Response, ApiError> {
     let json = serde_json::to_vec(value).context("cannot encode the response")?;
-    let body = Bytes::from_owner(ResponseBuffer {
-        json,
-        _permit: permit,
-    });
+    // It counts as pending until it is written, so that a slow reader cannot accumulate responses.
+    let body = attach_guard(json, permit);
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -1,31 +1,29 @@
 //! Maps paths to handlers, behind the check of the token.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::{FromRef, Request, State};
+use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 
+use crate::bodies::{DrainedBody, TimedBody};
+use crate::connection::ConnectionState;
+use crate::credentials::Access;
 use crate::error::ErrorCode;
-use crate::{Gateway, blocks, health, metrics, payments};
+use crate::{ApiError, Gateway, Server, blocks, health, metrics, payments};
 
-const PUBLIC_PATHS: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
-
-/// Whether any request of one connection has presented the token.
-#[derive(Clone, Default)]
-pub struct ConnectionState(Arc<AtomicBool>);
-
-impl ConnectionState {
-    pub fn is_authenticated(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+impl FromRef<Server> for Arc<Gateway> {
+    fn from_ref(server: &Server) -> Self {
+        server.get_gateway()
     }
 }
 
-pub fn create_router(gateway: Arc<Gateway>) -> Router {
+pub fn create_router(server: Server) -> Router {
     let description = (
         [(CONTENT_TYPE, "application/json")],
         include_str!("../openapi.json"),
@@ -36,6 +34,7 @@ pub fn create_router(gateway: Arc<Gateway>) -> Router {
             get(payments::get_payment).put(payments::put_payment),
         )
         .route("/v1/batches", post(payments::post_batch))
+        .route_layer(map_request(refuse_query))
         .route("/v1/blocks", get(blocks::stream_blocks))
         .route("/healthz", get(health::get_health))
         .route("/readyz", get(health::get_readiness))
@@ -46,35 +45,58 @@ pub fn create_router(gateway: Arc<Gateway>) -> Router {
                 "the path is not in /openapi.json; write a slash in a reference as %2F",
             )
         })
-        .layer(from_fn_with_state(gateway.clone(), authenticate_request))
-        .with_state(gateway)
+        .layer(from_fn_with_state(server.clone(), handle_request))
+        .with_state(server)
 }
 
-async fn authenticate_request(
-    State(gateway): State<Arc<Gateway>>,
+async fn handle_request(
+    State(server): State<Server>,
     Extension(connection): Extension<ConnectionState>,
     request: Request,
     next: Next,
 ) -> Response {
-    let has_token = request.headers().get(AUTHORIZATION).is_some_and(|header| {
-        gateway
-            .credentials
-            .borrow()
-            .token
-            .matches_header(header.as_bytes())
-    });
-    connection.0.fetch_or(has_token, Ordering::Relaxed);
-    let response = if has_token || PUBLIC_PATHS.contains(&request.uri().path()) {
-        next.run(request).await
-    } else {
-        let message = "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
-        ErrorCode::Unauthorized
-            .with_message(message)
-            .into_response()
+    let request = request.map(|body| Body::new(DrainedBody(body)));
+    let response = match authorize_request(&server, &connection, &request) {
+        Ok(()) => next.run(request).await,
+        Err(error) => error.into_response(),
     };
-    let responses = &gateway.metrics.responses;
+    let responses = &server.get_gateway().metrics.responses;
     responses
         .with_label_values(&[response.status().as_str()])
         .inc();
-    response
+    response.map(|body| Body::new(TimedBody::new(body, connection.write_timeout)))
+}
+
+fn authorize_request(
+    server: &Server,
+    connection: &ConnectionState,
+    request: &Request,
+) -> Result<(), ApiError> {
+    let header = request.headers().get(AUTHORIZATION);
+    let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
+    // The borrow delays a reload until the grant is recorded, so that no withdrawal misses it.
+    let gateway = server.0.borrow();
+    match gateway
+        .credentials
+        .check_access(request.uri().path(), header)
+    {
+        Access::Granted(grant) => connection.record_grant(grant),
+        Access::Public => {}
+        Access::Denied => {
+            let message =
+                "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
+            return Err(ErrorCode::Unauthorized.with_message(message));
+        }
+    }
+    Ok(())
+}
+
+/// Ignoring a query string would make `INV?1` and `INV?2` one reference.
+async fn refuse_query(request: Request) -> Result<Request, ApiError> {
+    match request.uri().query() {
+        None => Ok(request),
+        Some(_) => Err(ErrorCode::InvalidRequest.with_message(
+            "the path takes no query string; write a question mark in a reference as %3F",
+        )),
+    }
 }

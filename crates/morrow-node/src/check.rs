@@ -16,5 +16,9 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
         report.is_server_valid,
         "api.tls.certificate is outside its validity period, so no client can connect"
     );
+    ensure!(
+        !report.is_server_authority,
+        "api.tls.certificate has CA:TRUE, so no morrow command can connect"
+    );
     Ok(())
 }

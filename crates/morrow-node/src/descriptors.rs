@@ -1,12 +1,11 @@
 //! Divides the limit on open files, so that no number of connections leaves storage or peers
 //! without a descriptor.
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, getrlimit, setrlimit};
+use anyhow::{Result, ensure};
+use morrow_service::sockets::{MAX_DESCRIPTORS, get_descriptor_limit, raise_descriptor_limit};
 
 use crate::peer::MAX_CONCURRENT_ATTEMPTS;
 
-const MAX_DESCRIPTORS: u64 = 1 << 20;
 /// Storage keeps under 32 files open. The rest is for polls, listeners, signals and a reload.
 const FIXED_DESCRIPTORS: usize = 128;
 /// Two links, a replacement for one, a name lookup, and the dial attempts.
@@ -18,25 +17,17 @@ const MIN_CLIENT_CONNECTIONS: usize = 32;
 
 /// Raises the soft limit to the hard one. Fails if that is too low for `validator_count`.
 pub fn reserve_descriptors(validator_count: usize) -> Result<()> {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum.or(Some(MAX_DESCRIPTORS));
-    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")?;
-    check_limit(get_limit(), validator_count)
+    check_limit(raise_descriptor_limit()?, validator_count)
 }
 
 /// Returns how many connections each listener may hold before they are authenticated.
 pub fn get_max_pending_connections() -> usize {
-    count_pending_connections(get_limit())
+    count_pending_connections(get_descriptor_limit())
 }
 
 /// Returns how many API connections all clients together may hold.
 pub fn get_max_client_connections(validator_count: usize) -> usize {
-    count_client_connections(get_limit(), validator_count)
-}
-
-fn get_limit() -> usize {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.map_or(MAX_DESCRIPTORS, |limit| limit.min(MAX_DESCRIPTORS)) as usize
+    count_client_connections(get_descriptor_limit(), validator_count)
 }
 
 fn count_pending_connections(limit: usize) -> usize {

@@ -1,14 +1,13 @@
 //! Creates files durably and without overwriting, and keeps secret files private to their owner.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use morrow_storage::create_directory;
 use tempfile::NamedTempFile;
-use zeroize::Zeroizing;
 
 /// Creates a file and its missing directories durably. Fails if `path` exists.
 pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
@@ -40,21 +39,6 @@ pub fn create_file_atomically<T>(
         anyhow::Ok(value)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
-}
-
-/// Reads a secret file, and refuses one that other users can access. Its group may read it, which
-/// is how Kubernetes and systemd give a service a secret that root owns.
-pub fn read_secret_file(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
-    let describe_failure = || format!("cannot read {}", path.display());
-    let metadata = fs::metadata(path).with_context(describe_failure)?;
-    let mode = metadata.permissions().mode() & 0o777;
-    ensure!(
-        mode & 0o037 == 0,
-        "{0} holds a secret key but has mode {mode:o}; run `chmod 600 {0}`",
-        path.display()
-    );
-    // `fs::read` allocates the file's size once, so no unzeroized copy remains.
-    Ok(fs::read(path).with_context(describe_failure)?.into())
 }
 
 fn create_file(path: &Path, contents: &[u8], mode: u32) -> Result<()> {

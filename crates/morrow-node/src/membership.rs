@@ -32,7 +32,7 @@ impl Membership {
 
     /// Returns the age up to which a block or a vote is recent.
     pub fn get_max_recent_age(&self) -> Duration {
-        crate::snapshot::get_max_recent_age(self.configuration.change.parameters)
+        morrow_service::health::get_max_recent_age(self.configuration.change.parameters)
     }
 
     pub fn is_version_supported(&self) -> bool {

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use morrow_core::{Machine, Now, PeerTable};
+use morrow_service::signals::ReloadSignal;
+use morrow_service::sockets::bind_listener;
 use morrow_storage::Opened;
 use morrow_types::{Channel, KeyOrigin, MAX_MEMBER_IDS, Restored};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -22,7 +23,6 @@ use crate::api::{ApiParts, Authenticator, spawn_api};
 use crate::descriptors::reserve_descriptors;
 use crate::driver::{Clock, Driver, InputSender};
 use crate::http::{Reporter, spawn_http};
-use crate::listener::bind;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
@@ -49,9 +49,8 @@ pub async fn run_node(
     setup: &Arc<Setup>,
     create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
     stop_signal: impl Future<Output = ()>,
-    count_dropped_log_lines: fn() -> u64,
 ) -> Result<()> {
-    let hangups = signal(SignalKind::hangup()).context("cannot install the SIGHUP handler")?;
+    let reload_signal = ReloadSignal::install_handler()?;
     let mut stop_signal = pin!(stop_signal);
     reserve_descriptors(setup.network.validator_count)?;
     let authenticator = Authenticator::new(setup)?;
@@ -72,7 +71,6 @@ pub async fn run_node(
         setup,
         supervisor,
         metrics: Arc::new(Metrics::new()?),
-        count_dropped_log_lines,
     };
     let node = starter.start(
         api_runtime,
@@ -81,7 +79,8 @@ pub async fn run_node(
         opened,
         create_machine,
     )?;
-    tokio::spawn(handle_hangups(hangups, node.reloader.clone()));
+    let reloader = node.reloader.clone();
+    tokio::spawn(reload_signal.handle_reloads(move || reloader.reload_config()));
     tokio::select! {
         Some(error) = failures.recv() => return Err(error),
         () = stop_signal => node.stop().await?,
@@ -98,14 +97,6 @@ fn open_resources(setup: &Setup) -> Result<(Listeners, Opened)> {
     Ok((listeners, storage::open(disk, setup)?))
 }
 
-async fn handle_hangups(mut hangups: Signal, reloader: Reloader) {
-    while hangups.recv().await.is_some() {
-        tracing::info!("received SIGHUP");
-        let reloader = reloader.clone();
-        let _ = spawn_blocking(move || reloader.reload_config()).await;
-    }
-}
-
 struct Listeners {
     peer: TcpListener,
     api: TcpListener,
@@ -115,9 +106,9 @@ struct Listeners {
 impl Listeners {
     fn bind(config: &Config) -> Result<Self> {
         Ok(Self {
-            peer: bind("peer.listen", config.peer.listen)?,
-            api: bind("api.listen", config.api.listen)?,
-            http: bind("http.listen", config.http.listen)?,
+            peer: bind_listener("peer.listen", config.peer.listen)?,
+            api: bind_listener("api.listen", config.api.listen)?,
+            http: bind_listener("http.listen", config.http.listen)?,
         })
     }
 }
@@ -150,7 +141,6 @@ struct Starter<'a> {
     setup: &'a Arc<Setup>,
     supervisor: Supervisor,
     metrics: Arc<Metrics>,
-    count_dropped_log_lines: fn() -> u64,
 }
 
 impl Starter<'_> {
@@ -197,7 +187,9 @@ impl Starter<'_> {
             monitor: Default::default(),
             logged_damage: Arc::default(),
         };
-        tokio::spawn(reader.monitor.clone().report_stalls(snapshot.clone()));
+        let cell = snapshot.clone();
+        let set_stalled = move |is_stalled| cell.set_read_stalled(is_stalled);
+        tokio::spawn(reader.monitor.clone().report_stalls(set_stalled));
         let (height_sender, stored_height) = watch::channel(reader.blocks.get_height());
         let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
         let (data_log, data_thread) =
@@ -278,7 +270,6 @@ impl Starter<'_> {
             snapshot,
             registry,
             metrics: self.metrics.clone(),
-            count_dropped_log_lines: self.count_dropped_log_lines,
         };
         spawn_http(listener, reporter);
     }

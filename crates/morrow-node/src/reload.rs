@@ -20,16 +20,10 @@ pub struct Reloader {
 impl Reloader {
     /// Reloads the API's certificates and clients and the peer addresses: all of them, or none if
     /// any is invalid. It reads files, and so can block.
-    pub fn reload_config(&self) {
+    pub fn reload_config(&self) -> Result<()> {
         let result = self.apply_config();
         self.has_failed.set(result.is_err().into());
-        match result {
-            Ok(()) => tracing::info!("configuration reloaded"),
-            Err(error) => tracing::error!(
-                error = format!("{error:#}"),
-                "cannot reload the configuration; the previous one stays in use"
-            ),
-        }
+        result
     }
 
     fn apply_config(&self) -> Result<()> {

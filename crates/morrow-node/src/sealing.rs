@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::files::{create_secret_file, read_secret_file};
+use crate::{create_secret_file, read_secret_file};
 
 const SEALED_PREFIX: &[u8] = b"morrow-sealed-1 ";
 const LABEL_VARIABLE: &str = "MORROW_KEY_LABEL";

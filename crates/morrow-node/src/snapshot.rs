@@ -79,9 +79,3 @@ impl SnapshotCell {
         Arc::make_mut(&mut self.0.lock()).is_read_stalled = is_stalled;
     }
 }
-
-/// Longer than three failed views and a guarded one with an honest leader.
-pub fn get_max_recent_age(parameters: morrow_types::Parameters) -> Duration {
-    let max_age_ms = 2 * parameters.block_interval_ms + 30 * parameters.delay_bound_ms;
-    Duration::from_millis(max_age_ms.max(2_000))
-}

@@ -1,9 +1,10 @@
 //! Results on standard output, errors on standard error, and exit codes.
 
-use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, Write};
 use std::process::ExitCode;
+
+use morrow_service::logging::escape_controls;
 
 /// Arguments that parse but cannot be used together. It ends the process with exit code 2.
 #[derive(Debug)]
@@ -25,25 +26,6 @@ impl fmt::Display for OutputClosed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("standard output is closed")
     }
-}
-
-/// Replaces each character that a terminal would interpret, unless it is in `allowed`, with its
-/// `\uXXXX` escape. That is also the character's escape in a JSON string, so JSON keeps its value.
-pub fn escape_controls<'a>(text: &'a str, allowed: &[char]) -> Cow<'a, str> {
-    let needs_escape = |character: char| {
-        // The ranges hold the line and paragraph separators and the bidirectional overrides.
-        (character.is_control()
-            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'))
-            && !allowed.contains(&character)
-    };
-    if !text.contains(needs_escape) {
-        return text.into();
-    }
-    let escape = |character: char| match needs_escape(character) {
-        true => format!("\\u{:04x}", u32::from(character)),
-        false => character.to_string(),
-    };
-    text.chars().map(escape).collect()
 }
 
 /// Prints text and a line end, with control characters escaped. Unlike `println!`, it does not

@@ -14,6 +14,7 @@ mod membership;
 mod resolver;
 mod stream;
 mod submitter_group;
+mod survey;
 
 use std::io;
 use std::path::PathBuf;
@@ -29,6 +30,7 @@ pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
 use morrow_types::{FileError, Height, ValidatorIndex};
+pub use survey::{NodeSurvey, claims_membership};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use morrow_service::certificates::CertificateReport;
 use morrow_types::KeyOrigin;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
-use super::certificates::CertificateReport;
 use super::local_user::{check_user_lookup, get_socket_user_id};
 use super::tls::TlsSettings;
 use crate::{ApiConfig, Setup};
@@ -139,7 +139,7 @@ impl Authenticator {
                 Ok((Box::new(socket), Identity::LocalUser(user_id)))
             }
             AccessPolicy::Tls(settings) => {
-                let stream = settings.acceptor.accept(socket).await?;
+                let stream = settings.server.acceptor.accept(socket).await?;
                 let certificates = stream.get_ref().1.peer_certificates();
                 let certificate = certificates.and_then(<[_]>::first).cloned();
                 let certificate = certificate.context("no client certificate")?;

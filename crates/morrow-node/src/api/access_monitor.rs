@@ -1,21 +1,19 @@
 //! Applies what follows from a reload or from the time: client shares, and certificate expiry.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use morrow_service::certificates::CertificateLog;
 
 use super::Authenticator;
 use super::backend::Backend;
-use super::certificates::CertificateReport;
 
 /// Expiry is polled, because a timer would not follow a step of the wall clock.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
-const SERVER_PROBLEM: &str = "the API certificate is outside its validity period";
 
 struct AccessMonitor {
     backend: Backend,
     authenticator: Authenticator,
-    /// The latest published report, and when it was published.
-    published: Option<(CertificateReport, Instant)>,
+    log: CertificateLog,
 }
 
 pub fn spawn_access_monitor(backend: Backend, authenticator: Authenticator) {
@@ -23,7 +21,7 @@ pub fn spawn_access_monitor(backend: Backend, authenticator: Authenticator) {
     let mut monitor = AccessMonitor {
         backend,
         authenticator,
-        published: None,
+        log: CertificateLog::default(),
     };
     monitor.assign_shares();
     tokio::spawn(async move {
@@ -54,15 +52,12 @@ impl AccessMonitor {
 
     fn check_certificates(&mut self) {
         let report = self.authenticator.check_certificates();
-        if let Some((published, published_at)) = &self.published
-            && *published == report
-            && published_at.elapsed() < WARNING_INTERVAL
-        {
+        let Some(report) = self.log.record_report(report) else {
             return;
-        }
-        report.log_warnings();
-        let problem = (!report.is_server_valid).then_some(SERVER_PROBLEM);
-        self.backend.health.set_api_problem(problem);
+        };
+        self.backend
+            .health
+            .set_api_problem(report.get_server_problem());
         let gauges = &self.backend.metrics.certificate_expiry;
         gauges.reset();
         for (role, path, expiry_time) in &report.expiry_times {
@@ -72,6 +67,5 @@ impl AccessMonitor {
         }
         // Makes every connection check its certificate again.
         self.authenticator.policy.send_modify(|_| {});
-        self.published = Some((report, Instant::now()));
     }
 }

@@ -8,6 +8,7 @@ use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use morrow_service::sockets::set_write_timeout;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -67,12 +68,7 @@ impl Connection {
         authenticator: &Authenticator,
         clients: &[Arc<Client>],
     ) -> Result<Self> {
-        #[cfg(target_os = "linux")]
-        {
-            // After a ping timeout hyper waits to write GOAWAY, for ever if the client never reads.
-            let socket = socket2::SockRef::from(&socket);
-            socket.set_tcp_user_timeout(Some(2 * clients[0].timeout))?;
-        }
+        set_write_timeout(&socket, 2 * clients[0].timeout)?;
         let (transport, identity) = authenticator.identify_client(socket).await?;
         let admission = match authenticator.admit_client(identity) {
             Err(error) if error.is::<UserRefused>() => {

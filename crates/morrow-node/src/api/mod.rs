@@ -5,7 +5,6 @@ mod access_monitor;
 mod backend;
 mod blocks;
 mod call;
-mod certificates;
 mod client;
 mod connection;
 mod local_user;

@@ -3,62 +3,47 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use morrow_service::certificates::{CertificateFile, CertificateReport};
+use morrow_service::tls::TlsServer;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    SignatureScheme,
 };
-use tokio_rustls::TlsAcceptor;
 
-use super::certificates::{CertificateFile, CertificateReport};
-use crate::{ApiTlsConfig, read_secret_file};
+use crate::ApiTlsConfig;
 
 /// The contents of the files that `[api.tls]` names.
 pub struct TlsSettings {
-    pub acceptor: TlsAcceptor,
+    pub server: TlsServer,
     pub clients: Arc<ListedClients>,
-    server_chain: CertificateFile,
 }
 
 impl TlsSettings {
     /// A client whose path is also in `previous` keeps its index, and with it its quotas.
     pub fn load(config: &ApiTlsConfig, previous: Option<&Self>) -> Result<Self> {
-        let provider = Arc::new(aws_lc_rs::default_provider());
+        let provider = aws_lc_rs::default_provider();
         let previous_files = previous.map_or(&[][..], |settings| &settings.clients.files);
         let clients = Arc::new(ListedClients {
             files: read_client_files(&config.clients, previous_files)?,
             algorithms: provider.signature_verification_algorithms,
         });
-        let server_chain = CertificateFile::read_server_chain(&config.certificate)?;
-        let chain = server_chain.certificates.iter().map(|it| it.der.clone());
-        let (key_path, chain_path) = (config.private_key.display(), config.certificate.display());
-        // The parser's own message can quote a line of the key.
-        let key = PrivateKeyDer::from_pem_slice(&read_secret_file(&config.private_key)?)
-            .ok()
-            .with_context(|| format!("{key_path} has no PEM private key"))?;
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(clients.clone())
-            .with_single_cert(chain.collect(), key)
-            .with_context(|| format!("cannot use {key_path} as the key of {chain_path}"))?;
-        server.alpn_protocols = vec![b"h2".to_vec()];
-        // A resumed session skips `verify_client_cert`.
-        server.send_tls13_tickets = 0;
-        Ok(Self {
-            acceptor: Arc::new(server).into(),
-            clients,
-            server_chain,
-        })
+        let server = TlsServer::load(
+            &config.certificate,
+            &config.private_key,
+            clients.clone(),
+            &["h2"],
+        )?;
+        Ok(Self { server, clients })
     }
 
     pub fn check_certificates(&self) -> CertificateReport {
         CertificateReport::new(
-            Some(&self.server_chain),
+            Some(&self.server.chain),
             self.clients.files.iter().flatten(),
         )
     }

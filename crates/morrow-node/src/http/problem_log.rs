@@ -1,49 +1,11 @@
 //! Logs each signal when it becomes false, periodically while it is, and when it is true again.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+
+use morrow_service::health::{CHECK_INTERVAL, SignalLog};
+use morrow_service::logging::report_dropped_lines;
 
 use super::Reporter;
-
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Every signal is false for a moment after the start.
-const STARTUP_DELAY: Duration = Duration::from_secs(10);
-
-struct SignalLog {
-    name: &'static str,
-    repeat_interval: Duration,
-    next_warning_at: Instant,
-    has_warned: bool,
-}
-
-impl SignalLog {
-    fn new(name: &'static str, repeat_seconds: u64) -> Self {
-        Self {
-            name,
-            repeat_interval: Duration::from_secs(repeat_seconds),
-            next_warning_at: Instant::now() + STARTUP_DELAY,
-            has_warned: false,
-        }
-    }
-
-    fn record_state(&mut self, reason: Option<impl AsRef<str>>) {
-        let now = Instant::now();
-        match reason {
-            Some(reason) if now >= self.next_warning_at => {
-                tracing::warn!(reason = reason.as_ref(), "not {}", self.name);
-                self.next_warning_at = now + self.repeat_interval;
-                self.has_warned = true;
-            }
-            Some(_) => {}
-            None => {
-                self.next_warning_at = now;
-                if std::mem::take(&mut self.has_warned) {
-                    tracing::info!("now {}", self.name);
-                }
-            }
-        }
-    }
-}
 
 pub async fn log_problems(reporter: Arc<Reporter>) {
     let [mut healthy, mut ready, mut voting] =
@@ -58,19 +20,9 @@ pub async fn log_problems(reporter: Arc<Reporter>) {
         voting.record_state(snapshot.get_abstention_reason());
         whole.record_state(snapshot.get_incomplete_reason());
         safe.record_state(snapshot.get_unsafe_reason());
-        report_dropped_lines(&reporter);
-    }
-}
-
-/// If this warning is dropped too, the count rises, so it is repeated until it is written.
-fn report_dropped_lines(reporter: &Reporter) {
-    let counter = &reporter.metrics.dropped_log_lines;
-    let total_count = (reporter.count_dropped_log_lines)();
-    if total_count > counter.get() {
-        counter.inc_by(total_count - counter.get());
-        tracing::warn!(
-            total_count,
-            "log lines were dropped, because standard error is blocked or slow"
-        );
+        reporter
+            .metrics
+            .dropped_log_lines
+            .inc_by(report_dropped_lines());
     }
 }

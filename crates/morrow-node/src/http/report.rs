@@ -22,7 +22,6 @@ pub struct Reporter {
     pub snapshot: SnapshotCell,
     pub registry: Arc<Registry>,
     pub metrics: Arc<Metrics>,
-    pub count_dropped_log_lines: fn() -> u64,
 }
 
 impl Reporter {

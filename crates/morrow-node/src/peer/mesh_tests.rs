@@ -42,7 +42,8 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
         meshes: [control_handle, bulk_handle],
         delay_bound: Duration::from_secs(1),
     };
-    let listener = crate::listener::bind("peer.listen", ([127, 0, 0, 1], 0).into()).unwrap();
+    let listener =
+        morrow_service::sockets::bind_listener("peer.listen", ([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
     connector.spawn(listener, &[], metrics.get_listener_metrics("peer"));
 

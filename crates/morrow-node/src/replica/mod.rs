@@ -6,8 +6,12 @@ mod state;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
+use morrow_service::health::{CHECK_INTERVAL, SignalLog};
+use morrow_service::logging::report_dropped_lines;
+use morrow_service::sockets::bind_listener;
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
 use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex};
 use tokio::sync::mpsc;
@@ -17,7 +21,6 @@ pub use self::state::ReplicaState;
 use crate::api::{Authenticator, spawn_read_only_api};
 use crate::descriptors::reserve_descriptors;
 use crate::driver::InputSender;
-use crate::listener::bind;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::node::create_api_runtime;
@@ -101,7 +104,7 @@ impl Replica {
     pub fn serve_api(&self, config: ApiConfig, key_origin: KeyOrigin) -> Result<ReplicaApi> {
         reserve_descriptors(self.state.network.validator_count)?;
         let authenticator = Authenticator::from_config(&config, key_origin)?;
-        let listener = bind("--listen", config.listen)?;
+        let listener = bind_listener("--listen", config.listen)?;
         let _runtime_guard = Box::leak(Box::new(create_api_runtime()?)).enter();
         spawn_read_only_api(
             &self.supervisor,
@@ -113,6 +116,24 @@ impl Replica {
             config,
             authenticator,
         })
+    }
+
+    /// Watches for stalled reads, and logs each change of readiness, without end.
+    pub async fn monitor_health(&self) {
+        let state = &self.state;
+        let set_stalled = |is_stalled| state.is_read_stalled.store(is_stalled, Ordering::Relaxed);
+        let log_readiness = async {
+            let mut log = SignalLog::new("ready", 10);
+            loop {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+                log.record_state(state.get_unready_reason());
+                report_dropped_lines();
+            }
+        };
+        tokio::join!(
+            state.reader.monitor.clone().report_stalls(set_stalled),
+            log_readiness
+        );
     }
 
     /// Returns the values of the latest epoch whose handover is synced.

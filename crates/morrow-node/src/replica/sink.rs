@@ -2,7 +2,6 @@
 //! previous sync.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::{Context, Result};
@@ -107,7 +106,7 @@ fn write_blocks(
             group_bytes += byte_count as usize;
         }
         log.sync()?;
-        state.network_clock_ms.store(clock_ms, Ordering::Release);
+        state.progress.lock().record_block(height, clock_ms);
         state.stored_height.send_replace(height);
         capacity.add_permits(group_bytes);
     }

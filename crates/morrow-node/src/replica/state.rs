@@ -2,28 +2,28 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use morrow_service::health::LogProgress;
 use morrow_types::{Configuration, Height, Network};
 use tokio::sync::watch;
 
 use crate::api::{Health, LogState};
 use crate::lock::Mutex;
 use crate::membership::Membership;
-use crate::snapshot::get_max_recent_age;
 use crate::storage::Reader;
 
 pub struct ReplicaState {
     pub network: Network,
     pub reader: Reader,
     pub stored_height: watch::Sender<Height>,
-    /// The network clock at the highest block, or 0 until this process has stored one.
-    pub network_clock_ms: AtomicU64,
+    /// The highest block that this process has synced.
+    pub progress: Mutex<LogProgress>,
     pub unavailable_gaps: Mutex<Vec<RangeInclusive<Height>>>,
     /// The synced handovers.
     pub membership: Mutex<Membership>,
-    has_api_problem: AtomicBool,
+    pub is_read_stalled: AtomicBool,
+    api_problem: Mutex<Option<&'static str>>,
 }
 
 impl ReplicaState {
@@ -32,10 +32,11 @@ impl ReplicaState {
             network,
             stored_height: watch::Sender::new(reader.blocks.get_height()),
             reader,
-            network_clock_ms: AtomicU64::new(0),
+            progress: Mutex::default(),
             unavailable_gaps: Mutex::default(),
             membership: Mutex::new(membership),
-            has_api_problem: AtomicBool::new(false),
+            is_read_stalled: AtomicBool::new(false),
+            api_problem: Mutex::default(),
         }
     }
 
@@ -43,13 +44,12 @@ impl ReplicaState {
         self.membership.lock().configuration.clone()
     }
 
-    /// A certified time is the only proof of being caught up: a source can claim any height.
-    fn has_recent_block(&self) -> bool {
-        let clock = Duration::from_millis(self.network_clock_ms.load(Ordering::Acquire));
+    pub fn get_unready_reason(&self) -> Option<&'static str> {
         let parameters = self.get_configuration().change.parameters;
-        let skew = Duration::from_millis(parameters.clock_skew_ms);
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        now.abs_diff(clock) <= get_max_recent_age(parameters) + skew
+        let is_read_stalled = self.is_read_stalled.load(Ordering::Relaxed);
+        (*self.api_problem.lock())
+            .or(is_read_stalled.then_some("the disk does not complete reads"))
+            .or(self.progress.lock().get_problem(parameters))
     }
 }
 
@@ -57,14 +57,13 @@ impl Health for ReplicaState {
     fn get_log_state(&self) -> LogState {
         let blocks = &self.reader.blocks;
         LogState {
-            is_ready: self.has_recent_block() && !self.has_api_problem.load(Ordering::Relaxed),
+            is_ready: self.get_unready_reason().is_none(),
             durable_height: blocks.get_height(),
             is_gap_pruned: blocks.get_missing() == *self.unavailable_gaps.lock(),
         }
     }
 
     fn set_api_problem(&self, problem: Option<&'static str>) {
-        self.has_api_problem
-            .store(problem.is_some(), Ordering::Relaxed);
+        *self.api_problem.lock() = problem;
     }
 }

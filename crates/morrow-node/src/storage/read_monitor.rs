@@ -6,7 +6,6 @@ use std::time::Duration;
 use slab::Slab;
 
 use crate::lock::Mutex;
-use crate::snapshot::SnapshotCell;
 
 /// Longer than the limit for writes, because readers run at a low priority and a lookup may scan.
 const MAX_READ_SECONDS: u32 = 20;
@@ -23,7 +22,7 @@ impl ReadMonitor {
         value
     }
 
-    pub async fn report_stalls(self, snapshot: SnapshotCell) {
+    pub async fn report_stalls(self, set_stalled: impl Fn(bool)) {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let mut is_stalled = false;
@@ -31,7 +30,7 @@ impl ReadMonitor {
                 *age += 1;
                 is_stalled |= *age > MAX_READ_SECONDS;
             }
-            snapshot.set_read_stalled(is_stalled);
+            set_stalled(is_stalled);
         }
     }
 }

@@ -41,11 +41,12 @@ type Reply = Box<dyn FnOnce(&Result<()>)>;
 type Job = Box<dyn FnOnce(&mut Result<Tables>) -> Reply + Send>;
 
 /// An open record. Tasks can share it, and other processes can open the same file.
+#[derive(Clone)]
 pub struct Record {
     pub(crate) account: Arc<Account>,
     jobs: mpsc::Sender<Job>,
     /// Dropped after `jobs`, whose closing ends the thread.
-    _thread: JoinOnDrop,
+    _thread: Arc<JoinOnDrop>,
 }
 
 struct JoinOnDrop(Option<JoinHandle<()>>);
@@ -92,7 +93,7 @@ impl Record {
         Ok(Self {
             account,
             jobs,
-            _thread: JoinOnDrop(Some(thread)),
+            _thread: Arc::new(JoinOnDrop(Some(thread))),
         })
     }
 

@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, OBSERVER_INDEX, proto};
-use morrow_client::{Client, ClientConfig, Connector, get_first_status};
+use morrow_client::{
+    Client, ClientConfig, Connector, NodeSurvey, claims_membership, get_first_status,
+};
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
 use morrow_types::{Genesis, MAX_MEMBER_IDS, Network, ValidatorIndex};
@@ -83,14 +85,47 @@ impl NodeArguments {
         self.node.iter().map(connect).collect()
     }
 
-    /// Returns the status of the first validator that answers. `--validator` asks that one alone,
-    /// because another's status would pass for its own.
-    pub async fn get_status(&self) -> Result<proto::GetStatusResponse> {
+    /// Returns the status of the one node that `--node` or `--validator` names, or else of the first
+    /// current member that answers. `genesis_path` defaults to the file in `--directory`.
+    pub async fn get_status(
+        &self,
+        genesis_path: &Option<PathBuf>,
+    ) -> Result<proto::GetStatusResponse> {
+        let genesis = (genesis_path.is_some() || self.directory.is_some())
+            .then(|| {
+                load_network(&resolve_path(
+                    genesis_path,
+                    &self.directory,
+                    GENESIS_FILE_NAME,
+                ))
+            })
+            .transpose()?;
         let mut connectors = self.get_connectors()?;
-        if self.validator.is_some() {
+        let is_named = self.validator.is_some() || self.node.len() == 1;
+        if is_named {
             connectors.truncate(1);
         }
-        Ok(get_first_status(&connectors).await?)
+        let status = get_first_status(&connectors).await?;
+        if let Some((network, _)) = &genesis {
+            ensure!(
+                status.network_id[..] == network.id.0,
+                "the node is not in network {}, which genesis defines",
+                network.id
+            );
+        }
+        if is_named || (status.is_ready && claims_membership(&status)) {
+            return Ok(status);
+        }
+        let genesis = (genesis.as_ref()).map(|(network, verifier)| (network, &**verifier as _));
+        let survey = NodeSurvey::query_nodes(&connectors, genesis).await;
+        let problem = survey.describe_problem();
+        let Some((url, status)) = survey.current.into_iter().next() else {
+            bail!("{}; update it", problem.unwrap_or_default());
+        };
+        if let Some(problem) = problem {
+            tracing::warn!("{problem}; this is the status of {url}");
+        }
+        Ok(status)
     }
 
     fn get_credentials(&self) -> Option<ClientCredentials> {
@@ -179,6 +214,10 @@ impl ConnectionArguments {
     pub fn load_genesis(&self) -> Result<(Genesis, GroupVerifier)> {
         let path = resolve_path(&self.genesis, &self.nodes.directory, GENESIS_FILE_NAME);
         Ok(Genesis::load(&path)?)
+    }
+
+    pub async fn get_status(&self) -> Result<proto::GetStatusResponse> {
+        self.nodes.get_status(&self.genesis).await
     }
 
     /// Builds a client whose preferred validator is the one that the flags name first.

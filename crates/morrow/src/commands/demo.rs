@@ -9,6 +9,7 @@ use clap::{Parser, value_parser};
 use morrow_client::{ClientConfig, Outcome, get_unix_ms};
 use morrow_crypto::SigningKey;
 use morrow_node::GENESIS_FILE_NAME;
+use morrow_service::signals::listen_for_stop_signal;
 use morrow_types::{Genesis, MAX_VALIDATORS, MIN_VALIDATORS, TransferFields, TransferId};
 use tokio::time::timeout;
 
@@ -16,7 +17,7 @@ use super::bench::load;
 use crate::client::connection::open_directory;
 use crate::network::NetworkArguments;
 use crate::network::cluster::Cluster;
-use crate::network::process::{listen_for_stop_signal, run_on_main_thread};
+use crate::network::process::run_on_main_thread;
 use crate::output::print_line;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);

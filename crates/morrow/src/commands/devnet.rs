@@ -3,12 +3,13 @@
 use anyhow::{Result, bail};
 use morrow_api::NODES_FILE_NAME;
 use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
+use morrow_service::signals::listen_for_stop_signal;
 use morrow_types::{Genesis, LaneSettings};
 
 use crate::client::connection::read_node_list;
 use crate::network::NetworkArguments;
 use crate::network::cluster::Cluster;
-use crate::network::process::{listen_for_stop_signal, run_on_main_thread};
+use crate::network::process::run_on_main_thread;
 use crate::output::{UsageError, print_line};
 
 /// Run every validator of a development network as its own process, until interrupted

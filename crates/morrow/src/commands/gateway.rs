@@ -1,16 +1,18 @@
 //! `morrow gateway`.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use morrow_client::ClientConfig;
-use morrow_gateway::{Credentials, Gateway, Token, bind_listener, create_tls_acceptor};
-use morrow_node::read_secret_file;
+use anyhow::{Context, Result, ensure};
+use morrow_client::{Client, ClientConfig, SubmitterConfig};
+use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_server};
 use morrow_payments::{Payer, PayerConfig};
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use morrow_service::logging::{run_with_log_queue, schedule_exit};
+use morrow_service::read_secret_file;
+use morrow_service::signals::{ReloadSignal, listen_for_stop_signal};
+use morrow_service::sockets::bind_listener;
+use tokio::runtime::Handle;
 
 use crate::client::account::AccountArguments;
 use crate::client::connection::ConnectionArguments;
@@ -21,8 +23,8 @@ const MAX_THREAD_COUNT: usize = 8;
 
 /// Serve payments over HTTP and JSON, and pay each reference once
 ///
-/// /openapi.json describes the API. SIGTERM or SIGINT stops it cleanly. SIGHUP reloads the token
-/// and the server certificate.
+/// /openapi.json describes the API. SIGTERM or SIGINT stops it cleanly. SIGHUP reloads the tokens,
+/// the node list and all certificates.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -33,6 +35,10 @@ pub struct Arguments {
     /// Holds the bearer token that requests must present. Other users must not be able to read it
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// Holds a bearer token that permits only /metrics. Without it, /metrics needs no token on a
+    /// loopback address
+    #[arg(long, value_name = "FILE")]
+    metrics_token_file: Option<PathBuf>,
     /// Serve HTTPS with this certificate chain (PEM)
     #[arg(long, value_name = "FILE", requires = "server_private_key")]
     server_certificate: Option<PathBuf>,
@@ -42,8 +48,7 @@ pub struct Arguments {
     /// The most payments and lookups in progress. Further ones get 429
     #[arg(long, value_name = "COUNT", default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     max_pending: u32,
-    /// How long a payment waits for the validators at each step before it gets 504 [default: 60, or
-    /// more with slow blocks]
+    /// How long a payment waits for its result before it gets 504 [default: 60, or more with slow blocks]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout: Option<u64>,
     /// Keep receipts out of the state file, which saves about 1 KB a payment. Repeats and lookups
@@ -56,77 +61,86 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let thread_count = std::thread::available_parallelism()?.get();
-    run_async(
-        thread_count.clamp(2, MAX_THREAD_COUNT),
-        run_gateway(&arguments),
-    )
+    let thread_count = thread_count.clamp(2, MAX_THREAD_COUNT);
+    run_with_log_queue(|| run_async(thread_count, run_gateway(arguments)))
 }
 
-async fn run_gateway(arguments: &Arguments) -> Result<()> {
-    let credentials = watch::Sender::new(arguments.load_credentials()?);
+async fn run_gateway(arguments: Arguments) -> Result<()> {
+    let reload_signal = ReloadSignal::install_handler()?;
+    let credentials = arguments.load_credentials()?;
     let key = arguments.account.read_key()?;
-    let timeout = arguments.timeout.map(Duration::from_secs);
-    let config = ClientConfig {
-        timeout,
-        ..ClientConfig::default()
-    };
-    let client = arguments.connection.connect(config).await?;
+    let client = arguments.connect_client().await?;
     let record = arguments.account.open_record(&key, client.get_network())?;
+    let network = *client.get_network();
+    let limits = Limits {
+        max_pending_count: arguments.max_pending as usize,
+        timeout: (arguments.get_timeout()).unwrap_or(SubmitterConfig::new(&network).timeout),
+    };
     let config = PayerConfig {
-        timeout,
+        timeout: arguments.get_timeout(),
         stores_receipts: !arguments.no_stored_receipts,
     };
-    let payer = Payer::new(client.clone(), key, record, config);
-    let gateway = Gateway::new(
+    let create_settings = move |client: Client, credentials| Settings {
+        payer: Payer::new(client.clone(), key.clone(), record.clone(), config),
         client,
-        payer,
-        credentials.subscribe(),
-        arguments.max_pending as usize,
-    )?;
-
-    let mut hangup = signal(SignalKind::hangup())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let handle_signals = async {
-        loop {
-            tokio::select! {
-                _ = interrupt.recv() => break,
-                _ = terminate.recv() => break,
-                _ = hangup.recv() => match arguments.load_credentials() {
-                    Ok(loaded) => {
-                        credentials.send_replace(loaded);
-                        tracing::info!("reloaded the credentials");
-                    }
-                    Err(error) => tracing::error!("keeping the previous credentials: {error:#}"),
-                },
-            }
-        }
+        credentials,
     };
-    let listener = bind_listener(arguments.listen)
-        .with_context(|| format!("cannot listen on {}", arguments.listen))?;
+    let server = Server::new(create_settings(client, credentials), limits)?;
+    let stop_signal = listen_for_stop_signal()?;
+    let listener = bind_listener("--listen", arguments.listen)?;
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
-    gateway.serve_requests(listener, handle_signals).await
+
+    let load_settings = move || {
+        let credentials = arguments.load_credentials()?;
+        let client = Handle::current().block_on(arguments.connect_client())?;
+        let network_id = client.get_network().id;
+        ensure!(
+            network_id == network.id,
+            "genesis defines network {network_id}, expected {}",
+            network.id
+        );
+        Ok(create_settings(client, credentials))
+    };
+    let reloaded = server.clone();
+    tokio::spawn(reload_signal.handle_reloads(move || reloaded.apply_reload(load_settings())));
+    server.serve_requests(listener, stop_signal).await?;
+    // Closing the state file waits for its disk. Abandoning it is as safe as a crash.
+    schedule_exit(|| std::process::exit(0));
+    Ok(())
 }
 
 impl Arguments {
+    fn get_timeout(&self) -> Option<Duration> {
+        self.timeout.map(Duration::from_secs)
+    }
+
+    async fn connect_client(&self) -> Result<Client> {
+        let config = ClientConfig {
+            timeout: self.get_timeout(),
+            // The transfers of cancelled requests stay in the client until their timeout.
+            max_pending_count: 2 * self.max_pending as usize,
+            ..ClientConfig::default()
+        };
+        self.connection.connect(config).await
+    }
+
     fn load_credentials(&self) -> Result<Credentials> {
-        let describe_failure = |path: &Path| format!("cannot use {}", path.display());
-        let token = Token::parse(&read_secret_file(&self.token_file)?)
-            .with_context(|| describe_failure(&self.token_file))?;
-        let mut tls = None;
-        if let (Some(chain_path), Some(key_path)) =
-            (&self.server_certificate, &self.server_private_key)
-        {
-            let chain = std::fs::read(chain_path).with_context(|| describe_failure(chain_path))?;
-            let acceptor = create_tls_acceptor(&chain, &read_secret_file(key_path)?);
-            let context = format!(
-                "{} with {}",
-                describe_failure(chain_path),
-                key_path.display()
-            );
-            tls = Some(acceptor.context(context)?);
-        }
-        Credentials::new(self.listen, token, tls)
+        let read_token = |path: &PathBuf| {
+            Token::parse(&read_secret_file(path)?)
+                .with_context(|| format!("cannot use {}", path.display()))
+        };
+        let token = read_token(&self.token_file)?;
+        let metrics_token = self
+            .metrics_token_file
+            .as_ref()
+            .map(read_token)
+            .transpose()?;
+        let tls_paths = self
+            .server_certificate
+            .as_ref()
+            .zip(self.server_private_key.as_ref());
+        let tls = tls_paths.map(|(chain_path, key_path)| load_tls_server(chain_path, key_path));
+        Credentials::new(self.listen, token, metrics_token, tls.transpose()?)
             .map_err(|error| UsageError(error.to_string()).into())
     }
 }

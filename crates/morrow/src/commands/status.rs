@@ -1,5 +1,7 @@
 //! `morrow status`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use serde::Serialize;
 
@@ -15,6 +17,9 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     nodes: NodeArguments,
+    /// The genesis file of the network that the node must be in [default: DIR/genesis.json]
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -42,7 +47,7 @@ struct StatusReport {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let status = run_async(1, arguments.nodes.get_status())?;
+    let status = run_async(1, arguments.nodes.get_status(&arguments.genesis))?;
     let report = StatusReport {
         network_id: hex::encode(status.network_id),
         validator: status.validator_index,

@@ -1,17 +1,14 @@
 //! The lifetime of a long-running process.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use morrow_core::{Machine, Now};
 use morrow_node::{Setup, run_node};
+use morrow_service::logging::run_with_log_queue;
+use morrow_service::signals::{listen_for_stop_signal, wait_for_closed_input};
 use morrow_types::Restored;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
-
-use crate::logging::{count_dropped_lines, run_with_log_queue};
 
 /// Blocking threads only resolve host names.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -60,7 +57,7 @@ impl NodeArguments {
                     () = wait_for_closed_input(), if self.stop_on_closed_input => {}
                 }
             };
-            run_node(setup, create_machine, stop, count_dropped_lines).await
+            run_node(setup, create_machine, stop).await
         };
         run_with_log_queue(|| run_on_main_thread(node))
     }
@@ -75,23 +72,4 @@ pub fn run_on_main_thread<T>(future: impl Future<Output = Result<T>>) -> Result<
     let result = runtime.block_on(future);
     runtime.shutdown_background();
     result
-}
-
-/// Returns a future for SIGINT or SIGTERM. Neither kills the process from this call on.
-pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
-    let listen = |kind| signal(kind).context("cannot install a signal handler");
-    let mut interrupt = listen(SignalKind::interrupt())?;
-    let mut terminate = listen(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-}
-
-pub async fn wait_for_closed_input() {
-    let (sender, receiver) = oneshot::channel();
-    std::thread::spawn(move || sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
-    let _ = receiver.await;
 }

@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let create_follower =
         |config| Follower::new(network, verifier.clone(), connectors.clone(), config);
     run_async(1, async {
-        let status = arguments.connection.nodes.get_status().await?;
+        let status = arguments.connection.get_status().await?;
         checker
             .check_log(Height(status.durable_height), create_follower)
             .await

@@ -1,30 +1,27 @@
 //! `morrow observe`.
 
 mod access;
-mod download;
-mod handovers;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use morrow_node::{Replica, ReplicaApi};
+use morrow_observer::Observer;
+use morrow_service::logging::run_with_log_queue;
+use morrow_service::signals::{ReloadSignal, listen_for_stop_signal, wait_for_closed_input};
 use morrow_types::{Height, ValidatorIndex};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::access::AccessArguments;
-use self::download::Downloader;
 use crate::client::connection::ConnectionArguments;
 use crate::client::run_async;
-use crate::logging::run_with_log_queue;
-use crate::network::process::{listen_for_stop_signal, wait_for_closed_input};
 use crate::output::print_line;
 
 /// Store the log without keys, and serve the read calls of the gRPC API
 ///
 /// Every block is verified before it is stored, so a source can only delay an observer. Sources are
 /// validators or other observers. Nothing is pruned. SIGTERM or SIGINT stops it, and SIGHUP reloads
-/// its server and client certificates.
+/// its node list and all certificates.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Where the blocks are stored
@@ -61,27 +58,26 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     crate::allocator::shorten_purge_delay();
     let validator = arguments.fill_validator.map(ValidatorIndex);
-    let (replica, mut failures) = Replica::open(&arguments.data_directory, &genesis, validator)?;
-    let downloader = Downloader {
-        replica: &replica,
-        network,
-        verifier: Arc::new(verifier),
-        sources,
-        handover_lock: Default::default(),
-    };
+    let arguments = Arc::new(arguments);
     let observe = async {
+        let reload_signal = ReloadSignal::install_handler()?;
+        let (replica, mut failures) =
+            Replica::open(&arguments.data_directory, &genesis, validator)?;
         let stop_signal = listen_for_stop_signal()?;
-        let hangups = signal(SignalKind::hangup()).context("cannot install the SIGHUP handler")?;
+        let mut api = None;
         if let Some(config) = api_config {
-            let (api, height) = (config.listen, replica.blocks.get_height().0);
-            tokio::spawn(handle_hangups(
-                hangups,
-                replica.serve_api(config, genesis.key_origin)?,
-            ));
-            tracing::info!(network_id = %network.id, height, %api, "observer started");
+            let (address, height) = (config.listen, replica.blocks.get_height().0);
+            api = Some(replica.serve_api(config, genesis.key_origin)?);
+            tracing::info!(network_id = %network.id, height, api = %address, "observer started");
         }
+        let observer = Arc::new(Observer::new(replica, network, verifier.into(), sources));
+        let reload = {
+            let (observer, arguments) = (observer.clone(), arguments.clone());
+            move || reload_files(&observer, api.as_ref(), &arguments)
+        };
+        tokio::spawn(reload_signal.handle_reloads(reload));
         tokio::select! {
-            result = store_blocks(&downloader, &arguments) => return result,
+            result = store_blocks(&observer, &arguments) => return result,
             Some(error) = failures.recv() => return Err(error),
             () = stop_signal => {}
             () = wait_for_closed_input(), if arguments.stop_on_closed_input => {}
@@ -96,15 +92,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     run_with_log_queue(|| run_async(1, observe))
 }
 
-async fn store_blocks(downloader: &Downloader<'_>, arguments: &Arguments) -> Result<()> {
+async fn store_blocks(observer: &Observer, arguments: &Arguments) -> Result<()> {
     for path in &arguments.import {
-        downloader.import_archive(path).await?;
+        observer.import_archive(path).await?;
     }
     let Some(last_height) = arguments.to_height else {
-        return tokio::try_join!(downloader.follow_log(), downloader.repair_gaps()).map(drop);
+        return observer.replicate_log().await;
     };
     let first_height = arguments.from_height;
-    downloader
+    observer
         .fill_range(Height(first_height)..=Height(last_height))
         .await?;
     print_line(format_args!(
@@ -112,14 +108,14 @@ async fn store_blocks(downloader: &Downloader<'_>, arguments: &Arguments) -> Res
     ))
 }
 
-async fn handle_hangups(mut hangups: Signal, api: ReplicaApi) {
-    while hangups.recv().await.is_some() {
-        match tokio::task::block_in_place(|| api.reload_certificates()) {
-            Ok(()) => tracing::info!("certificates reloaded"),
-            Err(error) => tracing::error!(
-                error = format!("{error:#}"),
-                "cannot reload the certificates; the previous ones stay in use"
-            ),
-        }
-    }
+/// The certificates are applied last among the steps that can fail, so a failure changes nothing.
+fn reload_files(
+    observer: &Observer,
+    api: Option<&ReplicaApi>,
+    arguments: &Arguments,
+) -> Result<()> {
+    let sources = arguments.connection.nodes.get_connectors()?;
+    api.map_or(Ok(()), ReplicaApi::reload_certificates)?;
+    observer.replace_sources(sources);
+    Ok(())
 }

@@ -11,7 +11,21 @@ use crate::support::assert_failure;
 fn token_is_required_and_reloaded() {
     let network = TestNetwork::initialize(&[]);
     let account = Account::generate(&network, "bank");
-    let gateway = GatewayProcess::spawn(&network, &account, 0, "");
+    morrow_node::create_secret_file(&network.directory.path().join("metrics-token"), "monitor")
+        .unwrap();
+    let gateway =
+        GatewayProcess::spawn(&network, &account, 0, "--metrics-token-file metrics-token");
+    let monitor = HttpClient {
+        token: "monitor",
+        ..gateway.client.clone()
+    };
+    monitor.wait_for_status("GET /metrics", 200);
+    monitor.assert_error(
+        "PUT /v1/payments/r1",
+        &format_payment(1),
+        401,
+        "unauthorized",
+    );
     let other = HttpClient {
         token: "renewed",
         ..gateway.client.clone()

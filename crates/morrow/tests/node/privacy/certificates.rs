@@ -242,6 +242,6 @@ async fn observer_admits_only_listed_clients_and_reloads_them() {
     assert!(listed.get_status().await.is_ok() && later.get_status().await.is_err());
     tls.write_file(CLIENT_FILE, &later_certificate);
     tls.network.signal_validator(0, Signal::HUP);
-    tls.network.wait_for_log(0, "certificates reloaded");
+    tls.network.wait_for_log(0, "configuration reloaded");
     assert!(listed.get_status().await.is_err() && later.get_status().await.is_ok());
 }

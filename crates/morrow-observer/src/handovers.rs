@@ -5,12 +5,13 @@ use std::sync::Arc;
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_types::{DurableBlock, Handover, get_index_epoch};
 
-use super::download::{Downloader, RETRY_DELAY};
+use crate::Observer;
+use crate::download::RETRY_DELAY;
 
-impl Downloader<'_> {
+impl Observer {
     /// Returns once a handover into the epoch that continues after `block`, or into a later one, is
     /// synced. A validator would otherwise resume an ended epoch from a filled directory.
-    pub(super) async fn store_handovers(&self, block: &DurableBlock) {
+    pub(crate) async fn store_handovers(&self, block: &DurableBlock) {
         let last_epoch = block
             .lane_indexes
             .first()
@@ -38,7 +39,8 @@ impl Downloader<'_> {
 
     /// Returns the first verified answer that starts `min_epoch` or a later epoch.
     async fn fetch_handover(&self, epoch: Option<u64>, min_epoch: u64) -> Option<Arc<Handover>> {
-        let mut calls: FuturesUnordered<_> = (self.sources.iter())
+        let sources = self.get_sources();
+        let mut calls: FuturesUnordered<_> = (sources.iter())
             .map(|source| source.get_handover(epoch, &self.network, &*self.verifier))
             .collect();
         while let Some(result) = calls.next().await {

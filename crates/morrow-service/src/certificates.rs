@@ -1,19 +1,23 @@
 //! Certificate files, and how long they are valid.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use morrow_types::read_text_file;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{TbsCertificate, Version};
 
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
+const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
+/// An X.509 certificate.
 #[derive(Debug)]
 pub struct Certificate {
+    /// Its encoding.
     pub der: CertificateDer<'static>,
     fields: TbsCertificate,
 }
@@ -21,19 +25,42 @@ pub struct Certificate {
 /// A PEM file with at least one certificate.
 #[derive(Debug)]
 pub struct CertificateFile {
+    /// Where it was read.
     pub path: PathBuf,
+    /// In the order of the file.
     pub certificates: Vec<Certificate>,
 }
 
 /// The state of the API's certificates at one time.
 #[derive(PartialEq, Eq)]
 pub struct CertificateReport {
+    /// Whether the server's whole chain is within its validity period.
     pub is_server_valid: bool,
+    /// Whether the server's own certificate is an authority's, which a rustls client refuses.
+    pub is_server_authority: bool,
     /// The role, the path and the Unix time of expiry of each file.
     pub expiry_times: Vec<(&'static str, String, u64)>,
     /// For each client certificate, so that the expiry of any one changes the report.
     client_validities: Vec<bool>,
     warnings: Vec<String>,
+}
+
+/// Logs the warnings of a report when it changes, and again every hour.
+#[derive(Default)]
+pub struct CertificateLog(Option<(CertificateReport, Instant)>);
+
+impl CertificateLog {
+    /// Returns `report` if it was logged.
+    pub fn record_report(&mut self, report: CertificateReport) -> Option<&CertificateReport> {
+        if let Some((logged, logged_at)) = &self.0
+            && *logged == report
+            && logged_at.elapsed() < WARNING_INTERVAL
+        {
+            return None;
+        }
+        report.log_warnings();
+        Some(&self.0.insert((report, Instant::now())).0)
+    }
 }
 
 impl Certificate {
@@ -43,6 +70,11 @@ impl Certificate {
         Ok(Self { der, fields })
     }
 
+    fn is_authority(&self) -> bool {
+        matches!(self.fields.get::<BasicConstraints>(), Ok(Some((_, constraints))) if constraints.ca)
+    }
+
+    /// Fails unless `now` is within the validity period.
     pub fn check_validity(&self, now: UnixTime) -> Result<(), rustls::CertificateError> {
         if now.as_secs() < self.fields.validity.not_before.to_unix_duration().as_secs() {
             Err(rustls::CertificateError::NotValidYet)
@@ -127,6 +159,7 @@ impl CertificateReport {
         let get_rank = |it: &&Certificate| (it.is_valid(now), it.get_expiry_time());
         let mut report = Self {
             is_server_valid: true,
+            is_server_authority: false,
             expiry_times: Vec::new(),
             client_validities: Vec::new(),
             warnings: Vec::new(),
@@ -136,6 +169,14 @@ impl CertificateReport {
         {
             report.is_server_valid = worst.is_valid(now);
             report.add_file("server", &file.path, worst, now);
+            report.is_server_authority = file.certificates[0].is_authority();
+            if report.is_server_authority {
+                report.warnings.push(format!(
+                    "the server certificate {} has CA:TRUE, so clients that use rustls, such as \
+                     morrow, refuse it; issue it with `-addext basicConstraints=critical,CA:FALSE`",
+                    file.path.display()
+                ));
+            }
         }
         for file in clients {
             let validities = file.certificates.iter().map(|it| it.is_valid(now));
@@ -147,6 +188,12 @@ impl CertificateReport {
         report
     }
 
+    /// Returns why no client can connect, if that is so.
+    pub fn get_server_problem(&self) -> Option<&'static str> {
+        (!self.is_server_valid).then_some("the API certificate is outside its validity period")
+    }
+
+    /// Logs each certificate that is unusable or expires soon.
     pub fn log_warnings(&self) {
         for warning in &self.warnings {
             tracing::warn!("{warning}");

@@ -1,0 +1,39 @@
+//! Obtains the blocks that the replica lacks from an archive.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use morrow_client::ChainVerifier;
+use morrow_storage::ArchiveReader;
+
+use crate::Observer;
+
+impl Observer {
+    /// Stores the blocks of the archive at `path` that are not stored yet.
+    pub async fn import_archive(&self, path: &Path) -> Result<()> {
+        let result = self.queue_archived_blocks(path).await;
+        let block_count = result.with_context(|| format!("cannot verify {}", path.display()))?;
+        self.replica.sink.flush().await;
+        tracing::info!(?path, block_count, "archive imported");
+        Ok(())
+    }
+
+    async fn queue_archived_blocks(&self, path: &Path) -> Result<u64> {
+        let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
+        let mut block_count = 0;
+        for gap in self.list_gaps(archive.get_heights()) {
+            archive.seek_to_height(*gap.start())?;
+            let mut chain = ChainVerifier::new(self.network, self.verifier.clone(), *gap.start());
+            while chain.get_next_height() <= *gap.end() {
+                let chunk = archive.read_chunk()?.context("the last block is missing")?;
+                if let Some(block) = chain.handle_chunk(chunk)? {
+                    self.store_block(block).await?;
+                    block_count += 1;
+                }
+            }
+        }
+        Ok(block_count)
+    }
+}

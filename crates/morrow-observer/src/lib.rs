@@ -1,0 +1,114 @@
+//! A copy of the log that has no keys.
+//!
+//! [`morrow_node::Replica`] stores blocks and serves them, with a validator's own code. This crate
+//! obtains them from validators, other observers and archives, and verifies them first.
+
+mod download;
+mod handovers;
+mod import;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use morrow_client::{Connector, NodeSurvey, VerifiedBlock};
+use morrow_crypto::GroupVerifier;
+use morrow_node::Replica;
+use morrow_types::{Height, LogHeader, Network};
+use tokio::sync::{Mutex, watch};
+
+/// Fills a [`Replica`] with verified blocks.
+pub struct Observer {
+    replica: Replica,
+    network: Network,
+    verifier: Arc<GroupVerifier>,
+    sources: watch::Sender<Vec<Connector>>,
+    /// Held while handovers are fetched, because they must be stored in ascending order.
+    handover_lock: Mutex<()>,
+}
+
+impl Observer {
+    /// `network` and `verifier` come from genesis. `sources` must not be empty.
+    pub fn new(
+        replica: Replica,
+        network: Network,
+        verifier: Arc<GroupVerifier>,
+        sources: Vec<Connector>,
+    ) -> Self {
+        Self {
+            replica,
+            network,
+            verifier,
+            sources: watch::Sender::new(sources),
+            handover_lock: Mutex::default(),
+        }
+    }
+
+    /// Closes the block streams of the previous sources, and continues them at `sources`.
+    pub fn replace_sources(&self, sources: Vec<Connector>) {
+        self.sources.send_replace(sources);
+    }
+
+    /// Stores new blocks, repairs gaps and logs problems, until two certified blocks do not link.
+    pub async fn replicate_log(&self) -> Result<()> {
+        tokio::select! {
+            result = self.follow_log() => result,
+            result = self.repair_gaps() => result,
+            () = self.monitor_sources() => Ok(()),
+            () = self.replica.monitor_health() => Ok(()),
+        }
+    }
+
+    async fn monitor_sources(&self) {
+        let mut changes = self.sources.subscribe();
+        let get_epoch = || self.replica.get_network().get_epoch();
+        loop {
+            let (sources, genesis) = (self.get_sources(), (&self.network, &*self.verifier as _));
+            tokio::select! {
+                _ = NodeSurvey::monitor_nodes(&sources, genesis, get_epoch, drop) => {}
+                _ = changes.changed() => {}
+            }
+        }
+    }
+
+    fn get_sources(&self) -> Vec<Connector> {
+        self.sources.borrow().clone()
+    }
+
+    fn list_gaps(&self, heights: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
+        let (blocks, (first, last)) = (&self.replica.blocks, heights.into_inner());
+        let gaps = blocks.get_missing().into_iter();
+        gaps.chain([blocks.get_height().plus(1)..=last])
+            .map(|gap| first.max(*gap.start())..=last.min(*gap.end()))
+            .filter(|gap| !gap.is_empty())
+            .collect()
+    }
+
+    /// Queues `block` and returns its height. A stream links its own blocks, so only its ends need
+    /// the comparison with synced neighbors.
+    async fn store_block(&self, block: VerifiedBlock) -> Result<Height> {
+        let header = *block.get_header();
+        // A damaged neighbor is fetched again, and compared then.
+        let read_header = |height| self.replica.blocks.read_header(height).ok().flatten();
+        if let Some(previous) = read_header(header.height.minus(1)) {
+            check_link(&previous.header, &header)?;
+        }
+        if let Some(next) = read_header(header.height.plus(1)) {
+            check_link(&header, &next.header)?;
+        }
+        let block = block.into_durable_block()?;
+        self.store_handovers(&block).await;
+        self.replica.sink.push_block(block).await;
+        Ok(header.height)
+    }
+}
+
+fn check_link(previous: &LogHeader, next: &LogHeader) -> Result<()> {
+    ensure!(
+        next.previous == previous.compute_digest(),
+        "the certified blocks at heights {} and {} do not link, so the log has forked; keep the data directory as evidence",
+        previous.height,
+        next.height
+    );
+    Ok(())
+}

@@ -1,0 +1,19 @@
+//! What the validator, the gateway and the observer need as long-running processes.
+//!
+//! | Module | Guarantee |
+//! |---|---|
+//! | [`logging`] | A blocked standard error delays neither the work nor the exit. |
+//! | [`signals`] | SIGTERM stops cleanly. SIGHUP applies all reloaded files, or none. |
+//! | [`sockets`] | A client that stops reading loses its connection. |
+//! | [`tls`], [`certificates`] | TLS 1.3 only, with a warning before a certificate expires. |
+//! | [`health`] | A failed health check is logged with its reason. |
+
+pub mod certificates;
+pub mod health;
+pub mod logging;
+mod secret_file;
+pub mod signals;
+pub mod sockets;
+pub mod tls;
+
+pub use secret_file::read_secret_file;

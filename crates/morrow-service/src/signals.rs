@@ -1,0 +1,59 @@
+//! The signals that stop a service and reload its files.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+/// Returns a future for SIGINT or SIGTERM. Neither kills the process from this call on.
+pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
+    let listen = |kind| signal(kind).context("cannot install a signal handler");
+    let mut interrupt = listen(SignalKind::interrupt())?;
+    let mut terminate = listen(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Returns once standard input is closed, which happens when the parent process dies.
+pub async fn wait_for_closed_input() {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::spawn(move || sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    let _ = receiver.await;
+}
+
+/// SIGHUP, which asks a service to read its credentials and addresses again.
+pub struct ReloadSignal(Signal);
+
+impl ReloadSignal {
+    /// SIGHUP no longer kills the process after this call, so a service makes it before any slow
+    /// step of its start.
+    pub fn install_handler() -> Result<Self> {
+        let hangups = signal(SignalKind::hangup()).context("cannot install the SIGHUP handler")?;
+        Ok(Self(hangups))
+    }
+
+    /// Runs `reload` on a blocking thread after each SIGHUP, and logs its result. It must change
+    /// nothing if it fails.
+    pub async fn handle_reloads(mut self, reload: impl Fn() -> Result<()> + Send + Sync + 'static) {
+        let reload = Arc::new(reload);
+        while self.0.recv().await.is_some() {
+            tracing::info!("received SIGHUP");
+            let reload = reload.clone();
+            let result = spawn_blocking(move || reload()).await;
+            match result.context("the reload has stopped").flatten() {
+                Ok(()) => tracing::info!("configuration reloaded"),
+                Err(error) => tracing::error!(
+                    error = format!("{error:#}"),
+                    "cannot reload the configuration; keeping the previous one"
+                ),
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! TCP listeners, the limit on open files, and the timeout of writes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// The number of open files that counts as no limit.
+pub const MAX_DESCRIPTORS: u64 = 1 << 20;
+/// For peers that all reconnect together, or a client that opens its whole pool at once.
+const BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Binds `address`, which is the value of the configuration key `setting`.
+pub fn bind_listener(setting: &str, address: SocketAddr) -> Result<TcpListener> {
+    let listen = || -> io::Result<TcpListener> {
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen().with_context(|| format!("cannot listen on {address} ({setting})"))
+}
+
+/// Returns the next connection. An error such as a lack of descriptors is logged and retried.
+pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => return connection,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Makes Linux close `socket` once its peer has accepted no pending data for `timeout`. Without it,
+/// hyper waits for ever to write its last frame to a client that does not read.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn set_write_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(timeout))?;
+    Ok(())
+}
+
+/// Raises the soft limit on open files to the hard one, and returns it.
+pub fn raise_descriptor_limit() -> Result<usize> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum.or(Some(MAX_DESCRIPTORS));
+    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")?;
+    Ok(get_descriptor_limit())
+}
+
+/// Returns the soft limit on open files.
+pub fn get_descriptor_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(MAX_DESCRIPTORS, |limit| limit.min(MAX_DESCRIPTORS)) as usize
+}
