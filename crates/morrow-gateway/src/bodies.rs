@@ -15,6 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// The time in which a client must send a body, or read one part of a response.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client that pauses for this long has read the error response and stopped sending.
+const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type FrameResult = Option<Result<Frame<Bytes>, axum::Error>>;
 
@@ -52,7 +54,9 @@ impl Drop for DrainedBody {
     fn drop(&mut self) {
         let mut body = std::mem::take(&mut self.0);
         if !body.is_end_stream() {
-            let drain = async move { while let Some(Ok(_)) = body.frame().await {} };
+            let drain = async move {
+                while let Ok(Some(Ok(_))) = timeout(DRAIN_IDLE_TIMEOUT, body.frame()).await {}
+            };
             tokio::spawn(async { timeout(BODY_TIMEOUT, drain).await });
         }
     }

@@ -26,7 +26,7 @@ impl TestNetwork {
         format!("--node http://{}", self.get_address(index, 1))
     }
 
-    fn wait_until_observer_is_whole(&self, height: u64) {
+    pub fn wait_until_observer_is_whole(&self, height: u64) {
         wait_until("the observer is whole", || {
             let status = self.run_json(&format!("status {}", self.get_node_flag(OBSERVER)));
             status[0]["is_whole"] == true && status[0]["durable_height"].as_u64() >= Some(height)

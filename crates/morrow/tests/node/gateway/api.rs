@@ -147,12 +147,37 @@ fn overload_is_refused_and_pays_nothing() {
     );
 
     (2..4).for_each(|index| network.signal_validator(index, Signal::STOP));
-    let abandoned = client.start_request("POST /v1/batches", &format_batch(1..=3));
+    let pending = client.start_request("POST /v1/batches", &format_batch(1..=3));
     client.wait_for_metric("pending_payments 3");
-    drop(abandoned);
-    client.wait_for_metric("connections 1");
     client.assert_error("PUT /v1/payments/r9", &format_payment(9), 429, "3 payments");
     (2..4).for_each(|index| network.signal_validator(index, Signal::CONT));
+    assert_eq!(read_response(pending).unwrap().0, 200);
     client.wait_for_metric("pending_payments 0");
     assert_paid_once(&network, &account, 4, &client.pay_until_acknowledged(4..=4));
+}
+
+#[test]
+fn query_string_is_refused_and_an_encoded_question_mark_is_paid() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let client = &gateway.client;
+    for line in [
+        "PUT /v1/payments/r?1",
+        "PUT /v1/payments/r?",
+        "GET /v1/payments/r?1",
+    ] {
+        client.assert_error(line, &format_payment(9), 400, "%3F");
+    }
+    client.assert_error(
+        "POST /v1/batches?dry_run=1",
+        &format_batch([9]),
+        400,
+        "query",
+    );
+    let receipts = [1, 2].map(|amount| {
+        let line = format!("PUT /v1/payments/r%3F{amount}");
+        client.request_json(&line, &format_payment(amount)).1
+    });
+    assert_paid_once(&network, &account, 2, &receipts);
 }

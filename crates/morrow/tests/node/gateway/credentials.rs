@@ -146,3 +146,59 @@ fn idle_sockets_without_a_token_do_not_exclude_the_hub() {
         assert_eq!(sockets[index].read(&mut [0]).unwrap(), 0);
     }
 }
+
+#[test]
+fn metrics_on_loopback_need_no_token() {
+    let network = TestNetwork::initialize(&[]);
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, "");
+    let socket = gateway.client.send_bytes("GET /metrics HTTP/1.0\r\n\r\n");
+    assert_eq!(read_response(socket.unwrap()).unwrap().0, 200);
+}
+
+#[test]
+fn reload_ends_a_stream_only_if_its_token_is_withdrawn() {
+    let network = TestNetwork::start(&[]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    let mut blocks = gateway.client.stream_blocks("from_height=1");
+    blocks.next().unwrap();
+    gateway.reload_config();
+    gateway.client.pay_until_acknowledged(1..=1);
+    for (height, block) in (2..).zip(blocks.by_ref()) {
+        assert_eq!(block["height"], height);
+        if block["transfers"][0]["amount"] == 1 {
+            break;
+        }
+    }
+    gateway.client.wait_for_metric("block_streams 1");
+
+    network.write_file("token", "renewed");
+    gateway.reload_config();
+    gateway.client.wait_for_metric("block_streams 0");
+}
+
+#[test]
+fn client_certificate_is_reloaded() {
+    let hosts = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&hosts, "127.0.0.1\n".repeat(4)).unwrap();
+    let network = TestNetwork::start(&["--hosts", hosts.path().to_str().unwrap()]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    gateway.client.pay_until_acknowledged(1..=1);
+
+    let renewed = rcgen::generate_simple_self_signed(["hub".to_owned()]).unwrap();
+    for (index, node) in network.read_nodes().nodes.into_iter().enumerate() {
+        let credentials = node.tls.unwrap();
+        fs::write(credentials.private_key, renewed.signing_key.serialize_pem()).unwrap();
+        for path in [
+            credentials.certificate,
+            network.get_path(index, "clients/development.pem"),
+        ] {
+            fs::write(path, renewed.cert.pem()).unwrap();
+        }
+        network.signal_validator(index, Signal::HUP);
+        network.wait_for_log(index, "configuration reloaded");
+    }
+    gateway.client.wait_for_status("GET /readyz", 503);
+    gateway.reload_config();
+    gateway.client.pay_until_acknowledged(2..=2);
+    gateway.client.wait_for_status("GET /readyz", 200);
+}

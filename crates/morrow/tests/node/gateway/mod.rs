@@ -3,6 +3,9 @@
 mod api;
 mod credentials;
 mod faults;
+mod node_lists;
+mod readiness;
+mod slow_clients;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -70,6 +73,13 @@ impl GatewayProcess {
             self.child.try_wait().unwrap().is_some()
         });
         self.child.wait().unwrap()
+    }
+
+    fn reload_config(&self) {
+        let count_reloads = || self.read_log().matches("configuration reloaded").count();
+        let earlier_count = count_reloads();
+        send_signal(self.child.id(), Signal::HUP);
+        wait_until("the reload is logged", || count_reloads() > earlier_count);
     }
 
     fn read_log(&self) -> String {

@@ -245,3 +245,11 @@ async fn observer_admits_only_listed_clients_and_reloads_them() {
     tls.network.wait_for_log(0, "configuration reloaded");
     assert!(listed.get_status().await.is_err() && later.get_status().await.is_ok());
 }
+
+#[test]
+fn check_refuses_an_authority_as_the_server_certificate() {
+    let tls = TlsNetwork::initialize();
+    tls.write_file("api.pem", &tls.authority.pem());
+    tls.write_file("api.key", &tls.authority.key().serialize_pem());
+    assert_failure(&run_check(&tls.network), 1, "CA:FALSE");
+}

@@ -11,7 +11,7 @@ use crate::support::TestNetwork;
 
 impl TestNetwork {
     /// Runs `reconfigure LINE` for each member, with its id for `{id}`. Returns the last output.
-    fn run_members(&self, ids: Range<usize>, line: &str) -> String {
+    pub fn run_members(&self, ids: Range<usize>, line: &str) -> String {
         let run_member = |id: usize| {
             let line = line.replace("{id}", &id.to_string());
             self.read_output(&format!(
@@ -28,7 +28,7 @@ impl TestNetwork {
         .remove(0)
     }
 
-    fn approve_change(&self, ids: Range<usize>, channel: &str) {
+    pub fn approve_change(&self, ids: Range<usize>, channel: &str) {
         let status = self.read_change_status(channel);
         let digest = status["digest"].as_str().unwrap();
         self.run_members(
