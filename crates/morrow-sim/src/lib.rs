@@ -34,8 +34,11 @@ mod workload;
 pub use html::{render_comparison_html, render_html};
 pub use morrow_core::Timing;
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
-pub use report::{BankLatency, Counters, Distribution, Percentiles, Promise, Report, Violation};
-pub use resources::Resources;
+pub use report::{
+    BankLatency, Counters, Distribution, IntervalReport, Percentiles, Promise, Report,
+    ServiceReport, StageLatencies, Violation,
+};
+pub use resources::{CoreUsage, Resources};
 pub use runtime::{RunOptions, run, run_with_options};
 pub use scenario::{
     BuiltinScenario, ChannelKind, Crypto, DEFAULT_VALIDATOR_COUNT, DEFAULT_VIEW_COUNT, Fault,

@@ -45,6 +45,9 @@ pub struct Report {
     pub startup_latency_ms: Distribution,
     /// The part of `latency_ms` that was submitted later.
     pub steady_latency_ms: Distribution,
+    /// Further measurements of the service to honest banks.
+    #[serde(flatten)]
+    pub service: ServiceReport,
     /// From a view's first proposal until each honest validator leaves the view.
     pub view_ms: Distribution,
     /// After stabilization, the longest time between two durable blocks.
@@ -61,6 +64,55 @@ pub struct Report {
     pub counters: Counters,
     /// The broken promises, at most a few per check.
     pub violations: Vec<Violation>,
+}
+
+/// How the network served the honest banks, apart from the overall latency.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServiceReport {
+    /// The bank with the most receipts.
+    pub busiest_bank: Option<BankLatency>,
+    /// From submission until the client gave a transfer up because validators were busy.
+    pub refusal_ms: Distribution,
+    /// From the end of the last fault until every earlier submission had its receipt.
+    pub drain_ms: f64,
+    /// The longest time by which an honest validator had a durable block later than the first.
+    pub max_durable_lag_ms: f64,
+    /// Where transfers spent their time at the honest validators that ordered them.
+    pub stage_ms: StageLatencies,
+    /// One entry per `report_interval_ms`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub intervals: Vec<IntervalReport>,
+}
+
+/// The time until each step from the previous one. The first runs from the request's arrival.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct StageLatencies {
+    pub batched: Distribution,
+    pub available: Distribution,
+    pub proposable: Distribution,
+    pub finalized: Distribution,
+    pub sequenced: Distribution,
+    pub durable: Distribution,
+}
+
+/// One interval of a run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct IntervalReport {
+    /// The start of the interval.
+    pub start_ms: u64,
+    /// The latency of the transfers that were submitted in it.
+    pub latency_ms: Distribution,
+    /// The number of its submissions that clients gave up because validators were busy.
+    pub refused: u64,
+    /// The number of requests that honest banks sent, with resends.
+    pub requests: u64,
+    /// The number of `busy` answers to honest banks.
+    pub busy_answers: u64,
+    /// The number of blocks that became durable.
+    pub blocks: u64,
+    /// The longest time by which an honest validator had a durable block later than the first.
+    pub max_durable_lag_ms: u64,
 }
 
 /// The latency of one bank's transfers.
@@ -148,6 +200,9 @@ pub struct Counters {
     /// By outcome, the number of submissions that ended in it.
     pub answers: BTreeMap<&'static str, u64>,
     pub submissions: u64,
+    /// The transmissions of the submissions, with resends.
+    pub requests: u64,
+    pub busy_answers: u64,
 }
 
 impl Counters {
@@ -165,6 +220,8 @@ impl Counters {
         self.invalid_shares += other.invalid_shares;
         self.guarded_views += other.guarded_views;
         self.submissions += other.submissions;
+        self.requests += other.requests;
+        self.busy_answers += other.busy_answers;
         merge_counts(&mut self.faults, &other.faults);
         merge_counts(&mut self.attacks, &other.attacks);
         merge_counts(&mut self.offenses, &other.offenses);

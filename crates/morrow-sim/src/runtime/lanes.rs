@@ -42,7 +42,8 @@ impl World<'_, '_> {
                 .charged_ids
                 .push(fragment.batch),
             Message::Vote(_) => {
-                let delay = self.links.get_control_backlog(self.now, index);
+                let sent_at = self.processes[index].hardware.cpu.get_output_time(self.now);
+                let delay = self.links.get_control_backlog(sent_at, index);
                 if delay > self.scenario.protocol.delay_bound_ms * MILLISECOND {
                     let message = format!(
                         "a vote of validator {process} waits {} ms behind other control messages, expected at most Δ",

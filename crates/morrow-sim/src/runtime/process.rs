@@ -12,7 +12,6 @@ use morrow_types::{ValidatorIndex, View};
 use super::Action;
 use super::block_store::SharedBlocks;
 use super::hardware::Hardware;
-use super::ingress::Ingress;
 use super::storage::Storage;
 use crate::check::SyncedRecords;
 use crate::scenario::{Role, Scenario};
@@ -26,7 +25,8 @@ pub(super) struct Instance {
     pub timer: Micros,
     /// Whether a record may be waiting for an idle log.
     pub has_new_records: bool,
-    pub busy_worker_count: usize,
+    /// By priority, which has its own pool of threads.
+    pub busy_worker_counts: [usize; 3],
     /// Jobs that wait for a worker, by priority.
     pub waiting_jobs: [VecDeque<Job>; 3],
     pub storage: Storage,
@@ -58,14 +58,11 @@ pub(super) struct Process {
     /// Holds the blocks in place of `disk`, which then has only the vote log.
     pub shared_blocks: Option<Rc<SharedBlocks>>,
     pub hardware: Hardware,
-    pub ingress: Option<Ingress>,
     pub synced: SyncedRecords,
     /// Whether the disk lost synced data, after which its attestations prove nothing.
     pub has_lost_state: bool,
     /// Whether the validator may not know of a loss. Otherwise the loss ends once it is whole.
     pub has_undeclared_loss: bool,
-    /// The virtual time of all its jobs.
-    pub job_time: Micros,
     /// Whether the next start has `--recover`.
     pub recover: bool,
     /// Whether the disk is a backup that nobody declared, and does not record that.
@@ -100,12 +97,10 @@ impl Process {
             armed_cut: None,
             disk: MemoryDisk::new(),
             shared_blocks: shared_blocks.filter(|_| !scenario.may_restart(process)),
-            ingress: Ingress::new(&scenario.network, &hardware).filter(|_| role == Role::Honest),
             hardware,
             synced: SyncedRecords::default(),
             has_lost_state: false,
             has_undeclared_loss: false,
-            job_time: 0,
             recover: false,
             is_on_backup: false,
             view: View(0),

@@ -5,8 +5,6 @@ use morrow_adversary::{Behavior, Phase, Strategy};
 use super::schedule::ScheduleBuilder;
 use super::{DEFAULT_VALIDATOR_COUNT, Fault, FaultKind, Sharing};
 
-/// A machine of half the nominal speed then receives 45 MB/s, as the slowest of 150 real ones did.
-const REFERENCE_INGRESS_MBIT_S: u64 = 720;
 /// Transfers per second at 150 validators. The busiest bank then stays below an equal share of
 /// 20,000, so it must be served in full.
 const STARVATION_RATE: usize = 400;
@@ -31,7 +29,6 @@ pub(super) fn generate_behavior(builder: &mut ScheduleBuilder, behavior: Behavio
     builder.scenario.byzantine = builder.draw_honest(builder.get_fault_count());
     match behavior {
         Behavior::SaturateLanes => {
-            builder.scenario.network.ingress_mbit_s = Some(REFERENCE_INGRESS_MBIT_S);
             // Its data would fill the memory with one data log per validator.
             builder.scenario.sharing = Some(Sharing::Blocks);
         }

@@ -180,6 +180,17 @@ impl Scenario {
         )?;
         check_range("max_disk_stall_ms", machine.max_disk_stall_ms, 0..=60_000)?;
         check_range("worker_count", self.machine.worker_count as u64, 1..=256)?;
+        check_range(
+            "cpu_steal_percent",
+            machine.cpu_steal_percent.into(),
+            0..=99,
+        )?;
+        check_range("packet_cost_ns", machine.packet_cost_ns, 0..=100_000_000)?;
+        check_range(
+            "kibibyte_cost_ns",
+            machine.kibibyte_cost_ns,
+            0..=100_000_000,
+        )?;
         check_range("sync_us", self.machine.sync_us, 0..=10_000_000)?;
         check_range(
             "clock_error_ms",
@@ -191,6 +202,15 @@ impl Scenario {
     fn validate_load(&self) -> Result<(), ScenarioError> {
         let load = &self.load;
         check_range("rate", load.rate, 0..=1_000_000)?;
+        check_range("initial_rate", load.initial_rate, 0..=1_000_000)?;
+        check_range("flood_rate", load.flood_rate, 0..=1_000_000)?;
+        check_range("step_at_ms", load.step_at_ms, 0..=MAX_TIME_MS)?;
+        check_range("warmup_ms", load.warmup_ms, 0..=MAX_TIME_MS)?;
+        check_range("timeout_ms", load.timeout_ms.unwrap_or(1), 1..=MAX_TIME_MS)?;
+        let interval_ms = load.report_interval_ms.unwrap_or(MAX_TIME_MS);
+        check_range("report_interval_ms", interval_ms, 100..=MAX_TIME_MS)?;
+        let busiest_bank = load.busiest_bank.unwrap_or(0).into();
+        check_range("busiest_bank", busiest_bank, 0..=self.validators as u64 - 1)?;
         check_range("burst_size", load.burst_size, 1..=100_000)?;
         check_range(
             "memo_bytes",

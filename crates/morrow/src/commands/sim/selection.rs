@@ -52,6 +52,12 @@ pub struct Overrides {
     /// The number of ranks in a guarded view [default: 8]
     #[arg(long, value_name = "M")]
     committee_size: Option<u64>,
+    /// Keeps each bank's transfers at its own validator
+    #[arg(long)]
+    no_failover: bool,
+    /// Sets any key of the scenario file, such as load.busiest_bank_percent=50; can be repeated
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    assignments: Vec<String>,
 }
 
 /// A value of `--scenario`.
@@ -116,14 +122,14 @@ impl Source {
                 ..*scenario.clone()
             },
         };
-        overrides.apply(&mut scenario);
+        overrides.apply(&mut scenario)?;
         scenario.validate()?;
         Ok(scenario)
     }
 }
 
 impl Overrides {
-    fn apply(&self, scenario: &mut Scenario) {
+    fn apply(&self, scenario: &mut Scenario) -> Result<(), ScenarioError> {
         scenario.duration_seconds = self.duration.unwrap_or(scenario.duration_seconds);
         scenario.crypto = self.crypto.unwrap_or(scenario.crypto);
         scenario.weaken = self.weaken.or(scenario.weaken);
@@ -132,6 +138,8 @@ impl Overrides {
         protocol.block_interval_ms = self.block_interval_ms.unwrap_or(protocol.block_interval_ms);
         protocol.guard_committee_size =
             self.committee_size.unwrap_or(protocol.guard_committee_size);
+        scenario.load.failover &= !self.no_failover;
+        (self.assignments.iter()).try_for_each(|assignment| scenario.apply_assignment(assignment))
     }
 
     /// Returns the flags as they would be typed, each with a leading space.
@@ -141,6 +149,7 @@ impl Overrides {
                 .map(|value| format!(" --{name} {value}"))
                 .unwrap_or_default()
         }
+        let format_assignment = |text: &String| format_flag("set", Some(shell_words::quote(text)));
         [
             format_flag("views", self.views),
             format_flag("duration", self.duration),
@@ -149,6 +158,12 @@ impl Overrides {
             format_flag("rate", self.rate),
             format_flag("block-interval-ms", self.block_interval_ms),
             format_flag("committee-size", self.committee_size),
+            String::from(if self.no_failover {
+                " --no-failover"
+            } else {
+                ""
+            }),
+            self.assignments.iter().map(format_assignment).collect(),
         ]
         .concat()
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use morrow_sim::{Counters, Report, Resources};
+use morrow_sim::{Counters, Report, Resources, ServiceReport};
 
 use crate::output::{print_json, print_line};
 
@@ -57,6 +57,7 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
             &bank.latency_ms,
         )?;
     }
+    print_service(&report.service)?;
     print_row("view ms", &report.view_ms)?;
     print_row("max block gap ms", report.max_block_gap_ms)?;
     print_row("max views to finalize", report.max_views_to_finalize)?;
@@ -71,6 +72,46 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
         .violations
         .iter()
         .try_for_each(|violation| print_line(format_args!("  {violation}")))
+}
+
+fn print_service(service: &ServiceReport) -> anyhow::Result<()> {
+    if let Some(bank) = &service.busiest_bank {
+        print_row(
+            &format!("busiest bank ({})", bank.validator),
+            &bank.latency_ms,
+        )?;
+    }
+    if service.refusal_ms.get_percentiles().count > 0 {
+        print_row("refused after ms", &service.refusal_ms)?;
+    }
+    let stages = &service.stage_ms;
+    let stages = [
+        ("batched", &stages.batched),
+        ("available", &stages.available),
+        ("proposable", &stages.proposable),
+        ("finalized", &stages.finalized),
+        ("sequenced", &stages.sequenced),
+        ("durable", &stages.durable),
+    ];
+    let stages = stages.into_iter().map(|(name, durations)| {
+        let percentiles = durations.get_percentiles();
+        format!("{name} {:.0}/{:.0}", percentiles.p50, percentiles.p99)
+    });
+    print_row("stage ms, p50/p99", join_items(stages))?;
+    print_row("drain after faults ms", service.drain_ms)?;
+    print_row("max durable lag ms", service.max_durable_lag_ms)?;
+    service.intervals.iter().try_for_each(|interval| {
+        let text = format!(
+            "{}; {} refused, {} requests, {} busy, {} blocks, lag {} ms",
+            interval.latency_ms,
+            interval.refused,
+            interval.requests,
+            interval.busy_answers,
+            interval.blocks,
+            interval.max_durable_lag_ms,
+        );
+        print_row(&format!("from {} ms", interval.start_ms), text)
+    })
 }
 
 fn print_resources(resources: &Resources) -> anyhow::Result<()> {
@@ -90,6 +131,9 @@ fn print_resources(resources: &Resources) -> anyhow::Result<()> {
         format!("control {control:.2}, bulk {bulk:.2}"),
     )?;
     print_row("max job CPU ms", format!("{:.0}", resources.job_cpu_ms))?;
+    print_row("validator cores", resources.validator_cores)?;
+    print_row("consensus thread cores", resources.consensus_thread_cores)?;
+    print_row("network thread cores", resources.network_thread_cores)?;
     let modes = resources
         .mode_ms
         .iter()
@@ -107,6 +151,11 @@ pub fn print_counters(counters: &Counters) -> anyhow::Result<()> {
         counters.retransmitted_messages,
     );
     print_row("messages", messages)?;
+    let requests = format!(
+        "{} for {} submissions, {} answered busy",
+        counters.requests, counters.submissions, counters.busy_answers
+    );
+    print_row("requests", requests)?;
     print_row("outcomes", format_counts(&counters.answers))?;
     print_row("faults", format_counts(&counters.faults))?;
     print_row("attacks", format_counts(&counters.attacks))?;
