@@ -97,7 +97,7 @@ impl Dealing {
                 response: [0; 32],
             },
             shares,
-            ephemeral_key: key.prove_public_key(roster, dealer),
+            ephemeral_key: Some(key.prove_public_key(roster, dealer)),
         };
         let challenge = dealing.derive_challenge(roster, dealer);
         dealing.proof.response = (*nonce + sum_powers(secret, challenge)).to_bytes();

@@ -10,6 +10,8 @@ use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use morrow_crypto::{Field, Scalar};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+use crate::secret::create_generator;
+
 pub const KEY_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
 const CIPHERTEXT_BYTES: usize = 32 + TAG_BYTES;
@@ -49,14 +51,16 @@ impl EncryptedShare {
     /// complain, and cannot stop the dealer either.
     pub fn encrypt(public_key: &[u8], context: &[u8], share: &Scalar) -> Self {
         let seal = || {
-            let (key, ciphertext) = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519>(
-                &OpModeS::Base,
-                &Deserializable::from_bytes(public_key).ok()?,
-                context,
-                &*Zeroizing::new(share.to_bytes()),
-                &[],
-            )
-            .ok()?;
+            let (key, ciphertext) =
+                hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519>(
+                    &OpModeS::Base,
+                    &Deserializable::from_bytes(public_key).ok()?,
+                    context,
+                    &*Zeroizing::new(share.to_bytes()),
+                    &[],
+                    &mut create_generator(),
+                )
+                .ok()?;
             Some(Self {
                 encapsulated_key: key.to_bytes().into(),
                 ciphertext: ciphertext.try_into().ok()?,

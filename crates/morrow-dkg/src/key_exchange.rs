@@ -71,15 +71,13 @@ impl EphemeralSecret {
         Self(Zeroizing::new(draw_scalar()))
     }
 
-    /// Returns `R`, which a version 1 dealing does not have.
-    pub fn prove_public_key(&self, roster: &Roster, dealer: ValidatorIndex) -> Option<ProvenPoint> {
-        (!roster.is_version_1()).then(|| {
-            ProvenPoint::create(
-                &get_dealer_context(roster, dealer),
-                &[G1::generator()],
-                &self.0,
-            )
-        })
+    /// Returns `R`.
+    pub fn prove_public_key(&self, roster: &Roster, dealer: ValidatorIndex) -> ProvenPoint {
+        ProvenPoint::create(
+            &get_dealer_context(roster, dealer),
+            &[G1::generator()],
+            &self.0,
+        )
     }
 
     /// Returns the HPKE public key for `recipient`, or `None` if it has no card with a valid point.
@@ -89,9 +87,6 @@ impl EphemeralSecret {
         dealer: ValidatorIndex,
         recipient: ValidatorIndex,
     ) -> Option<[u8; 32]> {
-        if roster.is_version_1() {
-            return Some(version_1::get_encryption_key(roster, dealer, recipient));
-        }
         let shared_point = get_card_point(roster, recipient)? * *self.0;
         Some(derive_key(roster, dealer, recipient, shared_point).get_public_key())
     }
@@ -112,9 +107,6 @@ impl ReceivedDealing {
         recipient: ValidatorIndex,
         secret: &MemberSecret,
     ) -> Option<DecryptionKey> {
-        if self.roster.is_version_1() {
-            return Some(version_1::derive_decryption_key(secret, self.dealer));
-        }
         let shared_point = self.verify_ephemeral_key()? * *secret.derive_exchange_secret();
         Some(derive_key(
             &self.roster,
@@ -129,9 +121,6 @@ impl ReceivedDealing {
         recipient: ValidatorIndex,
         secret: &MemberSecret,
     ) -> Option<Disclosure> {
-        if self.roster.is_version_1() {
-            return self.derive_key(recipient, secret).map(Disclosure::Version1);
-        }
         let context = self.roster.get_share_context(self.dealer, recipient);
         let bases = [G1::generator(), self.verify_ephemeral_key()?];
         Some(Disclosure::SharedPoint(ProvenPoint::create(

@@ -21,6 +21,7 @@
 mod board;
 mod change_file;
 mod coordinator;
+mod custody;
 mod dealing;
 mod encryption;
 mod findings;
@@ -40,12 +41,13 @@ mod version_1;
 
 pub use board::Board;
 pub use change_file::{ChangeFile, ProposedChange};
+pub use custody::{CardState, DealingRefusal, ShareStatus};
 pub use dealing::DealingError;
 pub use findings::{Fault, Offense};
 pub use genesis::AuditError;
 pub use member_card::MemberCard;
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};
-pub use participant::{Obstacle, Participant, Step, StepOptions};
+pub use participant::{Obstacle, Participant, Step, StepBatch, StepOptions};
 pub use progress::{Progress, Stage};
 pub use resharing::{Resharing, ResharingError, compute_sharing_digest};
 pub use roster::{Card, Roster, RosterError, RosterFile};

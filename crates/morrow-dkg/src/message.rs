@@ -114,10 +114,7 @@ impl Message {
             author,
         };
         let mut bytes = encode(&header);
-        bytes.extend(match roster.is_version_1() {
-            true => version_1::encode_body(&body),
-            false => encode(&body),
-        });
+        bytes.extend(encode(&body));
         let digest = hash_parts(&[&bytes]);
         bytes.extend(identity.sign(&get_signed_bytes(&digest)).0);
         Self {
@@ -205,11 +202,6 @@ impl Message {
     pub fn get_file_name(&self) -> String {
         let digest = hex::encode(&self.digest.0[..16]);
         format!("{}-{:03}-{digest}.dkg", self.get_kind(), self.author.0)
-    }
-
-    /// Returns whether this is an approval.
-    pub fn is_approval(&self) -> bool {
-        matches!(self.body, Body::Approval(_))
     }
 
     pub(crate) fn get_round(&self) -> Option<Round> {

@@ -48,6 +48,17 @@ pub struct Step {
     pub obstacle: Option<Obstacle>,
 }
 
+/// Everything that a member does with the messages that it has received.
+#[derive(Default)]
+pub struct StepBatch {
+    /// The new messages and those that justify them. Store them durably before any is published.
+    pub messages: Vec<Message>,
+    /// The kinds of the new messages.
+    pub signed_kinds: Vec<&'static str>,
+    /// Why this member cannot do what the others wait for.
+    pub obstacle: Option<Obstacle>,
+}
+
 /// A reason why one member cannot approve, sign or compute its share.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -82,6 +93,7 @@ impl Participant {
         secret: MemberSecret,
         identity: SigningKey,
     ) -> Result<Self, RosterError> {
+        roster.check_writable()?;
         Ok(Self {
             index: roster.find_identity(identity.public_key())?,
             identity,
@@ -119,6 +131,24 @@ impl Participant {
                 obstacle: Some(obstacle),
                 ..Step::default()
             },
+        }
+    }
+
+    /// Repeats [`Self::step`], and adds each message to `board`, until the member owes none.
+    pub fn step_until_idle(&self, board: &mut Board, mut options: StepOptions) -> StepBatch {
+        let mut batch = StepBatch::default();
+        loop {
+            let step = self.step(board, &options);
+            let Some(message) = step.message else {
+                batch.obstacle = step.obstacle;
+                return batch;
+            };
+            // The approval relays the proposal, so complaints about it may not have been written yet.
+            options.skip_late_approvals &= !matches!(message.body, Body::Approval(_));
+            board.insert(message.clone());
+            batch.signed_kinds.push(message.get_kind());
+            batch.messages.extend(step.support);
+            batch.messages.push(message);
         }
     }
 
@@ -231,8 +261,9 @@ impl Participant {
         }
         for (&ballot, proposals) in board.proposals.iter().filter(|(b, _)| b.round == round) {
             match self.check_proposal(board, ballot) {
-                Ok(transcript) => {
-                    let mut support = list_dealings(board, transcript);
+                Ok(()) => {
+                    // With these stored, the member can compute its share without anyone's help.
+                    let mut support = list_transcript_support(board, ballot);
                     support.extend(proposals.values());
                     return Ok(Some((Body::Approval(ballot), support)));
                 }
@@ -242,11 +273,7 @@ impl Participant {
         result
     }
 
-    fn check_proposal<'a>(
-        &self,
-        board: &'a Board,
-        ballot: Ballot,
-    ) -> Result<&'a Transcript, Obstacle> {
+    fn check_proposal(&self, board: &Board, ballot: Ballot) -> Result<(), Obstacle> {
         // If a quorum signed in some round, more than f honest members stay locked on that
         // transcript, so no other one is approved by a quorum in a later round.
         let lock =
@@ -261,11 +288,10 @@ impl Participant {
         }
         let received = &board.transcripts[&ballot.transcript];
         received.verify(board)?;
-        self.create_signer(board, &received.transcript)?;
-        Ok(&received.transcript)
+        self.create_signer(board, &received.transcript).map(drop)
     }
 
-    /// Waiting for complaints and their repair is what leaves every honest member with a share.
+    /// Waiting for every member to approve this very transcript is what leaves every honest member with a share.
     fn sign_transcript(&self, board: &Board, round: Round, options: &StepOptions) -> Action {
         let ballot = board.iter_approved().find(|ballot| ballot.round == round)?;
         let (received, findings) = (&board.transcripts[&ballot.transcript], board.get_findings());

@@ -144,7 +144,8 @@ impl Resharing {
 }
 
 impl Board {
-    /// Returns the dealing of a current member, unless the board has one or is decided.
+    /// Returns the dealing of a current member, unless the board has one or is decided. The caller
+    /// must first pass [`ProposedChange::check_dealing`](crate::ProposedChange::check_dealing).
     pub fn deal_share(
         &self,
         identity: &SigningKey,
@@ -172,13 +173,19 @@ impl Board {
         }))
     }
 
-    /// Returns the next configuration once a quorum has decided it and has signed with the new shares.
-    pub fn build_configuration(&self) -> Option<Configuration> {
+    /// Returns the configuration that a quorum has decided, even if its members still lack shares.
+    pub fn get_decided_configuration(&self) -> Option<Configuration> {
         let transcript = &self.transcripts[&self.get_decision()?.transcript].transcript;
-        let change = self.roster.get_resharing()?.change.clone();
-        (self.get_findings().seed_shares.len() >= self.roster.get_quorum()).then(|| Configuration {
-            change,
+        Some(Configuration {
+            change: self.roster.get_resharing()?.change.clone(),
             threshold: transcript.key.clone(),
         })
+    }
+
+    /// Returns the decided configuration once a quorum has signed with the new shares, and every
+    /// complaint about its dealings is answered.
+    pub fn build_configuration(&self) -> Option<Configuration> {
+        self.get_decided_configuration()
+            .filter(|_| self.is_complete())
     }
 }

@@ -87,6 +87,10 @@ pub enum RosterError {
     #[error("format_version is {0}, expected {FORMAT_VERSION}")]
     Version(u32),
     #[error(
+        "a ceremony of format_version 1 can only be verified, because its complaints can disclose shares of another ceremony; start again with new cards"
+    )]
+    ReadOnlyVersion,
+    #[error(
         "the card of {0} has another format_version than the roster; all members must use one release"
     )]
     MixedVersions(String),
@@ -291,12 +295,8 @@ impl Roster {
         ValidatorIndex((turn % self.get_member_count()) as u16)
     }
 
-    /// Returns the index of the card that `secret` signed.
-    pub fn find_index(&self, secret: &MemberSecret) -> Result<ValidatorIndex, RosterError> {
-        self.find_identity(secret.derive_identity().public_key())
-    }
-
-    pub(crate) fn find_identity(&self, identity: PublicKey) -> Result<ValidatorIndex, RosterError> {
+    /// Returns the index of the card that has `identity`.
+    pub fn find_identity(&self, identity: PublicKey) -> Result<ValidatorIndex, RosterError> {
         self.iter_members()
             .find(|&member| {
                 self.parties[member.as_usize()].identity == identity && self.has_card(member)
@@ -323,6 +323,14 @@ impl Roster {
     pub(crate) fn get_version(&self) -> u32 {
         self.get_file()
             .map_or(FORMAT_VERSION, |file| file.format_version)
+    }
+
+    /// Fails if members may no longer write messages in this roster's format.
+    pub fn check_writable(&self) -> Result<(), RosterError> {
+        match self.is_version_1() {
+            true => Err(RosterError::ReadOnlyVersion),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn is_version_1(&self) -> bool {

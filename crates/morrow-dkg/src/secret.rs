@@ -1,10 +1,12 @@
 //! The one secret that a member keeps during the ceremony.
 
 use morrow_crypto::{G1, Group, Scalar, SigningKey, hash_parts};
-use rand::TryRng;
+use rand::Rng;
 use zeroize::Zeroizing;
 
 use crate::hash_to_scalar;
+#[cfg(test)]
+pub(crate) use crate::tests::random::create_generator;
 
 /// The seed of a member's identity key and decryption keys. Its polynomial is not derived from it.
 #[derive(Clone)]
@@ -44,10 +46,14 @@ impl MemberSecret {
     }
 }
 
-/// Reads the operating system directly, so that no generator state in memory can repeat the bytes.
+/// Reads the operating system directly, so that no generator state in memory can repeat a secret.
+#[cfg(not(test))]
+pub(crate) fn create_generator() -> impl rand::CryptoRng {
+    rand::rand_core::UnwrapErr(rand::rngs::SysRng)
+}
+
 pub(crate) fn draw_secret_bytes<const N: usize>() -> Zeroizing<[u8; N]> {
     let mut bytes = Zeroizing::new([0; N]);
-    (rand::rngs::SysRng.try_fill_bytes(&mut *bytes))
-        .expect("the operating system provides random bytes");
+    create_generator().fill_bytes(&mut *bytes);
     bytes
 }

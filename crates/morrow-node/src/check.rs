@@ -6,10 +6,12 @@ use crate::Setup;
 use crate::api::Authenticator;
 use crate::descriptors::reserve_descriptors;
 
-/// Checks what [`Setup::load`] does not: the certificates and the limit on open files. It binds no
-/// port and does not open the data directory, so the validator may be running.
+/// Checks what [`Setup::load`] does not: the certificates, the limit on open files, and that every
+/// key file loads and can be erased. It binds no port and does not open the data directory, so the
+/// validator may be running.
 pub fn check_setup(setup: &Setup) -> Result<()> {
     reserve_descriptors(setup.network.validator_count)?;
+    setup.keyring.check_files()?;
     let report = Authenticator::new(setup)?.check_certificates();
     report.log_warnings();
     ensure!(

@@ -20,7 +20,7 @@ const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 pub struct Config {
     /// The network's genesis file.
     pub genesis: PathBuf,
-    /// The validator's secret keys. Those of later epochs are in the directory `epochs` beside it.
+    /// The validator's keys of epoch 0. Its directory holds all later keys, and must be writable.
     pub key_file: PathBuf,
     /// The vote log and the blocks.
     pub data_directory: PathBuf,

@@ -10,6 +10,7 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::sealing::{SealingConfig, create_sealed_file, read_sealed_file};
 
+pub(crate) const GENESIS_SHARE_LABEL: &str = "share-0";
 const KEY_FORMAT_VERSION: u32 = 1;
 const SECRET_BYTES: usize = 32;
 
@@ -31,13 +32,8 @@ struct KeyFile {
 }
 
 impl ValidatorKeys {
-    /// Returns the label of the wrapping key for the sharing that began in `epoch`.
-    pub fn get_sealing_label(epoch: u64) -> String {
-        format!("share-{epoch}")
-    }
-
-    /// Creates the key file of `epoch` with mode 0600. Fails if `path` exists.
-    pub fn save(&self, path: &Path, sealing: Option<&SealingConfig>, epoch: u64) -> Result<()> {
+    /// Creates the key file with mode 0600, sealed under `label`. Fails if `path` exists.
+    pub fn save(&self, path: &Path, sealing: Option<&SealingConfig>, label: &str) -> Result<()> {
         let file = KeyFile {
             format_version: KEY_FORMAT_VERSION,
             identity_seed: hex::encode(&Zeroizing::new(self.identity.to_seed())[..]),
@@ -47,7 +43,7 @@ impl ValidatorKeys {
         let mut text = Zeroizing::new(Vec::with_capacity(512));
         serde_json::to_writer_pretty(&mut *text, &file)?;
         text.push(b'\n');
-        create_sealed_file(path, sealing, &Self::get_sealing_label(epoch), &text)
+        create_sealed_file(path, sealing, label, &text)
     }
 
     /// Reads the key file at `path`.
@@ -90,7 +86,7 @@ impl ValidatorKeys {
     }
 }
 
-fn decode_secret(name: &str, text: &str) -> Result<Zeroizing<[u8; SECRET_BYTES]>> {
+pub(crate) fn decode_secret(name: &str, text: &str) -> Result<Zeroizing<[u8; SECRET_BYTES]>> {
     let mut secret = Zeroizing::new([0; SECRET_BYTES]);
     hex::decode_to_slice(text, &mut *secret)
         .map_err(|_| anyhow!("{name} is not {} hexadecimal digits", 2 * SECRET_BYTES))?;
@@ -112,8 +108,8 @@ mod tests {
             identity: SigningKey::from_seed([1; 32]),
             share: SecretShare::from_bytes([2; 32]),
         };
-        keys.save(&path, None, 0).unwrap();
-        assert!(keys.save(&path, None, 0).is_err());
+        keys.save(&path, None, GENESIS_SHARE_LABEL).unwrap();
+        assert!(keys.save(&path, None, GENESIS_SHARE_LABEL).is_err());
         let loaded = ValidatorKeys::load(&path, None).unwrap();
         assert_eq!(loaded.identity.to_seed(), [1; 32]);
         assert_eq!(loaded.share.to_bytes(), [2; 32]);

@@ -5,8 +5,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::num::NonZeroU32;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,8 @@ const SEALED_PREFIX: &[u8] = b"morrow-sealed-1 ";
 const LABEL_VARIABLE: &str = "MORROW_KEY_LABEL";
 /// Below the capacity of a pipe, so that the input can be written before the command starts.
 const MAX_SEALED_BYTES: usize = 4000;
+const DEFAULT_TIMEOUT_SECONDS: u32 = 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The `[sealing]` table. Each command is a program with its arguments, and filters standard input
 /// to standard output.
@@ -28,6 +32,9 @@ pub struct SealingConfig {
     pub seal_command: Vec<String>,
     /// Reverses `seal_command`.
     pub unseal_command: Vec<String>,
+    /// A command that runs longer is killed. The default is 20.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_seconds: Option<NonZeroU32>,
 }
 
 impl SealingConfig {
@@ -48,8 +55,15 @@ impl SealingConfig {
         Ok(true)
     }
 
+    fn get_timeout(&self) -> Duration {
+        let seconds = self
+            .timeout_seconds
+            .map_or(DEFAULT_TIMEOUT_SECONDS, NonZeroU32::get);
+        Duration::from_secs(seconds.into())
+    }
+
     fn seal_bytes(&self, label: &str, plaintext: &[u8]) -> Result<Vec<u8>> {
-        let sealed = run_filter(&self.seal_command, label, plaintext)
+        let sealed = run_filter(&self.seal_command, label, plaintext, self.get_timeout())
             .context("sealing.seal_command failed")?;
         ensure!(
             *sealed != plaintext,
@@ -63,7 +77,8 @@ impl SealingConfig {
     }
 
     fn unseal_bytes(&self, label: &str, sealed: &[u8]) -> Result<Zeroizing<Vec<u8>>> {
-        run_filter(&self.unseal_command, label, sealed).context("sealing.unseal_command failed")
+        run_filter(&self.unseal_command, label, sealed, self.get_timeout())
+            .context("sealing.unseal_command failed")
     }
 }
 
@@ -103,7 +118,12 @@ pub fn read_sealed_file(
     unseal().with_context(|| format!("cannot unseal {}", path.display()))
 }
 
-fn run_filter(command: &[String], label: &str, input: &[u8]) -> Result<Zeroizing<Vec<u8>>> {
+fn run_filter(
+    command: &[String],
+    label: &str,
+    input: &[u8],
+    timeout: Duration,
+) -> Result<Zeroizing<Vec<u8>>> {
     let (program, arguments) = command.split_first().context("the command is empty")?;
     ensure!(
         input.len() <= MAX_SEALED_BYTES,
@@ -121,15 +141,42 @@ fn run_filter(command: &[String], label: &str, input: &[u8]) -> Result<Zeroizing
     .with_context(|| format!("cannot start {program}"))?;
     // The capacity prevents a reallocation, which would leave a copy of the secret.
     let mut output = Zeroizing::new(Vec::with_capacity(2 * MAX_SEALED_BYTES));
-    let pipe = child.stdout.take().expect("standard output is piped");
-    let length = pipe
-        .take(MAX_SEALED_BYTES as u64 + 1)
-        .read_to_end(&mut output);
-    let (status, length) = (child.wait()?, length?);
-    ensure!(
-        length <= MAX_SEALED_BYTES,
-        "its output is above the limit of {MAX_SEALED_BYTES} bytes"
-    );
+    let result = read_until_exit(&mut child, &mut output, timeout);
+    if result.is_err() {
+        child.kill()?;
+        child.wait()?;
+    }
+    let status = result?;
     ensure!(status.success(), "{program} ended with {status}");
     Ok(output)
+}
+
+/// Does not wait for the end of the pipe, which a process that `child` started may keep open.
+fn read_until_exit(
+    child: &mut Child,
+    output: &mut Vec<u8>,
+    timeout: Duration,
+) -> Result<ExitStatus> {
+    let pipe = child.stdout.take().expect("standard output is piped");
+    rustix::io::ioctl_fionbio(&pipe, true)?;
+    let (mut pipe, start) = (pipe.take(MAX_SEALED_BYTES as u64 + 1), Instant::now());
+    loop {
+        let status = child.try_wait()?;
+        match pipe.read_to_end(output) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error.into()),
+            _ => ensure!(
+                output.len() <= MAX_SEALED_BYTES,
+                "its output is above the limit of {MAX_SEALED_BYTES} bytes"
+            ),
+        }
+        if let Some(status) = status {
+            return Ok(status);
+        }
+        ensure!(
+            start.elapsed() < timeout,
+            "it did not end within sealing.timeout_seconds = {}",
+            timeout.as_secs()
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }

@@ -60,7 +60,8 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         // No other channel remains if standard error is closed too.
         let _ = writeln!(io::stderr(), "error: {message}");
     }
-    ExitCode::from(if error.is::<UsageError>() { 2 } else { 1 })
+    let is_usage_error = error.is::<UsageError>() || error.is::<morrow_ceremony::InvalidArgument>();
+    ExitCode::from(if is_usage_error { 2 } else { 1 })
 }
 
 /// Prints an error of the argument parser, which quotes an invalid value without escaping it.

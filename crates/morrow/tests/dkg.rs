@@ -164,11 +164,59 @@ fn absent_member_is_reported_and_finishes_later() {
     assert_eq!(last.config.api.listen.to_string(), "127.0.0.1:7001");
     for (name, mode) in [
         ("m3", 0o700),
-        ("m3/secret.key", 0o600),
+        ("m0/secret.key", 0o600),
         ("v3/validator.key", 0o600),
     ] {
         assert_eq!(get_mode(&workspace.get_path(name)), mode, "{name}");
     }
+
+    // Member 0 kept its secret until member 3 had verified its share.
+    workspace.finish(0);
+    for index in [0, 3] {
+        assert!(!workspace.get_path(&format!("m{index}/secret.key")).exists());
+        assert_eq!(workspace.step(index, "")["stage"], "complete");
+    }
+}
+
+#[test]
+fn member_that_approved_another_transcript_is_awaited_until_the_next_round() {
+    let workspace = Workspace::join_members();
+    let run_script = |script: &str| {
+        let mut shell = Command::new("sh");
+        assert!(
+            shell
+                .args(["-ec", script])
+                .current_dir(&workspace.0)
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    for index in [0, 1, 2, 3, 1, 2] {
+        workspace.step(index, "");
+    }
+    // A copy of the coordinator proposes three of the dealings, and only member 3 receives that.
+    run_script("cp -Rp m0 twin; cp -R channel other; rm other/dealing-002-*");
+    workspace.run_ok("step --directory twin --channel other --skip-late reviews");
+    workspace.run_ok("step --directory m3 --channel other");
+    run_script("cp other/approval-003-* channel");
+
+    let report = workspace.step_until_idle(3, "");
+    assert_eq!(report["stage"], "approvals");
+    assert_eq!(
+        report["conflicting"],
+        json!([{"index": 3, "name": "bank-3"}])
+    );
+    let status = workspace.run_ok("status --roster roster.json --channel channel");
+    assert!(
+        status.contains("do not pass --skip-late. Every member passes --round 1"),
+        "{status}"
+    );
+    assert_eq!(
+        workspace.step_until_idle(4, "--round 1")["stage"],
+        "complete"
+    );
+    workspace.finish(3);
 }
 
 #[test]
@@ -313,7 +361,7 @@ fn bad_input_names_its_cause() {
 }
 
 #[test]
-fn version_1_ceremony_verifies_and_its_members_finish() {
+fn version_1_ceremony_verifies_and_accepts_no_further_step() {
     let workspace = Workspace::new();
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),
@@ -324,16 +372,15 @@ fn version_1_ceremony_verifies_and_its_members_finish() {
         .args(["--no-same-owner", "-xzf", path])
         .current_dir(&workspace.0);
     assert!(command.status().unwrap().success());
-    assert_eq!(
-        workspace.step(3, "")["signed"],
-        json!(["review", "seed-share"])
-    );
-    for index in [1, 3] {
-        workspace.finish(index);
-    }
-    for index in [0, 1, 3] {
-        workspace.run_ok(&format!(
-            "verify --roster roster.json --channel channel --genesis v{index}/genesis.json"
-        ));
+    let report = workspace
+        .run_ok("verify --roster roster.json --channel channel --genesis v0/genesis.json --json");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    let id = report["ceremony_id"].as_str().unwrap();
+    for arguments in [
+        &format!("join --directory m3 --roster roster.json --ceremony-id {id}"),
+        "step --directory m3 --channel channel",
+        "finish --directory m1 --channel channel --output v1",
+    ] {
+        workspace.assert_failure(arguments, 1, "can only be verified");
     }
 }

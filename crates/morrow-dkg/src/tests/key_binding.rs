@@ -3,28 +3,14 @@
 use super::fixture::*;
 use crate::dealing::Dealing;
 use crate::message::Body;
-use crate::{DealingError, MemberSecret, Offense, RosterFile, version_1};
-
-fn create_version_1_roster_file(secrets: &[MemberSecret]) -> RosterFile {
-    let mut file = RosterFile {
-        format_version: 1,
-        lanes: None,
-        ..create_roster_file(secrets)
-    };
-    for (card, secret) in file.members.iter_mut().zip(secrets) {
-        let keys =
-            (0..300).map(|dealer| version_1::derive_decryption_key(secret, to_index(dealer)));
-        card.format_version = 1;
-        card.encryption_keys = keys.flat_map(|key| key.get_public_key()).collect();
-        card.signature = secret.derive_identity().sign(&card.get_signed_bytes());
-    }
-    file
-}
+use crate::{DealingError, Offense};
 
 /// The dealer at index 3 cheats member 1 in one roster, and an honest dealer has that index in another.
-fn check_complaint_opens_other_ceremony(create_file: fn(&[MemberSecret]) -> RosterFile) -> bool {
+#[test]
+fn complaint_opens_no_share_of_another_ceremony() {
     let mut secrets = generate_secrets(4);
-    let (first, mut first_board) = Ceremony::from_roster(create_file(&secrets), secrets.clone());
+    let (first, mut first_board) =
+        Ceremony::from_roster(create_roster_file(&secrets), secrets.clone());
     first_board.insert(first.deal_with_offset(3, &[1], 1));
     first.run_round(&mut first_board, 0..3, 0);
     first.assert_working_key(&first_board, 0..3);
@@ -43,22 +29,19 @@ fn check_complaint_opens_other_ceremony(create_file: fn(&[MemberSecret]) -> Rost
     let key = first_board.dealings[&complaint.dealing]
         .verify_disclosure(to_index(1), &complaint.key)
         .unwrap();
+    assert!(
+        first_board.dealings[&complaint.dealing]
+            .decrypt_share(to_index(1), &key)
+            .is_some()
+    );
 
     secrets.swap(2, 3);
-    let (second, mut second_board) = Ceremony::from_roster(create_file(&secrets), secrets);
+    let (second, mut second_board) = Ceremony::from_roster(create_roster_file(&secrets), secrets);
     second.step_once(&mut second_board, 0..4, Default::default());
-    second_board
-        .dealings
-        .values()
-        .any(|dealing| dealing.decrypt_share(to_index(1), &key).is_some())
-}
-
-#[test]
-fn complaint_opens_a_share_of_another_ceremony_only_in_version_1() {
-    assert!(check_complaint_opens_other_ceremony(
-        create_version_1_roster_file
-    ));
-    assert!(!check_complaint_opens_other_ceremony(create_roster_file));
+    assert_eq!(second_board.dealings.len(), 4);
+    for dealing in second_board.dealings.values() {
+        assert!(dealing.decrypt_share(to_index(1), &key).is_none());
+    }
 }
 
 #[test]

@@ -6,5 +6,6 @@ mod dealings;
 mod fixture;
 mod formats;
 mod key_binding;
+pub mod random;
 mod resharing;
 mod scale;

@@ -24,6 +24,7 @@ use morrow_types::{Genesis, ValidatorIndex};
 pub use self::hosts::{Host, read_hosts_file};
 pub use self::joiner::write_development_joiner;
 use crate::config::{ApiConfig, Config, HttpConfig, Limits, PeerConfig};
+use crate::keys::GENESIS_SHARE_LABEL;
 use crate::{ValidatorKeys, create_public_file, storage};
 
 /// The name of the genesis file in a network directory.
@@ -63,7 +64,7 @@ pub fn write_validator_directory(
     create_directory(&std::path::absolute(directory)?.with_file_name(""), 0o777)?;
     create_directory(directory, 0o700)?;
     let key_path = directory.join(&config.key_file);
-    keys.save(&key_path, config.sealing.as_ref(), 0)?;
+    keys.save(&key_path, config.sealing.as_ref(), GENESIS_SHARE_LABEL)?;
     let data_directory = directory.join(&config.data_directory);
     storage::initialize(&data_directory, &genesis.to_network(), index)?;
     create_public_file(&directory.join(CONFIG_FILE_NAME), config.to_toml()?)

@@ -137,6 +137,21 @@ impl NodeArguments {
         })
     }
 
+    /// Returns the validators without contacting them. A `--node` gets its position as its index.
+    pub fn list_nodes(&self) -> Result<NodeList> {
+        if self.node.is_empty() {
+            return self.read_node_list();
+        }
+        let create_node = |(position, url): (u16, &String)| Node {
+            index: ValidatorIndex(position),
+            url: url.clone(),
+            tls: self.get_credentials(),
+        };
+        Ok(NodeList::new(
+            (0..).zip(&self.node).map(create_node).collect(),
+        ))
+    }
+
     /// Returns the list with the preferred validator first.
     fn read_node_list(&self) -> Result<NodeList> {
         let path = resolve_path(&self.nodes, &self.directory, NODES_FILE_NAME);

@@ -103,7 +103,13 @@ fn roster_requires_a_quorum_of_approvals() {
 fn approvals_are_invalid_for_any_other_list_of_cards() {
     let mut draft = Epoch::create(4).draft_change(0, 0);
     let (approvals, key) = (draft.sign_approvals(), &draft.current.identities[3]);
-    draft.cards[3] = (draft.current).sign_card(MemberId(3), &MemberSecret::generate(), key, key);
+    draft.cards[3] = sign_card(
+        &draft.current.configuration,
+        MemberId(3),
+        &MemberSecret::generate(),
+        key,
+        key,
+    );
     for card_count in [4, 3] {
         draft.cards.truncate(card_count);
         let expected = ChangeError::InvalidSignature {
@@ -125,7 +131,8 @@ fn substituted_repeated_and_missing_cards_are_refused() {
     };
     // The holder of a stolen identity key signs with an admin key of its own.
     let secret = MemberSecret::generate();
-    let forged = epoch.sign_card(
+    let forged = sign_card(
+        &epoch.configuration,
         MemberId(0),
         &secret,
         &epoch.identities[0],

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use morrow_ceremony::genesis::{describe_roster, join_ceremony, load_roster};
 use morrow_crypto::Digest;
 
-use super::member_directory::MemberDirectory;
-use super::roster::{load_roster, print_roster};
 use crate::output::print_line;
 
 /// Accept a roster. A member directory takes part in one ceremony only
@@ -27,7 +26,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let directory = MemberDirectory::open(&arguments.directory)?;
     let roster = load_roster(&arguments.roster)?;
     ensure!(
         roster.get_id() == arguments.ceremony_id,
@@ -35,9 +33,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.roster.display(),
         arguments.ceremony_id
     );
-    let index = roster.find_index(&directory.load_secret()?)?;
-    directory.save_roster(&roster)?;
-    print_roster(&roster)?;
+    let index = join_ceremony(&arguments.directory, &roster)?;
+    print_line(describe_roster(&roster)?)?;
     let name = roster.get_name(index);
     print_line(format_args!("Joined as member {index} ({name})"))
 }

@@ -1,13 +1,10 @@
 //! `morrow dkg`.
 
-pub(super) mod card;
-pub(super) mod channel;
-pub(super) mod finish;
+mod card;
+mod finish;
 mod join;
-pub(super) mod member_directory;
 pub(super) mod rehearse;
-pub(super) mod report;
-pub(super) mod roster;
+mod roster;
 mod status;
 pub(super) mod step;
 mod verify;

@@ -7,6 +7,8 @@ use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use morrow_ceremony::CARD_FILE_NAME;
+use morrow_ceremony::genesis::load_roster;
 use morrow_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, NetworkLayout, create_public_file, get_validator_directory,
 };
@@ -14,8 +16,6 @@ use morrow_storage::create_directory;
 use morrow_types::{Genesis, LaneSettings, Parameters};
 use rayon::prelude::*;
 
-use super::member_directory::CARD_FILE_NAME;
-use super::roster::load_roster;
 use crate::network::NetworkArguments;
 use crate::output::print_line;
 

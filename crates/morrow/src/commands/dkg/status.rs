@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_dkg::{Board, Round};
+use morrow_ceremony::genesis::read_status;
+use morrow_dkg::Round;
 
-use super::channel::Channel;
-use super::report::Report;
-use super::roster::load_roster;
+use super::step::print_report;
 
 /// Say what the ceremony waits for, who is late and who has cheated. It needs no secret
 #[derive(clap::Args)]
@@ -27,8 +26,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut board = Board::new(load_roster(&arguments.roster)?);
-    let channel = Channel::read(&arguments.channel, &mut board)?;
-    let round = arguments.round.unwrap_or_else(|| board.get_round());
-    Report::new(&board, &channel, round).print(arguments.json)
+    let report = read_status(&arguments.roster, &arguments.channel, arguments.round)?;
+    print_report(&report, arguments.json)
 }

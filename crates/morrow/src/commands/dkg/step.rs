@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_dkg::{Participant, Round, StepOptions};
+use morrow_ceremony::Report;
+use morrow_ceremony::genesis::step_ceremony;
+use morrow_dkg::{Round, StepOptions};
 
-use super::channel::Channel;
-use super::member_directory::Member;
-use super::report::Report;
+use crate::output::{print_json, print_line};
 
 /// Read the channel, write whatever this member owes, and say who is late or has cheated
 ///
@@ -42,59 +42,28 @@ pub struct StepArguments {
 pub enum LateFiles {
     /// As coordinator, propose without the late dealings and reviews
     Reviews,
-    /// Sign without the late approvals and complaints
+    /// Sign without the late approvals. Each late member counts toward f
     Approvals,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    let mut member = Member::load(&arguments.directory)?;
-    let channel = Channel::read(&arguments.step.channel, &mut member.board)?;
-    let participant = member.participant.clone();
-    advance_member(&mut member, &participant, &channel, &arguments.step)?.print(arguments.step.json)
-}
-
-/// Signs, stores and publishes every message that `participant` owes.
-pub fn advance_member<P>(
-    member: &mut Member<P>,
-    participant: &Participant,
-    channel: &Channel,
-    arguments: &StepArguments,
-) -> Result<Report> {
-    // After a restore from a backup, the channel can hold messages that the directory lacks.
-    let index = participant.get_index();
-    let own_messages = channel.iter_messages().filter(|m| m.get_author() == index);
-    member.store_messages(own_messages.cloned().collect())?;
-
-    let mut options = StepOptions {
-        round: arguments.round,
-        skip_late_reviews: arguments.skip_late == Some(LateFiles::Reviews),
-        skip_late_approvals: arguments.skip_late == Some(LateFiles::Approvals),
-    };
-    let mut signed = Vec::new();
-    let obstacle = loop {
-        let mut step = participant.step(&member.board, &options);
-        let Some(message) = step.message else {
-            break step.obstacle;
-        };
-        // The approval relays the proposal, so complaints about it may not have been written yet.
-        options.skip_late_approvals &= !message.is_approval();
-        signed.push(message.get_kind());
-        step.support.push(message);
-        member.store_messages(step.support)?;
-    };
-
-    let round = participant.get_round(&member.board, &options);
-    let mut report = publish_messages(member, channel, round)?;
-    report.signed = signed;
-    report.obstacle = obstacle.map(|obstacle| obstacle.to_string());
-    Ok(report)
-}
-
-/// Writes the stored messages that `channel` lacks.
-pub fn publish_messages<P>(member: &Member<P>, channel: &Channel, round: Round) -> Result<Report> {
-    let mut report = Report::new(&member.board, channel, round);
-    for message in member.stored.values() {
-        report.written_file_count += usize::from(channel.publish(message)?);
+impl StepArguments {
+    pub fn get_options(&self) -> StepOptions {
+        StepOptions {
+            round: self.round,
+            skip_late_reviews: self.skip_late == Some(LateFiles::Reviews),
+            skip_late_approvals: self.skip_late == Some(LateFiles::Approvals),
+        }
     }
-    Ok(report)
+}
+
+pub fn run(Arguments { directory, step }: Arguments) -> Result<()> {
+    let report = step_ceremony(&directory, &step.channel, step.get_options())?;
+    print_report(&report, step.json)
+}
+
+pub fn print_report(report: &Report, is_json: bool) -> Result<()> {
+    match is_json {
+        true => print_json(report),
+        false => print_line(report),
+    }
 }

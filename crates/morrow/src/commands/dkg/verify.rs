@@ -3,12 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_dkg::Board;
-use morrow_types::Genesis;
-use serde_json::json;
+use morrow_ceremony::genesis::verify_genesis;
 
-use super::channel::Channel;
-use super::roster::load_roster;
 use crate::output::{print_json, print_line};
 
 /// Check that a genesis is the result of a ceremony, from its public files alone
@@ -29,20 +25,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (genesis, _) = Genesis::load(&arguments.genesis)?;
-    let mut board = Board::new(load_roster(&arguments.roster)?);
-    Channel::read(&arguments.channel, &mut board)?;
-    let dealer_count = board.audit_genesis(&genesis)?;
-    let (ceremony_id, network_id) = (board.get_roster().get_id(), genesis.to_network().id);
+    let result = verify_genesis(&arguments.roster, &arguments.channel, &arguments.genesis)?;
     if arguments.json {
-        return print_json(&json!({
-            "ceremony_id": ceremony_id,
-            "transcript": genesis.transcript,
-            "network_id": network_id,
-            "dealer_count": dealer_count,
-        }));
+        return print_json(&result);
     }
     print_line(format_args!(
-        "Network {network_id} is the result of ceremony {ceremony_id}, with {dealer_count} dealers"
+        "Network {} is the result of ceremony {}, with {} dealers",
+        result.network_id, result.ceremony_id, result.dealer_count
     ))
 }

@@ -1,14 +1,13 @@
-//! Signing with an admin key, which can be in a file or outside Morrow.
+//! The flags that select an admin key.
 
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use morrow_crypto::{PublicKey, Signature, SignedMessage, SigningKey, verify_signature};
+use anyhow::{Context, Result};
+use morrow_ceremony::reconfigure::{AdminSigner, SigningOutcome, read_signature_file};
 
-use super::signatures::read_signature_file;
 use crate::client::key_file::read_key_file;
-use crate::output::{UsageError, print_line};
+use crate::output::print_line;
 use crate::output_file::OutputFormat;
 
 const MESSAGE_FORMAT: OutputFormat = OutputFormat {
@@ -32,39 +31,32 @@ pub struct SignerArguments {
 }
 
 impl SignerArguments {
-    pub fn read_key(&self) -> Result<Option<SigningKey>> {
-        self.admin_key.as_deref().map(read_key_file).transpose()
+    pub fn load_signer(&self) -> Result<AdminSigner> {
+        Ok(match (&self.admin_key, &self.signature) {
+            (Some(path), _) => AdminSigner::Key(Box::new(read_key_file(path)?)),
+            (_, Some(path)) => AdminSigner::Detached(
+                read_signature_file(path)
+                    .with_context(|| format!("cannot load {}", path.display()))?,
+            ),
+            _ if self.write_message.is_some() => AdminSigner::External,
+            _ => AdminSigner::Identity,
+        })
     }
 
-    /// Returns a verified signature by `key`, or `None` after writing `message` for an external signer.
-    pub fn sign_message(
-        &self,
-        key: PublicKey,
-        identity: Option<SigningKey>,
-        message: &[u8],
-    ) -> Result<Option<Signature>> {
-        if let Some(path) = &self.write_message {
-            MESSAGE_FORMAT.create_file(path)?.write_all(message)?;
-            let path = path.display();
-            print_line(format_args!(
-                "Sign {path} with admin key {key}, then repeat this command with --signature."
-            ))?;
-            return Ok(None);
-        }
-        let signature = match &self.signature {
-            Some(path) => read_signature_file(path).with_context(|| format!("cannot load {}", path.display()))?,
-            None => (self.read_key()?.or(identity))
-                .ok_or_else(|| UsageError(format!("admin key {key} must sign: pass --admin-key, --write-message or --signature")))?
-                .sign(message),
+    /// Prints the result of a signing step, or writes the file of --write-message.
+    pub fn report_outcome(&self, outcome: SigningOutcome) -> Result<()> {
+        let (key, message) = match outcome {
+            SigningOutcome::Signed(description) => return print_line(description),
+            SigningOutcome::Unsigned { key, message } => (key, message),
         };
-        ensure!(
-            verify_signature(&SignedMessage {
-                key,
-                signature,
-                message
-            }),
-            "the signature is not that of admin key {key} over this command's message"
-        );
-        Ok(Some(signature))
+        let path = self
+            .write_message
+            .as_ref()
+            .expect("only --write-message selects an external signer");
+        MESSAGE_FORMAT.create_file(path)?.write_all(&message)?;
+        print_line(format_args!(
+            "Sign {} with admin key {key}, then repeat this command with --signature.",
+            path.display()
+        ))
     }
 }

@@ -2,16 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use morrow_ceremony::reconfigure::{
+    Approver, KeyStore, approve_change, describe_change, load_pending_change,
+};
 use morrow_crypto::Digest;
 use morrow_types::MemberId;
 
 use super::admin_key::SignerArguments;
-use super::change_file::load_pending_change;
-use super::description::describe_change;
-use super::key_store::KeyStore;
-use super::network::RunningNetwork;
-use super::signatures::SignatureSet;
+use super::{open_network, parse_member_id};
 use crate::client::connection::ConnectionArguments;
 use crate::output::{UsageError, print_line};
 
@@ -27,9 +26,9 @@ pub struct Arguments {
     /// The validator's configuration file
     #[arg(long, value_name = "FILE", required_unless_present = "member")]
     config: Option<PathBuf>,
-    /// The member's id, on a machine without the validator's files
-    #[arg(long, value_name = "ID", conflicts_with = "config")]
-    member: Option<u16>,
+    /// The member's id, on a machine without the validator's files. Its `step` then needs --digest
+    #[arg(long, value_name = "ID", conflicts_with = "config", value_parser = parse_member_id)]
+    member: Option<MemberId>,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
@@ -37,10 +36,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let proposed = load_pending_change(
-        &arguments.channel,
-        &RunningNetwork::open(&arguments.connection)?,
-    )?;
+    let proposed = load_pending_change(&arguments.channel, &open_network(&arguments.connection)?)?;
     print_line(describe_change(&proposed))?;
     let expected = (arguments.digest).ok_or_else(|| {
         UsageError(
@@ -57,14 +53,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .as_deref()
         .map(KeyStore::open)
         .transpose()?;
-    let member = (arguments
-        .member
-        .map(MemberId)
-        .or(store.as_ref().and_then(KeyStore::get_member_id)))
-    .context("--config has no key files; pass --member instead")?;
-    SignatureSet::for_approvals(&arguments.channel, &proposed).add_signature(
-        member,
-        &arguments.signer,
-        store.as_ref(),
-    )
+    let approver = (store
+        .as_ref()
+        .map(Approver::Validator)
+        .or(arguments.member.map(Approver::Member)))
+    .expect("the parser requires --config or --member");
+    let outcome = approve_change(
+        &arguments.channel,
+        &proposed,
+        approver,
+        &arguments.signer.load_signer()?,
+    )?;
+    arguments.signer.report_outcome(outcome)
 }

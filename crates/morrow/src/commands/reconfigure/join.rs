@@ -2,13 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use morrow_node::{CONFIG_FILE_NAME, GENESIS_FILE_NAME, create_public_file};
-use morrow_storage::create_directory;
+use anyhow::Result;
+use morrow_ceremony::reconfigure::create_joiner_directory;
 use morrow_types::Genesis;
 
-use crate::commands::dkg::finish::create_member_config;
-use crate::output::{UsageError, print_line};
+use crate::output::print_line;
 
 /// Create the validator directory of a bank that will join, without keys
 #[derive(clap::Args)]
@@ -25,20 +23,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let config = create_member_config(&arguments.address)
-        .map_err(|error| UsageError(format!("{error:#}")))?;
-    let ((genesis, _), output) = (Genesis::load(&arguments.genesis)?, &arguments.output);
-    ensure!(
-        !output.exists(),
-        "{} already exists, and nothing is overwritten",
-        output.display()
-    );
-    create_directory(output, 0o700)?;
-    create_public_file(&output.join(GENESIS_FILE_NAME), genesis.to_json())?;
-    create_public_file(&output.join(CONFIG_FILE_NAME), config.to_toml()?)?;
+    let (genesis, _) = Genesis::load(&arguments.genesis)?;
+    create_joiner_directory(&genesis, &arguments.address, &arguments.output)?;
     print_line(format_args!(
         "Wrote {} for network {}",
-        output.display(),
+        arguments.output.display(),
         genesis.to_network().id
     ))
 }

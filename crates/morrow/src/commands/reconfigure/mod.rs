@@ -3,22 +3,22 @@
 mod admin_key;
 mod approve;
 mod card;
-mod change_file;
-mod description;
 mod finish;
 mod join;
-mod key_store;
-mod network;
 mod propose;
 mod ready;
 mod rehearse;
 mod seal;
-mod signatures;
+mod skip;
 mod status;
 mod step;
 mod submit;
 
 use anyhow::Result;
+use morrow_ceremony::reconfigure::RunningNetwork;
+use morrow_types::MemberId;
+
+use crate::client::connection::ConnectionArguments;
 
 /// Change the members, keys or parameters of a running network
 ///
@@ -41,6 +41,7 @@ enum Command {
     Step(step::Arguments),
     Finish(finish::Arguments),
     Ready(ready::Arguments),
+    Skip(skip::Arguments),
     Submit(submit::Arguments),
     Seal(seal::Arguments),
     Rehearse(rehearse::Arguments),
@@ -56,8 +57,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Step(arguments) => step::run(arguments),
         Command::Finish(arguments) => finish::run(arguments),
         Command::Ready(arguments) => ready::run(arguments),
+        Command::Skip(arguments) => skip::run(arguments),
         Command::Submit(arguments) => submit::run(arguments),
         Command::Seal(arguments) => seal::run(arguments),
         Command::Rehearse(arguments) => rehearse::run(arguments),
     }
+}
+
+fn open_network(connection: &ConnectionArguments) -> Result<RunningNetwork> {
+    let (genesis, verifier) = connection.load_genesis()?;
+    Ok(RunningNetwork {
+        genesis,
+        verifier,
+        connectors: connection.nodes.get_connectors()?,
+    })
+}
+
+fn parse_member_id(text: &str) -> Result<MemberId> {
+    Ok(MemberId(text.parse()?))
 }

@@ -1,20 +1,16 @@
 //! `morrow reconfigure propose`.
 
-use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::path::PathBuf;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use morrow_dkg::{ChangeFile, MemberCard, compute_sharing_digest};
-use morrow_node::create_public_file;
-use morrow_types::{Change, EpochMember, LanePolicy, MemberId, read_text_file};
+use anyhow::{Context, Result};
+use morrow_ceremony::reconfigure::{ChangeRequest, Settings, describe_change, propose_change};
+use morrow_types::MemberId;
 
-use super::change_file::{CHANGE_FILE_NAME, check_protocol_version};
-use super::description::{describe_change, describe_tolerance, format_members};
-use super::network::{RunningNetwork, get_configuration};
+use super::{open_network, parse_member_id};
 use crate::client::connection::ConnectionArguments;
-use crate::commands::dkg::roster::format_json;
 use crate::network::parse_lane_weight;
-use crate::output::{UsageError, print_line};
+use crate::output::print_line;
 
 /// Write a change to a new channel directory, for the members to approve
 #[derive(clap::Args)]
@@ -26,13 +22,8 @@ pub struct Arguments {
     #[arg(value_name = "CARD")]
     cards: Vec<PathBuf>,
     /// The ids of the members to remove, at most f
-    #[arg(
-        long,
-        value_name = "I,J,...",
-        value_delimiter = ',',
-        requires = "cards"
-    )]
-    remove: Vec<u16>,
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',', requires = "cards", value_parser = parse_member_id)]
+    remove: Vec<MemberId>,
     /// Proceed although up to f next members have no fresh card
     #[arg(long, requires = "cards")]
     allow_absent: bool,
@@ -68,129 +59,27 @@ struct SettingArguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let cards: Vec<_> = arguments
-        .cards
-        .iter()
-        .map(|path| load_card(path))
-        .collect::<Result<_>>()?;
-    let network = RunningNetwork::open(&arguments.connection)?;
-    let parent = network.fetch_handover()?;
-    let current = get_configuration(&network.genesis, parent.as_deref());
-    let mut change = current.create_change();
-    for &id in &arguments.remove {
-        find_member(&mut change, id).context("invalid --remove")?;
-        change.members.retain(|member| member.id.0 != id);
-    }
-    for (card, path) in cards.iter().zip(&arguments.cards) {
-        // An older card must not restore replaced keys, or readmit a departed member.
-        if card.sharing == compute_sharing_digest(&current) {
-            apply_card(&mut change, card)
-                .with_context(|| format!("cannot use {}", path.display()))?;
-        }
-    }
-    change.reshares = !cards.is_empty();
-    arguments.settings.apply_settings(&mut change)?;
-    ensure!(
-        change != current.create_change(),
-        UsageError("the change alters nothing; pass cards or a new setting".into())
-    );
-    let activation_time = arguments.activation_time.unwrap_or_else(SystemTime::now);
-    change.activation_ms = activation_time
-        .duration_since(UNIX_EPOCH)?
-        .as_millis()
-        .try_into()?;
-
-    let file = ChangeFile {
-        change,
-        parent,
-        cards,
+    let settings = arguments.settings;
+    let request = ChangeRequest {
+        card_paths: arguments.cards,
+        removed_members: arguments.remove,
+        allows_absent_members: arguments.allow_absent,
+        activation_time: arguments.activation_time.unwrap_or_else(SystemTime::now),
+        settings: Settings {
+            block_interval_ms: settings.block_interval_ms,
+            delay_bound_ms: settings.delay_bound_ms,
+            protocol_version: settings.protocol_version,
+            data_budget: settings.data_budget,
+            lane_weights: settings.lane_weight,
+            lane_rate_caps: settings.lane_rate_cap,
+        },
     };
-    let text = format_json(&file)?;
-    let proposed = file.verify(&network.genesis, &network.verifier)?;
-    let absent = proposed.list_absent_members();
-    ensure!(
-        absent.is_empty() || arguments.allow_absent,
-        "no fresh card from {}. --allow-absent proceeds, but {}",
-        format_members(&absent),
-        describe_tolerance(&proposed.change, absent.len())
-    );
-    create_public_file(&arguments.channel.join(CHANGE_FILE_NAME), text)?;
-    print_line(describe_change(&proposed))
-}
-
-impl SettingArguments {
-    fn apply_settings(&self, change: &mut Change) -> Result<()> {
-        let parameters = &mut change.parameters;
-        parameters.block_interval_ms = self
-            .block_interval_ms
-            .unwrap_or(parameters.block_interval_ms);
-        parameters.delay_bound_ms = self.delay_bound_ms.unwrap_or(parameters.delay_bound_ms);
-        change.protocol_version = self.protocol_version.unwrap_or(change.protocol_version);
-        if let Some(budget) = self.data_budget {
-            change.set_data_budget(budget);
-        }
-        for &(id, weight) in &self.lane_weight {
-            find_member(change, id)
-                .context("invalid --lane-weight")?
-                .lane
-                .weight = weight;
-        }
-        for &(id, rate) in &self.lane_rate_cap {
-            find_member(change, id)
-                .context("invalid --lane-rate-cap")?
-                .lane
-                .max_bytes_per_second = rate;
-        }
-        check_protocol_version(change.protocol_version)
-    }
-}
-
-fn load_card(path: &Path) -> Result<MemberCard> {
-    let text = read_text_file(path)?;
-    let parse = || {
-        let card: MemberCard = serde_json::from_str(&text)?;
-        anyhow::Ok(card.validate().map(|()| card)?)
-    };
-    parse().with_context(|| format!("invalid card {}", path.display()))
-}
-
-fn apply_card(change: &mut Change, card: &MemberCard) -> Result<()> {
-    let create_member = |id, lane| EpochMember {
-        id,
-        name: card.keys.name.clone(),
-        identity: card.keys.identity,
-        admin_key: card.admin_key,
-        lane,
-    };
-    let name = &card.keys.name;
-    let has_name = |other: &EpochMember| {
-        Some(other.id) != card.member && other.name.eq_ignore_ascii_case(name)
-    };
-    ensure!(
-        !change.members.iter().any(has_name),
-        "another member has the name {name}"
-    );
-    match card.member {
-        Some(id) => {
-            let member = find_member(change, id.0)?;
-            *member = create_member(id, member.lane);
-        }
-        None => {
-            change
-                .members
-                .push(create_member(change.next_member_id, LanePolicy::default()));
-            change.next_member_id = change.next_member_id.plus(1);
-        }
-    }
-    Ok(())
-}
-
-fn find_member(change: &mut Change, id: u16) -> Result<&mut EpochMember> {
-    (change
-        .members
-        .iter_mut()
-        .find(|member| member.id == MemberId(id)))
-    .with_context(|| format!("member {id} does not exist or is removed"))
+    let network = open_network(&arguments.connection)?;
+    print_line(describe_change(&propose_change(
+        &network,
+        &arguments.channel,
+        &request,
+    )?))
 }
 
 fn parse_rate_cap(text: &str) -> Result<(u16, Option<u32>)> {

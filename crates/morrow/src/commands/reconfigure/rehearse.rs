@@ -8,18 +8,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_api::{NODES_FILE_NAME, NodeList};
+use morrow_ceremony::reconfigure::{RunningNetwork, load_change};
+use morrow_ceremony::{format_json, replace_file};
 use morrow_node::{
-    CONFIG_FILE_NAME, Config, Host, get_validator_directory, read_hosts_file,
+    CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, Host, get_validator_directory, read_hosts_file,
     write_development_joiner,
 };
 use morrow_types::{Change, MAX_VALIDATORS, MIN_VALIDATORS, MemberId, get_fault_count, get_quorum};
 use rayon::prelude::*;
 
-use super::change_file::load_change;
-use super::network::{RunningNetwork, get_configuration};
-use crate::commands::dkg::channel::replace_file;
 use crate::commands::dkg::rehearse::{run_command, step_until_complete};
-use crate::commands::dkg::roster::format_json;
 use crate::output::{UsageError, print_line};
 
 /// How long the user has to start the joiners that the next quorum needs.
@@ -65,8 +63,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut nodes: NodeList = serde_json::from_str(&morrow_types::read_text_file(
         &directory.join(NODES_FILE_NAME),
     )?)?;
-    let network = RunningNetwork::open_directory(&directory)?;
-    let current = get_configuration(&network.genesis, network.fetch_handover()?.as_deref());
+    let network = RunningNetwork::open(
+        &directory.join(GENESIS_FILE_NAME),
+        &directory.join(NODES_FILE_NAME),
+    )?;
+    let current = network.fetch_configuration()?;
     check_member_counts(&current.change, &arguments)?;
     let current_ids = Vec::from_iter(current.change.members.iter().map(|member| member.id.0));
     let joiner_ids = Vec::from_iter((current.change.next_member_id.0..).take(arguments.add.into()));

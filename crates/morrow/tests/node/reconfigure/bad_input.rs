@@ -97,9 +97,15 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
         network.read_change_status("a")["missing_approvals"],
         json!([2, 3])
     );
+    let format_step = || {
+        format!(
+            "step --channel a {member} --digest {}",
+            network.read_digest("a")
+        )
+    };
     assert_refusal(
         &network,
-        &format!("step --channel a {member}"),
+        &format_step(),
         1,
         "Missing: validator-2 (member 2), validator-3",
     );
@@ -130,15 +136,14 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
     for flags in ["", "--absent 2"] {
         assert_refusal(
             &network,
-            &format!("step --channel a {member} {flags}"),
+            &format!("{} {flags}", format_step()),
             1,
             "no fresh card from validator-3",
         );
     }
-    let step = format!("step --channel a {member}");
     assert_refusal(
         &network,
-        &format!("{step} --absent 3"),
+        &format!("{} --absent 3", format_step()),
         1,
         "0 of 4 approval",
     );
@@ -149,7 +154,7 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
     let spare_card = serde_json::from_slice(&network.read_file("spare.json")).unwrap();
     file["cards"].as_array_mut().unwrap().push(spare_card);
     network.write_file("a/change.json", file.to_string());
-    assert_refusal(&network, &step, 1, "0 of 4 approval");
+    assert_refusal(&network, &format_step(), 1, "0 of 4 approval");
     let description = network.read_output("reconfigure status --directory . --channel a");
     assert!(description.contains("Uses the spare card of validator-3"));
 
@@ -191,6 +196,7 @@ fn faulty_sealing_command_leaves_the_key_file_intact() {
         let sealing = SealingConfig {
             seal_command: vec![seal_command.into()],
             unseal_command: vec![unseal_command.into()],
+            timeout_seconds: None,
         };
         network.edit_config(0, |config| config.sealing = Some(sealing));
         assert_refusal(&network, seal, 1, expected);

@@ -23,7 +23,7 @@ fn guide_works_as_written() {
         "- Changes the lane weight of new-bank (member 4) from 1 to 3.",
         "Epoch 2 has a durable block.",
         "Stage: active",
-        "with label share-1",
+        "with label share-1-",
     ] {
         assert!(text.contains(expected), "{expected}: {text}");
     }
@@ -35,7 +35,7 @@ fn guide_works_as_written() {
     network.stop_validator(1, Signal::TERM);
     network.start_validators(1..2);
     network.stop_validator(1, Signal::TERM);
-    network.run_script("rm wrapping-keys/share-1");
+    network.run_script("rm wrapping-keys/share-1-*");
     assert_failure(
         &network.create_validator_command(1).output().unwrap(),
         1,

@@ -1,13 +1,20 @@
 //! `morrow reconfigure` on running validators.
 
+mod approvals;
 mod bad_input;
+mod cards;
 mod guide;
+mod joiners;
+mod key_files;
 mod recovery;
 mod turnover;
+mod upgrade;
 
 use std::ops::Range;
 
-use crate::support::TestNetwork;
+use morrow_node::ValidatorKeys;
+
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 impl TestNetwork {
     /// Runs `reconfigure LINE` for each member, with its id for `{id}`. Returns the last output.
@@ -29,12 +36,96 @@ impl TestNetwork {
     }
 
     pub fn approve_change(&self, ids: Range<usize>, channel: &str) {
-        let status = self.read_change_status(channel);
-        let digest = status["digest"].as_str().unwrap();
+        let digest = self.read_digest(channel);
         self.run_members(
             ids,
             &format!("approve --directory . --channel {channel} --digest {digest}"),
         );
+    }
+
+    fn read_digest(&self, channel: &str) -> String {
+        self.read_change_status(channel)["digest"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    }
+
+    /// Approves as on a separate machine, where the founder's identity key is the admin key.
+    fn approve_without_key_files(&self, id: usize, channel: &str) {
+        let digest = self.read_digest(channel);
+        let line = format!(
+            "reconfigure approve --directory . --channel {channel} --digest {digest} --member {id}"
+        );
+        self.read_output(&format!("{line} --write-message message"));
+        let keys = ValidatorKeys::load(&self.get_path(id, "validator.key"), None).unwrap();
+        self.write_file(
+            "signature",
+            keys.identity.sign(&self.read_file("message")).0,
+        );
+        self.read_output(&format!("{line} --signature signature"));
+    }
+
+    /// Writes the founders' cards to `ID.json`, and proposes and approves a change with them.
+    fn approve_refresh(&self, channel: &str) {
+        self.run_members(0..4, "card --directory . --output {id}.json");
+        self.read_output(&format!(
+            "reconfigure propose --directory . --channel {channel} 0.json 1.json 2.json 3.json"
+        ));
+        self.approve_change(0..4, channel);
+    }
+
+    fn complete_resharing(&self, ids: Range<usize>, channel: &str) {
+        let line = format!("step --channel {channel}");
+        wait_until("the resharing completes", || {
+            self.run_members(ids.clone(), &line).contains("Complete")
+        });
+    }
+
+    /// Activates a change that keeps the shares, and waits until every founder has stored a later block.
+    fn change_parameters(&self, channel: &str) {
+        self.read_output(&format!(
+            "reconfigure propose --directory . --channel {channel} --lane-weight 0=2"
+        ));
+        self.approve_change(0..4, channel);
+        self.run_members(0..4, &format!("ready --channel {channel}"));
+        self.read_output(&format!(
+            "reconfigure submit --directory . --channel {channel} --wait 90"
+        ));
+        let get_height = |id| self.get_metric(id, "morrow_durable_height");
+        let height = (0..4).map(get_height).fold(0.0, f64::max);
+        wait_until("every founder has the handover", || {
+            (0..4).all(|id| get_height(id) > height)
+        });
+    }
+
+    #[track_caller]
+    fn assert_member_failure(&self, id: usize, line: &str, expected: &str) {
+        let line = format!("reconfigure {line} --config validator-{id}/config.toml");
+        assert_failure(&self.run_client(&line), 1, expected);
+    }
+
+    fn count_dealings(&self, channel: &str) -> usize {
+        self.run_script(&format!("find {channel} -name 'dealing-*'"))
+            .lines()
+            .count()
+    }
+
+    fn count_card_secrets(&self, id: usize) -> usize {
+        self.get_path(id, "cards").read_dir().unwrap().count()
+    }
+
+    /// Returns the sorted names. `find` fails if the validator erases a directory meanwhile.
+    fn list_secret_files(&self, id: usize) -> String {
+        self.run_script(&format!(
+            "find validator-{id} -name '*.key' -printf '%f\\n' | sort || echo interrupted"
+        ))
+    }
+
+    #[track_caller]
+    fn wait_until_only_current_secrets_remain(&self, id: usize) {
+        wait_until("one share and its card remain", || {
+            self.list_secret_files(id) == "card.key\nvalidator.key\n"
+        });
     }
 
     fn count_sharings(&self, id: usize) -> usize {

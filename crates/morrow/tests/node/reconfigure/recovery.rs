@@ -82,12 +82,27 @@ async fn absent_operator_obtains_its_share_after_the_handover() {
         1,
         "only 0 hostile ones are tolerated instead of 1",
     );
-    network.read_output(&format!("{submit} --skip-late"));
+    let submit = format!("{submit} --skip-late");
+    assert_failure(
+        &network.run_client(&submit),
+        1,
+        "reconfigure skip --members 3",
+    );
+    network.run_members(0..3, "skip --channel c --members 3");
+    network.read_output(&submit);
     wait_until("validator 3 erases its retired share", || {
         network.count_sharings(3) == 0
     });
+    // Without any share, the validator restarts and the identity key still signs.
+    network.stop_validator(3, Signal::TERM);
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_metric(3, "morrow_epoch", 1.0);
+    network.run_members(3..4, "card --directory . --output next.json");
     network.run_members(3..4, "step --channel c");
     network.run_members(3..4, "finish --channel c");
+    wait_until("only the unused card of epoch 1 remains", || {
+        network.count_card_secrets(3) == 1 && !network.get_path(3, "retained-identity.key").exists()
+    });
     assert_last_member_votes(&mut network).await;
 }
 

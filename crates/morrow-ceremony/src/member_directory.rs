@@ -20,8 +20,10 @@ use morrow_node::{create_secret_file, read_secret_file};
 use morrow_storage::create_directory;
 use zeroize::Zeroizing;
 
-use super::roster::{format_json, load_roster};
+use crate::files::{delete_file, format_json};
+use crate::genesis::load_roster;
 
+/// The name of a founder's card in its member directory.
 pub const CARD_FILE_NAME: &str = "card.json";
 const SECRET_FILE_NAME: &str = "secret.key";
 const ROSTER_FILE_NAME: &str = "roster.json";
@@ -37,10 +39,8 @@ pub struct MemberDirectory {
 }
 
 /// A member that has joined, with its stored messages.
-pub struct Member<P = Participant> {
+pub struct MemberState {
     pub directory: MemberDirectory,
-    /// In a resharing, a member that only deals has no participant.
-    pub participant: P,
     /// Holds every message of `stored`.
     pub board: Board,
     pub stored: BTreeMap<Digest, Message>,
@@ -69,7 +69,7 @@ impl MemberDirectory {
 
     pub fn load_or_create_secret(&self) -> Result<MemberSecret> {
         let path = self.path.join(SECRET_FILE_NAME);
-        if !path.exists() {
+        if !path.exists() && !self.is_finished() {
             create_secret_file(&path, &*format_secret(&MemberSecret::generate()))?;
         }
         self.load_secret()
@@ -78,6 +78,14 @@ impl MemberDirectory {
     pub fn load_secret(&self) -> Result<MemberSecret> {
         let path = self.path.join(SECRET_FILE_NAME);
         parse_secret(&path, &read_secret_file(&path)?)
+    }
+
+    pub fn has_secret(&self) -> bool {
+        self.path.join(SECRET_FILE_NAME).exists()
+    }
+
+    pub fn erase_secret(&self) -> Result<()> {
+        delete_file(&self.path.join(SECRET_FILE_NAME))
     }
 
     pub fn save_card(&self, card: &Card) -> Result<PathBuf> {
@@ -118,8 +126,9 @@ impl MemberDirectory {
     }
 }
 
-impl Member {
-    pub fn load(path: &Path) -> Result<Self> {
+impl MemberState {
+    /// Loads a member of the first ceremony. It has no participant once its secret is erased.
+    pub fn load_founder(path: &Path) -> Result<(Self, Option<Participant>)> {
         let directory = MemberDirectory::open(path)?;
         let roster_path = path.join(ROSTER_FILE_NAME);
         ensure!(
@@ -128,16 +137,17 @@ impl Member {
             path.display()
         );
         let roster = load_roster(&roster_path)?;
-        let participant = Participant::new(&roster, directory.load_secret()?)?;
-        Self::open(directory, roster, participant)
+        roster.check_writable()?;
+        let participant = match directory.is_finished() && !directory.has_secret() {
+            true => None,
+            false => Some(Participant::new(&roster, directory.load_secret()?)?),
+        };
+        Ok((Self::open(directory, roster)?, participant))
     }
-}
 
-impl<P> Member<P> {
-    pub fn open(directory: MemberDirectory, roster: Arc<Roster>, participant: P) -> Result<Self> {
+    pub fn open(directory: MemberDirectory, roster: Arc<Roster>) -> Result<Self> {
         let path = directory.path.clone();
         let mut member = Self {
-            participant,
             directory,
             board: Board::new(roster),
             stored: BTreeMap::new(),

@@ -5,6 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use morrow_dkg::ProposedChange;
 use morrow_types::{Change, EpochMember, Parameters, get_fault_count, get_quorum};
 
+use crate::report::describe_tolerance;
+
 /// The start of the year 10000, which RFC 3339 cannot express.
 const MAX_DATE_MS: u64 = 253_402_300_800_000;
 
@@ -19,15 +21,6 @@ pub fn format_members(members: &[&EpochMember]) -> String {
         [] => "nobody".to_owned(),
         _ => Vec::from_iter(members.iter().map(|member| format_member(member))).join(", "),
     }
-}
-
-/// States what it costs to proceed without `absent_count` of the members of `change`.
-pub fn describe_tolerance(change: &Change, absent_count: usize) -> String {
-    let fault_count = get_fault_count(change.members.len());
-    format!(
-        "without {absent_count} of the next members, only {} hostile ones are tolerated instead of {fault_count}; with more, the group key can be lost permanently",
-        fault_count.saturating_sub(absent_count)
-    )
 }
 
 /// Lists every difference from the current configuration.
@@ -87,7 +80,7 @@ pub fn describe_change(proposed: &ProposedChange) -> String {
                 lines.push(format!(
                     "- Has no fresh card from {}: {}.",
                     format_members(&absent),
-                    describe_tolerance(next, absent.len())
+                    describe_tolerance(next.members.len(), absent.len())
                 ));
             }
         }

@@ -2,32 +2,33 @@
 
 use std::fmt;
 
-use anyhow::Result;
 use morrow_crypto::Digest;
 use morrow_dkg::{Board, Round, Stage};
-use morrow_types::ValidatorIndex;
+use morrow_types::{ValidatorIndex, get_fault_count};
 use serde::Serialize;
 
-use super::channel::Channel;
-use crate::output::{print_json, print_line};
+use crate::channel::Channel;
 
+/// What a ceremony waits for, who has cheated, and what one step did.
 #[derive(Serialize)]
 pub struct Report {
     ceremony_id: Digest,
     round: Round,
     coordinator: NamedMember,
-    pub stage: Stage,
+    pub(crate) stage: Stage,
     late: Vec<NamedMember>,
+    /// The late members that have approved another transcript in this round.
+    conflicting: Vec<NamedMember>,
     cheaters: Vec<Cheater>,
     transcript: Option<Digest>,
     ignored_file_count: usize,
     #[serde(skip)]
     command_name: &'static str,
     /// The kinds of the messages that this run signed.
-    pub signed: Vec<&'static str>,
+    pub(crate) signed: Vec<&'static str>,
     /// The files that this run added to the channel, relayed ones included.
-    pub written_file_count: usize,
-    pub obstacle: Option<String>,
+    pub(crate) written_file_count: usize,
+    pub(crate) obstacle: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -45,7 +46,7 @@ struct Cheater {
 }
 
 impl Report {
-    pub fn new(board: &Board, channel: &Channel, round: Round) -> Self {
+    pub(crate) fn new(board: &Board, channel: &Channel, round: Round) -> Self {
         let (roster, progress) = (board.get_roster(), board.get_progress(round));
         let name_member = |index| NamedMember {
             index,
@@ -62,6 +63,7 @@ impl Report {
             coordinator: name_member(roster.get_coordinator(round)),
             stage: progress.stage,
             late: progress.late.into_iter().map(name_member).collect(),
+            conflicting: progress.conflicting.into_iter().map(name_member).collect(),
             cheaters: cheaters.collect(),
             transcript: progress.transcript,
             ignored_file_count: channel.ignored_file_count,
@@ -69,14 +71,6 @@ impl Report {
             signed: Vec::new(),
             written_file_count: 0,
             obstacle: None,
-        }
-    }
-
-    pub fn print(&self, is_json: bool) -> Result<()> {
-        if is_json {
-            print_json(self)
-        } else {
-            print_line(self)
         }
     }
 
@@ -100,6 +94,19 @@ impl Report {
             Stage::SeedShares | Stage::Complete => ("seed shares", String::new()),
         }
     }
+}
+
+/// States what it costs to proceed without `absent_count` of `member_count` members.
+pub fn describe_tolerance(member_count: usize, absent_count: usize) -> String {
+    let fault_count = get_fault_count(member_count);
+    format!(
+        "without {absent_count} of {member_count} members, only {} hostile ones are tolerated instead of {fault_count}; with more, the group key can be lost permanently",
+        fault_count.saturating_sub(absent_count)
+    )
+}
+
+fn join_members(members: &[NamedMember]) -> String {
+    Vec::from_iter(members.iter().map(NamedMember::to_string)).join(", ")
 }
 
 impl fmt::Display for NamedMember {
@@ -146,10 +153,16 @@ impl fmt::Display for Report {
         let (awaited, remedy) = self.describe_stage();
         write!(formatter, "Waiting for {awaited}")?;
         if !self.late.is_empty() {
-            let late: Vec<String> = self.late.iter().map(NamedMember::to_string).collect();
-            write!(formatter, " from: {}", late.join(", "))?;
+            write!(formatter, " from: {}", join_members(&self.late))?;
         }
-        if !remedy.is_empty() {
+        if !self.conflicting.is_empty() {
+            write!(
+                formatter,
+                "\nApproved another transcript in this round: {}. They may have no valid share of this one, so do not pass --skip-late. Every member passes --round {}",
+                join_members(&self.conflicting),
+                u32::from(self.round) + 1
+            )?;
+        } else if !remedy.is_empty() {
             write!(formatter, "\nAfter the agreed deadline, {remedy}")?;
         }
         Ok(())

@@ -6,33 +6,35 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::GroupVerifier;
 use morrow_dkg::{Board, ChangeFile, ProposedChange, ResharingError, Roster};
-use morrow_types::{Configuration, Genesis, PROTOCOL_VERSIONS, read_text_file};
+use morrow_types::{Configuration, Genesis, PROTOCOL_VERSIONS};
 
-use super::network::{RunningNetwork, get_configuration};
+use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
-use crate::commands::dkg::channel::Channel;
-use crate::commands::dkg::report::Report;
+use crate::Report;
+use crate::channel::Channel;
+use crate::files::load_json;
 
 pub const CHANGE_FILE_NAME: &str = "change.json";
 pub const INCOMPLETE_MESSAGE: &str =
     "the resharing is not complete; `morrow reconfigure step` says what it waits for";
 
+/// Reads the change in `channel`, and checks it against the configuration that it replaces.
 pub fn load_change(
     channel: &Path,
     genesis: &Genesis,
     verifier: &GroupVerifier,
 ) -> Result<ProposedChange> {
-    let path = channel.join(CHANGE_FILE_NAME);
-    let text = read_text_file(&path)?;
-    let parse =
-        || anyhow::Ok(serde_json::from_str::<ChangeFile>(&text)?.verify(genesis, verifier)?);
-    parse().with_context(|| format!("invalid change in {}", path.display()))
+    load_json(
+        &channel.join(CHANGE_FILE_NAME),
+        "change in",
+        |file: ChangeFile| Ok(file.verify(genesis, verifier)?),
+    )
 }
 
 /// Like [`load_change`], and fails unless the change follows the network's latest configuration.
 pub fn load_pending_change(channel: &Path, network: &RunningNetwork) -> Result<ProposedChange> {
     let proposed = load_change(channel, &network.genesis, &network.verifier)?;
-    let latest = get_configuration(&network.genesis, network.fetch_handover()?.as_deref());
+    let latest = network.fetch_configuration()?;
     ensure!(
         latest.change != proposed.change,
         "the change is already active"
@@ -53,7 +55,14 @@ pub fn create_roster(channel: &Path, proposed: &ProposedChange) -> Result<Arc<Ro
     Ok(Arc::new(resharing.create_roster(&approvals)?))
 }
 
-/// Returns the next configuration if it is decided, and the state of the resharing if there is one.
+/// Reads the messages of an approved resharing.
+pub fn read_messages(channel: &Path, proposed: &ProposedChange) -> Result<(Board, Channel)> {
+    let mut board = Board::new(create_roster(channel, proposed)?);
+    let channel = Channel::read(channel, &mut board)?;
+    Ok((board, channel))
+}
+
+/// Returns the next configuration if it is complete, and the state of the resharing if there is one.
 pub fn read_outcome(
     channel: &Path,
     proposed: &ProposedChange,
@@ -68,8 +77,7 @@ pub fn read_outcome(
             None,
         ));
     }
-    let mut board = Board::new(create_roster(channel, proposed)?);
-    let channel = Channel::read(channel, &mut board)?;
+    let (board, channel) = read_messages(channel, proposed)?;
     Ok((
         board.build_configuration(),
         Some(Report::new(&board, &channel, board.get_round())),

@@ -1,15 +1,15 @@
 //! The directory through which members exchange messages. Nothing in it is trusted.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirEntry, File, Permissions};
-use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_dkg::{Board, MAX_MESSAGE_BYTES, Message, Roster};
 use morrow_types::ValidatorIndex;
+
+use crate::files::{read_untrusted_file, replace_file};
 
 /// An honest member of 300 writes about 200 KiB. The limit keeps a flood from displacing others.
 const MAX_BYTES_PER_AUTHOR: usize = 4 * 1024 * 1024;
@@ -38,7 +38,7 @@ impl Channel {
             if path
                 .extension()
                 .is_some_and(|e| e.eq_ignore_ascii_case("dkg"))
-                && let Err(error) = channel.read_file(&entry, board.get_roster())
+                && let Err(error) = channel.read_file(&path, board.get_roster())
             {
                 channel.ignored_file_count += 1;
                 if channel.ignored_file_count <= MAX_WARNING_COUNT {
@@ -63,10 +63,8 @@ impl Channel {
         Ok(true)
     }
 
-    fn read_file(&mut self, entry: &DirEntry, roster: &Roster) -> Result<()> {
-        ensure!(entry.file_type()?.is_file(), "it is not a regular file");
-        let mut bytes = Vec::new();
-        (File::open(entry.path())?.take(MAX_MESSAGE_BYTES as u64 + 1)).read_to_end(&mut bytes)?;
+    fn read_file(&mut self, path: &Path, roster: &Roster) -> Result<()> {
+        let bytes = read_untrusted_file(path, MAX_MESSAGE_BYTES + 1)?;
         let message = Message::decode(roster, &bytes)?;
         if self.messages.contains_key(&message.get_digest()) {
             return Ok(());
@@ -84,20 +82,4 @@ impl Channel {
         self.messages.insert(message.get_digest(), message);
         Ok(())
     }
-}
-
-/// Writes a public file atomically. The rename replaces a damaged copy, and does not follow a
-/// symbolic link of that name.
-pub fn replace_file(directory: &Path, name: &str, bytes: &[u8]) -> Result<()> {
-    let path = directory.join(name);
-    let write = || {
-        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
-            .tempfile_in(directory)?;
-        file.write_all(bytes)?;
-        // This also reports the errors that a network file system would defer to `close`.
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        anyhow::Ok(File::open(directory)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,26 +1,24 @@
-//! Approvals and readiness in the channel: one detached Ed25519 signature per file.
+//! Approvals, readiness and skip lists in the channel: one detached Ed25519 signature per file.
 
-use std::fs::{self, File};
-use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::Signature;
+use morrow_crypto::{Signature, hash_parts};
 use morrow_dkg::ProposedChange;
 use morrow_types::{AdminSignature, Change, Configuration, EpochMember, MemberId, get_quorum};
 
-use super::admin_key::SignerArguments;
 use super::description::{format_member, format_members};
-use super::key_store::KeyStore;
-use crate::commands::dkg::channel::replace_file;
-use crate::output::print_line;
+use super::{AdminSigner, KeyStore, SigningOutcome};
+use crate::files::{read_prefix, read_untrusted_file, replace_file};
 
-const MAX_SIGNATURE_FILE_BYTES: u64 = 1024;
+const MAX_SIGNATURE_FILE_BYTES: usize = 1024;
 
 /// The signatures of one epoch's admin keys over one message.
 pub struct SignatureSet<'a> {
     channel: &'a Path,
     purpose: &'static str,
+    /// Distinguishes the files of several messages that have one purpose.
+    file_suffix: String,
     signers: &'a Change,
     message: Vec<u8>,
 }
@@ -30,6 +28,7 @@ impl<'a> SignatureSet<'a> {
         Self {
             channel,
             purpose: "approval",
+            file_suffix: String::new(),
             signers: &proposed.current.change,
             message: proposed
                 .change
@@ -41,8 +40,21 @@ impl<'a> SignatureSet<'a> {
         Self {
             channel,
             purpose: "readiness",
+            file_suffix: String::new(),
             signers: &next.change,
             message: next.get_readiness_message(),
+        }
+    }
+
+    /// `skipped` is in ascending order.
+    pub fn for_skip_list(channel: &'a Path, next: &'a Configuration, skipped: &[MemberId]) -> Self {
+        let message = next.get_skip_message(skipped);
+        Self {
+            channel,
+            purpose: "skip",
+            file_suffix: format!("-{}", hex::encode(&hash_parts(&[&message]).0[..8])),
+            signers: &next.change,
+            message,
         }
     }
 
@@ -89,19 +101,22 @@ impl<'a> SignatureSet<'a> {
         )
     }
 
-    /// Adds the signature of `member` to the channel, unless `signer` only writes the message.
+    /// Adds the signature of `member` to the channel, unless `signer` is external.
     pub fn add_signature(
         &self,
         member: MemberId,
-        signer: &SignerArguments,
+        signer: &AdminSigner,
         store: Option<&KeyStore>,
-    ) -> Result<()> {
+    ) -> Result<SigningOutcome> {
         let member = (self.signers.find_member(member))
             .with_context(|| format!("member {member} is not in epoch {}", self.signers.epoch))?;
-        let identity = store.and_then(|store| store.find_identity(member.admin_key));
+        let identity = store.and_then(|store| store.keys.find_identity(member.admin_key));
         let Some(signature) = signer.sign_message(member.admin_key, identity, &self.message)?
         else {
-            return Ok(());
+            return Ok(SigningOutcome::Unsigned {
+                key: member.admin_key,
+                message: self.message.clone(),
+            });
         };
         replace_file(
             self.channel,
@@ -109,24 +124,20 @@ impl<'a> SignatureSet<'a> {
             format!("{}\n", hex::encode(signature.0)).as_bytes(),
         )?;
         let progress = self.describe_progress(&self.read_signatures().1);
-        print_line(format_args!(
+        Ok(SigningOutcome::Signed(format!(
             "Signed as {}.\n{progress}",
             format_member(member)
-        ))
+        )))
     }
 
     fn get_file_name(&self, member: MemberId) -> String {
-        format!("admin-{}-{member}.sig", self.purpose)
+        format!("admin-{}-{member}{}.sig", self.purpose, self.file_suffix)
     }
 
     fn read_signature(&self, path: &Path, member: MemberId) -> Result<AdminSignature> {
-        ensure!(
-            fs::symlink_metadata(path)?.is_file(),
-            "it is not a regular file"
-        );
         let signature = AdminSignature {
             member,
-            signature: read_signature_file(path)?,
+            signature: parse_signature(read_untrusted_file(path, MAX_SIGNATURE_FILE_BYTES)?)?,
         };
         ensure!(
             signature.verify(self.signers, &self.message),
@@ -138,10 +149,10 @@ impl<'a> SignatureSet<'a> {
 
 /// Reads 64 bytes, or their 128 hexadecimal digits.
 pub fn read_signature_file(path: &Path) -> Result<Signature> {
-    let mut bytes = Vec::new();
-    File::open(path)?
-        .take(MAX_SIGNATURE_FILE_BYTES)
-        .read_to_end(&mut bytes)?;
+    parse_signature(read_prefix(path, MAX_SIGNATURE_FILE_BYTES)?)
+}
+
+fn parse_signature(bytes: Vec<u8>) -> Result<Signature> {
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
     let signature = hex::decode(text.trim_ascii())
         .unwrap_or(bytes)

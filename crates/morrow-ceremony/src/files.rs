@@ -1,0 +1,69 @@
+//! Public files that are written again, or read from an untrusted directory.
+
+use std::fs::{self, File, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use morrow_types::read_text_file;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Returns the contents of a JSON file.
+pub fn format_json(value: &impl Serialize) -> Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
+}
+
+/// Parses the JSON file at `path` and passes it to `validate`. `name` describes it in errors.
+pub fn load_json<T: DeserializeOwned, U>(
+    path: &Path,
+    name: &str,
+    validate: impl FnOnce(T) -> Result<U>,
+) -> Result<U> {
+    let text = read_text_file(path)?;
+    let parse = || validate(serde_json::from_str(&text)?);
+    parse().with_context(|| format!("invalid {name} {}", path.display()))
+}
+
+/// Reads at most `max_bytes` of a regular file. A link or a pipe could disclose a file or block.
+pub fn read_untrusted_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
+    ensure!(
+        fs::symlink_metadata(path)?.is_file(),
+        "it is not a regular file"
+    );
+    read_prefix(path, max_bytes)
+}
+
+pub fn read_prefix(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?
+        .take(max_bytes as u64)
+        .read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+pub fn sync_parent(path: &Path) -> Result<()> {
+    Ok(File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?)
+}
+
+pub fn delete_file(path: &Path) -> Result<()> {
+    fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
+    sync_parent(path)
+}
+
+/// Writes a public file atomically. The rename replaces a damaged copy, and does not follow a
+/// symbolic link of that name.
+pub fn replace_file(directory: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    let path = directory.join(name);
+    let write = || {
+        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
+            .tempfile_in(directory)?;
+        file.write_all(bytes)?;
+        // This also reports the errors that a network file system would defer to `close`.
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        anyhow::Ok(File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,117 @@
+//! The peer addresses that a change brings.
+//!
+//! A joiner downloads the log from the current members, but departing and absent ones have no card.
+//! Dealers therefore copy those addresses to the channel. They need no signature, because a peer
+//! must prove its identity key wherever it is reached.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use morrow_dkg::ProposedChange;
+use morrow_node::Config;
+use morrow_types::read_text_file;
+
+use super::KeyStore;
+use crate::files::{read_untrusted_file, replace_file};
+use crate::member_config::parse_address;
+
+/// The line that `reconfigure join` writes.
+const EMPTY_ADDRESSES: &str = "addresses = []";
+const MAX_ADDRESS_FILE_BYTES: usize = 512;
+
+/// Writes to `channel` the address of each current member that has no card.
+pub fn publish_addresses(config: &Config, channel: &Path, proposed: &ProposedChange) {
+    for id in list_members_without_card(proposed) {
+        if let Some(address) = config
+            .peer
+            .addresses
+            .get(id)
+            .filter(|address| !address.is_empty())
+            && read_address(channel, id).is_err()
+            && let Err(error) = replace_file(
+                channel,
+                &get_file_name(id),
+                format!("{address}\n").as_bytes(),
+            )
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+}
+
+/// Fills a joiner's empty `peer.addresses`. Returns what the operator must edit instead.
+pub fn update_addresses(
+    store: &KeyStore,
+    channel: &Path,
+    proposed: &ProposedChange,
+) -> Result<Vec<String>> {
+    let (mut addresses, configured) = (list_card_addresses(proposed), &store.config.peer.addresses);
+    let text = read_text_file(&store.config_path)?;
+    if configured.is_empty() && text.contains(EMPTY_ADDRESSES) {
+        for id in list_members_without_card(proposed) {
+            match read_address(channel, id) {
+                Ok(address) => addresses[id] = address,
+                Err(error) => {
+                    tracing::warn!(%error, "the channel has no address of member {id}; set peer.addresses[{id}]")
+                }
+            }
+        }
+        let line = format!("addresses = {}", serde_json::to_string(&addresses)?);
+        let path = fs::canonicalize(&store.config_path)?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        // The validator's user may not be allowed to edit its own configuration.
+        let result = replace_file(
+            &path.with_file_name(""),
+            &name,
+            text.replace(EMPTY_ADDRESSES, &line).as_bytes(),
+        );
+        return Ok(Vec::from_iter(
+            result
+                .err()
+                .map(|error| format!("Set peer.{line} ({error:#}).")),
+        ));
+    }
+    let changed = (addresses.iter().enumerate())
+        .filter(|(id, address)| !address.is_empty() && configured.get(*id) != Some(address));
+    Ok(changed
+        .map(|(id, address)| {
+            format!("Set peer.addresses[{id}] to {address:?}, and send the validator SIGHUP.")
+        })
+        .collect())
+}
+
+/// Returns the addresses by member id. A member without a card has an empty one.
+fn list_card_addresses(proposed: &ProposedChange) -> Vec<String> {
+    let mut addresses = vec![String::new(); usize::from(proposed.change.next_member_id.0)];
+    for (member, card) in proposed
+        .resharing
+        .iter()
+        .flat_map(|resharing| resharing.iter_cards())
+    {
+        addresses[usize::from(member.id.0)].extend(card.map(|card| card.keys.address.as_str()));
+    }
+    addresses
+}
+
+fn list_members_without_card(proposed: &ProposedChange) -> Vec<usize> {
+    let addresses = list_card_addresses(proposed);
+    let ids = proposed
+        .current
+        .change
+        .members
+        .iter()
+        .map(|member| usize::from(member.id.0));
+    ids.filter(|&id| addresses[id].is_empty()).collect()
+}
+
+fn get_file_name(id: usize) -> String {
+    format!("address-{id}.txt")
+}
+
+fn read_address(channel: &Path, id: usize) -> Result<String> {
+    let bytes = read_untrusted_file(&channel.join(get_file_name(id)), MAX_ADDRESS_FILE_BYTES)?;
+    let address = str::from_utf8(&bytes)?.trim();
+    parse_address(address)?;
+    Ok(address.to_owned())
+}

@@ -1,0 +1,64 @@
+//! A current member's approval of a change.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use morrow_dkg::{ProposedChange, compute_sharing_digest};
+use morrow_types::MemberId;
+
+use super::signatures::SignatureSet;
+use super::{AdminSigner, KeyStore, SigningOutcome};
+
+/// The member that approves.
+pub enum Approver<'a> {
+    /// On the validator's machine. Its `step` then deals for this change, and for no other.
+    Validator(&'a KeyStore),
+    /// On a machine without the validator's files. Its `step` then needs the change's digest.
+    Member(MemberId),
+}
+
+/// Adds an approval of `proposed`, whose digest the operator has confirmed, to `channel`.
+pub fn approve_change(
+    channel: &Path,
+    proposed: &ProposedChange,
+    approver: Approver,
+    signer: &AdminSigner,
+) -> Result<SigningOutcome> {
+    let approvals = SignatureSet::for_approvals(channel, proposed);
+    let store = match approver {
+        Approver::Member(member) => return approvals.add_signature(member, signer, None),
+        Approver::Validator(store) => store,
+    };
+    let member = store
+        .keys
+        .get_member()
+        .context("--config has no key files; pass --member instead")?;
+    check_own_card(store, proposed, member)?;
+    let outcome = approvals.add_signature(member, signer, Some(store))?;
+    if let SigningOutcome::Signed(_) = outcome {
+        store.record_approval(proposed)?;
+    }
+    Ok(outcome)
+}
+
+/// Fails if the change counts on a card of `member` that can no longer yield a share.
+fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId) -> Result<()> {
+    let mut cards = proposed
+        .resharing
+        .iter()
+        .flat_map(|resharing| resharing.iter_cards());
+    if let Some((_, Some(card))) = cards.find(|(entry, _)| entry.id == member)
+        && card.sharing == compute_sharing_digest(&proposed.current)
+        && store.find_usable_card(proposed)?.is_none()
+    {
+        ensure!(
+            store.keys.find_identity(card.keys.identity).is_none(),
+            "this member no longer has the secret of its card, which may have served a cancelled change; write a new card, and propose the change again"
+        );
+        // A member that moves to a new machine writes its card there.
+        tracing::warn!(
+            "the card of member {member} has a new identity key, and was not written with these key files"
+        );
+    }
+    Ok(())
+}

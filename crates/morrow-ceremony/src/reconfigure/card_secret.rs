@@ -1,0 +1,159 @@
+//! The private keys of a member's cards.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use morrow_crypto::SigningKey;
+use morrow_dkg::{CardState, MemberSecret, ProposedChange};
+use morrow_node::{
+    CardFile, Config, create_sealed_file, get_card_path, list_card_files, read_sealed_file,
+};
+use morrow_types::MemberId;
+use zeroize::Zeroizing;
+
+use super::KeyStore;
+use crate::files::{delete_file, sync_parent};
+use crate::member_directory::{format_secret, parse_secret};
+
+/// The private keys of a card, one per line of its file.
+pub struct CardSecret {
+    pub decryption: MemberSecret,
+    /// The member's identity key in the next epoch.
+    pub identity: SigningKey,
+}
+
+/// A card of a change whose secret this member holds.
+pub struct OwnCard {
+    pub member: MemberId,
+    pub secret: CardSecret,
+    file: CardFile,
+}
+
+impl CardSecret {
+    /// Draws a secret for `identity`, or else for a new identity key.
+    pub fn generate(identity: Option<SigningKey>) -> Self {
+        let decryption = MemberSecret::generate();
+        Self {
+            identity: identity.unwrap_or_else(|| decryption.derive_identity()),
+            decryption,
+        }
+    }
+
+    /// Creates the file for `state`, unless it exists.
+    pub fn save(&self, config: &Config, state: CardState) -> Result<CardFile> {
+        let file = self.describe_file(config, state);
+        if !file.path.exists() {
+            let seed = MemberSecret::from_bytes(self.identity.to_seed().into());
+            let text = Zeroizing::new(
+                [&format_secret(&self.decryption)[..], &format_secret(&seed)].concat(),
+            );
+            create_sealed_file(
+                &file.path,
+                config.sealing.as_ref(),
+                &file.get_sealing_label(),
+                &text,
+            )?;
+        }
+        Ok(file)
+    }
+
+    fn load(config: &Config, path: &Path) -> Result<Self> {
+        let text = read_sealed_file(path, config.sealing.as_ref())?;
+        let mut lines = text.split(|&byte| byte == b'\n');
+        let mut parse_line = || parse_secret(path, lines.next().unwrap_or_default());
+        Ok(Self {
+            decryption: parse_line()?,
+            identity: SigningKey::from_seed(*parse_line()?.as_bytes()),
+        })
+    }
+
+    fn describe_file(&self, config: &Config, state: CardState) -> CardFile {
+        CardFile {
+            path: get_card_path(config, &state, &self.decryption.derive_encryption_keys()),
+            state,
+        }
+    }
+}
+
+impl OwnCard {
+    /// Durably reserves an unused card for `proposed`. Of two concurrent calls, only one succeeds.
+    pub fn bind_to_change(&mut self, config: &Config, proposed: &ProposedChange) -> Result<()> {
+        if let CardState::Unused { .. } = self.file.state {
+            let bound = self
+                .secret
+                .describe_file(config, CardState::from_change(proposed));
+            fs::rename(&self.file.path, &bound.path)
+                .with_context(|| format!("cannot rename {}", self.file.path.display()))?;
+            self.file = bound;
+        }
+        sync_parent(&self.file.path)
+    }
+
+    /// Moves the secret to the file for `state`, which has another sealing label.
+    pub fn move_secret(&self, config: &Config, state: CardState) -> Result<()> {
+        match self.secret.save(config, state)?.path == self.file.path {
+            true => Ok(()),
+            false => delete_file(&self.file.path),
+        }
+    }
+}
+
+impl KeyStore {
+    /// Iterates over the card secrets that load. The wrapping key of an old one may be destroyed.
+    pub(super) fn iter_card_secrets(&self) -> Result<impl Iterator<Item = (CardFile, CardSecret)>> {
+        Ok(list_card_files(&self.config)?
+            .into_iter()
+            .filter_map(|file| {
+                let secret = CardSecret::load(&self.config, &file.path);
+                Some((
+                    file,
+                    secret
+                        .inspect_err(|error| tracing::warn!("{error:#}"))
+                        .ok()?,
+                ))
+            }))
+    }
+
+    /// Returns this member's card in `proposed`, whatever else that card has served.
+    pub(super) fn find_card(&self, proposed: &ProposedChange) -> Result<Option<OwnCard>> {
+        let Some(resharing) = &proposed.resharing else {
+            return Ok(None);
+        };
+        Ok(self.iter_card_secrets()?.find_map(|(file, secret)| {
+            let keys = (
+                secret.identity.public_key(),
+                &secret.decryption.derive_encryption_keys(),
+            );
+            let (member, _) = resharing.iter_cards().find(|(_, card)| {
+                card.is_some_and(|card| (card.keys.identity, &card.keys.encryption_keys) == keys)
+            })?;
+            Some(OwnCard {
+                member: member.id,
+                secret,
+                file,
+            })
+        }))
+    }
+
+    /// Like [`Self::find_card`], and fails if the change presents a used card as fresh.
+    pub(super) fn find_usable_card(&self, proposed: &ProposedChange) -> Result<Option<OwnCard>> {
+        let Some(card) = self.find_card(proposed)? else {
+            return Ok(None);
+        };
+        let can_serve = card
+            .file
+            .state
+            .can_serve(proposed, self.get_ceremony_directory(proposed).exists());
+        ensure!(
+            can_serve
+                || proposed
+                    .list_absent_members()
+                    .iter()
+                    .any(|member| member.id == card.member),
+            "this member's card has already served another change ({}); write a new card, and propose the change again",
+            card.file.path.display()
+        );
+        Ok(can_serve.then_some(card))
+    }
+}

@@ -1,0 +1,66 @@
+//! Stores a member's new share.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use morrow_dkg::CardState;
+use morrow_node::{ValidatorKeys, get_share_label, save_epoch_keys};
+
+use super::KeyStore;
+use super::addresses::update_addresses;
+use super::change_file::INCOMPLETE_MESSAGE;
+use super::joiner::create_vote_log;
+use super::step::Session;
+
+/// Stores this member's share of the resharing in `channel`, where its validator finds it, and
+/// returns the lines to show the operator. A joiner asks the validators in `nodes_path`, or else
+/// those that its card was written with, whether the change is active.
+pub fn finish_resharing(
+    store: &KeyStore,
+    channel: &Path,
+    nodes_path: Option<&Path>,
+) -> Result<Vec<String>> {
+    let change = store.load_change(channel)?;
+    let Session {
+        state, recipient, ..
+    } = Session::open(store, channel, &change)?;
+    let (card, participant) = recipient
+        .context("the change removes this member or has none of its cards, so it gets no share")?;
+    // After the handover, another member's open complaint must not keep this one from voting.
+    let next = match change.is_active() {
+        true => state.board.get_decided_configuration(),
+        false => state.board.build_configuration(),
+    };
+    let next = Arc::new(next.context(INCOMPLETE_MESSAGE)?);
+    let keys = ValidatorKeys {
+        identity: card.secret.identity.clone(),
+        share: (participant.compute_share(&state.board)).context(
+            "cannot compute the share; run `morrow reconfigure step` and exchange the files",
+        )?,
+    };
+    let (member, previous_id) = (card.member, store.keys.get_member().unwrap_or(card.member));
+    ensure!(
+        previous_id == member,
+        "this change assigns id {member}, but an earlier attempt assigned {previous_id}; stop the validator, delete `epochs` in {} and the data directory, and repeat this command",
+        store.directory.display()
+    );
+
+    let mut lines = Vec::new();
+    if change.proposed.current.change.find_member(member).is_none() {
+        lines.extend(create_vote_log(store, &change, member, nodes_path)?);
+    }
+    let directory = save_epoch_keys(&store.config, &next, &keys)?;
+    // The card's secret and the public dealings yield the share, so it must be erased with the share.
+    card.move_secret(&store.config, CardState::Finished(next.clone()))?;
+    lines.extend(update_addresses(store, channel, &change.proposed)?);
+    lines.push(format!(
+        "Wrote the share of member {member} for epoch {} to {}",
+        next.change.epoch,
+        directory.display()
+    ));
+    if store.config.sealing.is_some() {
+        lines.push(format!("Its sealing label is {}", get_share_label(&next)));
+    }
+    Ok(lines)
+}

@@ -1,0 +1,86 @@
+//! The validator directory and the first vote log of a bank that joins.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use morrow_client::NodeList;
+use morrow_node::{
+    CONFIG_FILE_NAME, GENESIS_FILE_NAME, create_public_file, initialize_data_directory,
+};
+use morrow_storage::{StorageError, create_directory};
+use morrow_types::{Genesis, MemberId};
+
+use super::key_store::{KeyStore, LocalChange};
+use super::network::RunningNetwork;
+use crate::files::{format_json, replace_file};
+use crate::member_config::create_member_config;
+
+/// In the key directory: the validators that the joiner's `card` connected to.
+const NODE_LIST_FILE_NAME: &str = "joiner-nodes.json";
+
+/// Creates a validator directory without keys. Other validators will connect at `address`.
+pub fn create_joiner_directory(
+    genesis: &Genesis,
+    address: &str,
+    output_directory: &Path,
+) -> Result<()> {
+    let config = create_member_config(address)?;
+    ensure!(
+        !output_directory.exists(),
+        "{} already exists, and nothing is overwritten",
+        output_directory.display()
+    );
+    create_directory(output_directory, 0o700)?;
+    create_public_file(&output_directory.join(GENESIS_FILE_NAME), genesis.to_json())?;
+    create_public_file(&output_directory.join(CONFIG_FILE_NAME), config.to_toml()?)
+}
+
+pub(super) fn save_node_list(store: &KeyStore, mut list: NodeList) -> Result<()> {
+    for tls in list.nodes.iter_mut().filter_map(|node| node.tls.as_mut()) {
+        for path in [
+            &mut tls.ca_certificate,
+            &mut tls.certificate,
+            &mut tls.private_key,
+        ] {
+            *path = std::path::absolute(&path)?;
+        }
+    }
+    replace_file(
+        &store.directory,
+        NODE_LIST_FILE_NAME,
+        format_json(&list)?.as_bytes(),
+    )
+}
+
+/// Creates the empty vote log of `joiner`, or returns a note that says why not.
+///
+/// An empty vote log states that the member has never voted. A restore from a backup removes every
+/// local trace of its votes, so only the network can confirm that, by not having activated the change.
+pub(super) fn create_vote_log(
+    store: &KeyStore,
+    change: &LocalChange,
+    joiner: MemberId,
+    nodes_path: Option<&Path>,
+) -> Result<Option<String>> {
+    let directory = &store.config.data_directory;
+    let default_path = store.directory.join(NODE_LIST_FILE_NAME);
+    let network_epoch = RunningNetwork::open(&store.config.genesis, nodes_path.unwrap_or(&default_path))
+        .and_then(|network| network.fetch_confirmed_epoch())
+        .context("cannot confirm that this joiner has never voted; pass --nodes with a list of running validators")?;
+    if network_epoch >= change.proposed.change.epoch {
+        return Ok(Some(format!(
+            "The network is already in epoch {network_epoch}, so this member may have voted. Its validator will recover before it votes."
+        )));
+    }
+    let Err(error) =
+        initialize_data_directory(directory, &store.genesis.to_network(), joiner.to_address())
+    else {
+        return Ok(None);
+    };
+    match error.downcast_ref() {
+        Some(cause @ (StorageError::AlreadyInitialized(_) | StorageError::Locked(_))) => Ok(Some(
+            format!("Created no vote log in {}: {cause}", directory.display()),
+        )),
+        _ => Err(error),
+    }
+}

@@ -1,0 +1,214 @@
+//! A member's private state. `morrow_node` defines its key files, and these files are beside them:
+//!
+//! ```text
+//! approved-change.json   the change that the operator approved most recently
+//! ceremonies/CHANGE/     the messages that the member has signed for the change with that digest
+//! ```
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use morrow_crypto::{Digest, GroupVerifier};
+use morrow_dkg::ProposedChange;
+use morrow_node::{Config, MemberKeys, StoredIdentity, get_share_label, list_card_files};
+use morrow_storage::{FileDisk, read_epochs};
+use morrow_types::{Configuration, EpochRecord, Genesis};
+use serde::{Deserialize, Serialize};
+
+use super::change_file::{load_change, read_messages};
+use super::network::get_configuration;
+use crate::files::{format_json, load_json, replace_file};
+
+const CEREMONY_DIRECTORY_NAME: &str = "ceremonies";
+const APPROVAL_FILE_NAME: &str = "approved-change.json";
+const APPROVAL_FORMAT_VERSION: u32 = 1;
+
+/// A member's configuration and key files.
+pub struct KeyStore {
+    pub(super) config_path: PathBuf,
+    pub(super) config: Config,
+    /// The directory of `key_file`.
+    pub(super) directory: PathBuf,
+    pub(super) genesis: Genesis,
+    pub(super) keys: MemberKeys,
+    verifier: GroupVerifier,
+}
+
+/// A change that the member's own files do not show to be superseded.
+pub(super) struct LocalChange {
+    pub proposed: ProposedChange,
+    /// The epoch of the last handover that the member's validator has stored.
+    pub latest_epoch: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ApprovalRecord {
+    format_version: u32,
+    /// The epoch that the change starts.
+    epoch: u64,
+    digest: Digest,
+}
+
+impl LocalChange {
+    /// Returns whether the network already uses the change's shares.
+    pub fn is_active(&self) -> bool {
+        self.latest_epoch >= self.proposed.change.epoch
+    }
+}
+
+impl KeyStore {
+    /// Loads the files that the validator's configuration at `config_path` names.
+    pub fn open(config_path: &Path) -> Result<Self> {
+        let config = Config::load(config_path)?;
+        let directory = std::path::absolute(&config.key_file)?.with_file_name("");
+        check_owner(&directory)?;
+        check_owner(&config.data_directory)?;
+        let (genesis, verifier) = Genesis::load(&config.genesis)?;
+        let mut keys = MemberKeys::default();
+        if let Err(error) = keys.load_new_files(&config, &get_configuration(&genesis, None)) {
+            // The wrapping key of a retired or abandoned share may have been destroyed.
+            ensure!(keys.get_member().is_some(), error);
+            tracing::warn!("{error:#}");
+        }
+        Ok(Self {
+            config_path: config_path.to_owned(),
+            config,
+            directory,
+            genesis,
+            keys,
+            verifier,
+        })
+    }
+
+    /// Encrypts every plaintext secret, and returns one line of description per file.
+    pub fn seal_files(&self) -> Result<Vec<String>> {
+        let sealing = (self.config.sealing.as_ref())
+            .with_context(|| format!("{} has no [sealing] table", self.config_path.display()))?;
+        let mut files = Vec::from_iter(
+            self.keys
+                .shares
+                .iter()
+                .map(|share| (get_share_label(&share.configuration), share.path.clone())),
+        );
+        files.extend(
+            list_card_files(&self.config)?
+                .into_iter()
+                .map(|card| (card.get_sealing_label(), card.path)),
+        );
+        if self.keys.identity.is_some() {
+            let (path, label) = StoredIdentity::describe_file(&self.config);
+            files.push((label.to_owned(), path));
+        }
+        let seal_file = |(label, path): (String, PathBuf)| {
+            let name = path.display();
+            Ok(
+                match sealing
+                    .seal_file(&path, &label)
+                    .with_context(|| format!("cannot seal {name}"))?
+                {
+                    true => format!("Sealed {name} with label {label}"),
+                    false => format!("{name} is already sealed"),
+                },
+            )
+        };
+        files.into_iter().map(seal_file).collect()
+    }
+
+    /// Reads the change in `channel`. Fails if this member's files prove that it is superseded.
+    pub(super) fn load_change(&self, channel: &Path) -> Result<LocalChange> {
+        let proposed = load_change(channel, &self.genesis, &self.verifier)?;
+        let epoch = proposed.change.epoch;
+        let oldest_epoch =
+            (self.keys.shares.first()).map_or(0, |share| share.configuration.change.epoch);
+        ensure!(
+            epoch >= oldest_epoch,
+            "the change starts epoch {epoch}, but this member's share is from epoch {oldest_epoch}"
+        );
+        let latest = self.read_latest_configuration()?;
+        let change = LocalChange {
+            proposed,
+            latest_epoch: latest.change.epoch,
+        };
+        // A late member still needs a resharing that only parameter changes have followed.
+        let has_current_shares = || {
+            let decided = read_messages(channel, &change.proposed)
+                .ok()
+                .and_then(|(board, _)| board.get_decided_configuration());
+            decided.is_some_and(|decided| decided.threshold == latest.threshold)
+        };
+        ensure!(
+            !change.is_active() || latest.change == change.proposed.change || has_current_shares(),
+            "the change in {} is superseded: it would start epoch {epoch}, but another change has started epoch {}",
+            channel.display(),
+            change.latest_epoch
+        );
+        Ok(change)
+    }
+
+    pub(super) fn get_ceremony_directory(&self, proposed: &ProposedChange) -> PathBuf {
+        (self.directory.join(CEREMONY_DIRECTORY_NAME)).join(proposed.compute_digest().to_string())
+    }
+
+    /// Makes `proposed` the only change for which this member deals without a digest.
+    pub(super) fn record_approval(&self, proposed: &ProposedChange) -> Result<()> {
+        let record = ApprovalRecord {
+            format_version: APPROVAL_FORMAT_VERSION,
+            epoch: proposed.change.epoch,
+            digest: proposed.compute_digest(),
+        };
+        replace_file(
+            &self.directory,
+            APPROVAL_FILE_NAME,
+            format_json(&record)?.as_bytes(),
+        )
+    }
+
+    /// Returns the digest of the last approved change, unless that starts an epoch before `min_epoch`.
+    pub(super) fn read_approved_digest(&self, min_epoch: u64) -> Result<Option<Digest>> {
+        let path = self.directory.join(APPROVAL_FILE_NAME);
+        if !path.exists() {
+            return Ok(None);
+        }
+        load_json(&path, "approval record", |record: ApprovalRecord| {
+            let version = record.format_version;
+            ensure!(
+                version == APPROVAL_FORMAT_VERSION,
+                "format_version is {version}, expected {APPROVAL_FORMAT_VERSION}"
+            );
+            Ok((record.epoch >= min_epoch).then_some(record.digest))
+        })
+    }
+
+    fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
+        let directory = &self.config.data_directory;
+        let records = match directory.try_exists()? {
+            true => read_epochs(
+                FileDisk::open_read_only(directory)?,
+                &self.genesis.to_network(),
+            )
+            .with_context(|| format!("cannot read the handovers in {}", directory.display()))?,
+            false => Vec::new(),
+        };
+        let handover = records.iter().rev().find_map(EpochRecord::get_handover);
+        Ok(get_configuration(
+            &self.genesis,
+            handover.map(|handover| &**handover),
+        ))
+    }
+}
+
+/// New secret files are private to this process's user, so that must be the validator's user.
+/// A directory that root owns does not say who that is.
+fn check_owner(directory: &Path) -> Result<()> {
+    let owner_id = directory.metadata().map_or(0, |metadata| metadata.uid());
+    let user_id = rustix::process::geteuid().as_raw();
+    ensure!(
+        owner_id == 0 || owner_id == user_id,
+        "user id {owner_id} owns {}, and could not read the files that user id {user_id} creates; repeat this command with `sudo -u '#{owner_id}'`",
+        directory.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,35 @@
+//! Changes of members, keys and parameters. `docs/reconfiguration.md` is the manual.
+
+mod addresses;
+mod admin_key;
+mod approve;
+mod card;
+mod card_secret;
+mod change_file;
+mod description;
+mod finish;
+mod joiner;
+mod key_store;
+mod network;
+mod propose;
+mod ready;
+mod signatures;
+mod status;
+mod step;
+mod submit;
+
+pub use self::admin_key::{AdminSigner, SigningOutcome};
+pub use self::approve::{Approver, approve_change};
+pub use self::card::{CardDraft, CardRequest};
+pub use self::change_file::{load_change, load_pending_change};
+pub use self::description::describe_change;
+pub use self::finish::finish_resharing;
+pub use self::joiner::create_joiner_directory;
+pub use self::key_store::KeyStore;
+pub use self::network::RunningNetwork;
+pub use self::propose::{ChangeRequest, Settings, propose_change};
+pub use self::ready::Readiness;
+pub use self::signatures::read_signature_file;
+pub use self::status::{ChangeStatus, read_change_status};
+pub use self::step::{StepRequest, step_resharing};
+pub use self::submit::{SkippedMembers, submit_change, wait_until_active};

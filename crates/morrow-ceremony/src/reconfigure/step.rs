@@ -1,0 +1,155 @@
+//! One step of a member in a resharing.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use morrow_crypto::Digest;
+use morrow_dkg::{DealingRefusal, Participant, Stage, StepOptions};
+use morrow_types::MemberId;
+
+use super::addresses::publish_addresses;
+use super::card_secret::OwnCard;
+use super::change_file::create_roster;
+use super::description::format_members;
+use super::key_store::{KeyStore, LocalChange};
+use crate::channel::Channel;
+use crate::member_directory::{MemberDirectory, MemberState};
+use crate::report::{Report, describe_tolerance};
+use crate::step::advance_member;
+
+/// The operator's decisions for one step.
+pub struct StepRequest {
+    /// The change to deal for. The default is the one that this member approved most recently.
+    pub digest: Option<Digest>,
+    /// The next members that, as agreed, have no fresh card.
+    pub absent_members: Vec<MemberId>,
+    /// The round, and the late files to skip.
+    pub options: StepOptions,
+}
+
+/// A member's locked state in one resharing, with the messages of the channel.
+pub(super) struct Session {
+    pub state: MemberState,
+    pub channel: Channel,
+    /// `None` if the member only deals.
+    pub recipient: Option<(OwnCard, Participant)>,
+}
+
+impl Session {
+    /// Fails unless a quorum has approved the change. From then on the member's card serves no other.
+    pub fn open(store: &KeyStore, channel: &Path, change: &LocalChange) -> Result<Self> {
+        let proposed = &change.proposed;
+        let roster = create_roster(channel, proposed)?;
+        // Once the change is active, refusing a used card would only leave the member without a share.
+        let card = match change.is_active() {
+            true => store.find_card(proposed)?,
+            false => store.find_usable_card(proposed)?,
+        };
+        ensure!(
+            card.is_some() || store.keys.find_share(&proposed.current).is_some(),
+            "this member has no share of epoch {}, and {} has the secret of no card in the change",
+            proposed.current.change.epoch,
+            store.directory.display()
+        );
+        let create_recipient = |mut card: OwnCard| {
+            card.bind_to_change(&store.config, proposed)?;
+            let participant = Participant::with_identity(
+                &roster,
+                card.secret.decryption.clone(),
+                card.secret.identity.clone(),
+            )?;
+            anyhow::Ok((card, participant))
+        };
+        let recipient = card.map(create_recipient).transpose()?;
+        let directory = MemberDirectory::create(&store.get_ceremony_directory(proposed))?;
+        directory.save_roster(&roster)?;
+        let mut state = MemberState::open(directory, roster)?;
+        let channel = Channel::read(channel, &mut state.board)?;
+        Ok(Self {
+            state,
+            channel,
+            recipient,
+        })
+    }
+}
+
+/// Writes whatever this member owes to the resharing in `channel_path`.
+pub fn step_resharing(
+    store: &KeyStore,
+    channel_path: &Path,
+    request: &StepRequest,
+) -> Result<Report> {
+    let change = store.load_change(channel_path)?;
+    let proposed = &change.proposed;
+    let approved_digest = check_request(store, &change, request)?;
+    let Session {
+        mut state,
+        channel,
+        recipient,
+    } = Session::open(store, channel_path, &change)?;
+    let share = store.keys.find_share(&proposed.current);
+    let permission = proposed.check_dealing(change.latest_epoch, approved_digest);
+    let mut dealing_kind = None;
+    if let (Some(share), Ok(())) = (share, &permission) {
+        let dealing = state
+            .board
+            .deal_share(&share.keys.identity, &share.keys.share)?;
+        dealing_kind = dealing.as_ref().map(|message| message.get_kind());
+        state.store_messages(Vec::from_iter(dealing))?;
+        publish_addresses(&store.config, channel_path, proposed);
+    }
+
+    let participant = recipient.as_ref().map(|(_, participant)| participant);
+    let mut report = advance_member(&mut state, participant, &channel, request.options)?;
+    report.signed.splice(..0, dealing_kind);
+    let is_next_member =
+        (store.keys.get_member()).is_some_and(|id| proposed.change.find_member(id).is_some());
+    if let (Some(_), Err(DealingRefusal::NotApproved(_)), Stage::Dealings) =
+        (share, permission, report.stage)
+    {
+        report.obstacle = Some(
+            "this member deals only after `morrow reconfigure approve --config`, or with --digest"
+                .to_owned(),
+        );
+    } else if recipient.is_none() && is_next_member {
+        report.obstacle = Some(
+            "the change has no card whose secret this member holds, so it will get no share"
+                .to_owned(),
+        );
+    }
+    Ok(report)
+}
+
+/// Checks that the channel holds the change that the operator expects, and returns its digest.
+fn check_request(
+    store: &KeyStore,
+    change: &LocalChange,
+    request: &StepRequest,
+) -> Result<Option<Digest>> {
+    let proposed = &change.proposed;
+    let (source, approved_digest) = match request.digest {
+        None if !change.is_active() => (
+            "this member most recently approved",
+            store.read_approved_digest(proposed.change.epoch)?,
+        ),
+        digest => ("--digest is", digest),
+    };
+    if let Some(expected) = approved_digest {
+        // The message omits the channel's digest, which an operator could copy without reading the change.
+        ensure!(
+            expected == proposed.compute_digest(),
+            "{source} change {expected}, but the channel holds another; `morrow reconfigure status` describes it"
+        );
+    }
+    // Joiners and members outside the approving quorum also accept the lower fault tolerance.
+    let absent_members = proposed.list_absent_members();
+    ensure!(
+        absent_members
+            .iter()
+            .all(|member| request.absent_members.contains(&member.id)),
+        "the change has no fresh card from {}. If the members agreed to that, pass their ids with --absent, but {}",
+        format_members(&absent_members),
+        describe_tolerance(proposed.change.members.len(), absent_members.len())
+    );
+    Ok(approved_digest)
+}

@@ -1,0 +1,72 @@
+//! One step of a member, in the first ceremony or in a resharing.
+
+use anyhow::Result;
+use morrow_dkg::{Participant, Stage, StepOptions};
+
+use crate::channel::Channel;
+use crate::member_directory::MemberState;
+use crate::report::{Report, describe_tolerance};
+
+/// Signs and stores every message that `participant` owes, and then writes the stored messages that
+/// `channel` lacks. A member that receives no share, or has erased its secret, has no participant.
+pub fn advance_member(
+    state: &mut MemberState,
+    participant: Option<&Participant>,
+    channel: &Channel,
+    options: StepOptions,
+) -> Result<Report> {
+    let mut report = match participant {
+        Some(participant) => sign_messages(state, participant, channel, options)?,
+        None => Report::new(
+            &state.board,
+            channel,
+            options.round.max(state.board.get_round()),
+        ),
+    };
+    for message in state.stored.values() {
+        report.written_file_count += usize::from(channel.publish(message)?);
+    }
+    Ok(report)
+}
+
+fn sign_messages(
+    state: &mut MemberState,
+    participant: &Participant,
+    channel: &Channel,
+    options: StepOptions,
+) -> Result<Report> {
+    // After a restore from a backup, the channel can hold messages that the directory lacks.
+    let index = participant.get_index();
+    let own_messages = channel
+        .iter_messages()
+        .filter(|message| message.get_author() == index);
+    state.store_messages(own_messages.cloned().collect())?;
+
+    let progress = state
+        .board
+        .get_progress(participant.get_round(&state.board, &options));
+    let is_skipping = match progress.stage {
+        Stage::Reviews => options.skip_late_reviews,
+        Stage::Approvals => options.skip_late_approvals,
+        _ => false,
+    };
+    if is_skipping {
+        let roster = state.board.get_roster();
+        let absent_count = progress.late.len() + roster.count_missing_cards();
+        tracing::warn!(
+            "{}",
+            describe_tolerance(roster.get_member_count(), absent_count)
+        );
+    }
+
+    let batch = participant.step_until_idle(&mut state.board, options);
+    state.store_messages(batch.messages)?;
+    let mut report = Report::new(
+        &state.board,
+        channel,
+        participant.get_round(&state.board, &options),
+    );
+    report.signed = batch.signed_kinds;
+    report.obstacle = batch.obstacle.map(|obstacle| obstacle.to_string());
+    Ok(report)
+}

@@ -1,0 +1,110 @@
+//! When a member may use its share or a card's secret, and when it erases that secret.
+//!
+//! A dealing cannot be taken back, and a card's secret decrypts every dealing that was ever made
+//! for the card. So both uses are tied to one change, by state that the channel cannot alter.
+
+use std::sync::Arc;
+
+use morrow_crypto::Digest;
+use morrow_types::Configuration;
+
+use crate::ProposedChange;
+
+/// A reason why a current member does not deal its share.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DealingRefusal {
+    /// Holds the network's epoch.
+    #[error("the network is already in epoch {0}")]
+    NotCurrent(u64),
+    /// Holds the digest of the change.
+    #[error("change {0} is not the one that this member approved most recently")]
+    NotApproved(Digest),
+}
+
+/// How far a card's secret has been used.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CardState {
+    /// The member has taken no step with it.
+    Unused {
+        /// The epoch in which the card was written.
+        epoch: u64,
+    },
+    /// The member has taken a step with it.
+    Bound {
+        /// The epoch that the change starts.
+        epoch: u64,
+        /// The digest of the change.
+        change: Digest,
+    },
+    /// It has yielded the member's share of this configuration.
+    Finished(Arc<Configuration>),
+}
+
+/// Whether a member holds its share of the current configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShareStatus {
+    /// The share is stored and matches its public share.
+    Held {
+        /// The first epoch that used the share.
+        first_epoch: u64,
+    },
+    /// The member was skipped, or its key file does not load.
+    Missing,
+    /// The configuration does not list the member.
+    NotMember,
+}
+
+impl ProposedChange {
+    /// Checks that a member may deal for this change. `latest_epoch` is that of the last handover
+    /// that the member's own validator stored, and `approved_digest` comes from its operator.
+    pub fn check_dealing(
+        &self,
+        latest_epoch: u64,
+        approved_digest: Option<Digest>,
+    ) -> Result<(), DealingRefusal> {
+        let digest = self.compute_digest();
+        if latest_epoch >= self.change.epoch {
+            Err(DealingRefusal::NotCurrent(latest_epoch))
+        } else if approved_digest != Some(digest) {
+            Err(DealingRefusal::NotApproved(digest))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl CardState {
+    /// Returns the state of a card after the first step in `proposed`.
+    pub fn from_change(proposed: &ProposedChange) -> Self {
+        Self::Bound {
+            epoch: proposed.change.epoch,
+            change: proposed.compute_digest(),
+        }
+    }
+
+    /// Returns whether the card has served no other change than `proposed`.
+    ///
+    /// `has_stepped` says whether the member has taken a step under the digest of `proposed`. A
+    /// configuration alone does not identify a change, because it omits the cards.
+    pub fn can_serve(&self, proposed: &ProposedChange, has_stepped: bool) -> bool {
+        match self {
+            Self::Unused { .. } => true,
+            Self::Bound { .. } => *self == Self::from_change(proposed),
+            Self::Finished(configuration) => has_stepped && configuration.change == proposed.change,
+        }
+    }
+
+    /// Returns whether the secret must be erased once `current` has a durable block.
+    pub fn is_retired(&self, current: &Configuration, status: ShareStatus) -> bool {
+        match (self, status) {
+            // Any of the member's cards may be its only means to compute the missing share.
+            (_, ShareStatus::Missing) => false,
+            // A card stays fresh for as long as the shares stay the same.
+            (Self::Unused { epoch }, ShareStatus::Held { first_epoch }) => *epoch < first_epoch,
+            (Self::Unused { epoch }, ShareStatus::NotMember) => *epoch < current.change.epoch,
+            (Self::Bound { epoch, .. }, _) => *epoch <= current.change.epoch,
+            // The current sharing's card stays, to answer the complaints of late members.
+            (Self::Finished(configuration), _) => current.retires_sharing(configuration),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The channel of one approved change, under the adversary's control.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use morrow_crypto::Digest;
+use morrow_types::{AdminSignature, MemberId};
+use rand::RngExt;
+use rand_chacha::ChaCha20Rng;
+
+use crate::message::Body;
+use crate::tests::random::create_generator;
+use crate::{Board, Message, ProposedChange};
+
+/// The members that can ever receive a message, even if others relay it.
+#[derive(Clone, Copy)]
+pub enum Audience {
+    Everyone,
+    Only(MemberId),
+    Except(MemberId),
+}
+
+pub struct Channel {
+    pub proposed: ProposedChange,
+    pub approvals: Vec<AdminSignature>,
+    /// Every message that was ever published.
+    pub archive: Board,
+    /// The honest next member on which the adversary concentrates.
+    pub victim: MemberId,
+    pub rng: ChaCha20Rng,
+    audiences: BTreeMap<Digest, Audience>,
+    /// The probability that one read misses a message.
+    drop_probability: f64,
+    censors_complaints: bool,
+}
+
+impl Channel {
+    /// Returns `None` if `approvals` are no quorum.
+    pub fn create(
+        proposed: ProposedChange,
+        approvals: Vec<AdminSignature>,
+        victim: MemberId,
+    ) -> Option<Self> {
+        let roster = proposed
+            .resharing
+            .as_ref()?
+            .create_roster(&approvals)
+            .ok()?;
+        let mut rng = create_generator();
+        Some(Self {
+            proposed,
+            approvals,
+            archive: Board::new(Arc::new(roster)),
+            victim,
+            audiences: BTreeMap::new(),
+            drop_probability: [0.0, 0.0, 0.02, 0.1][rng.random_range(0..4)],
+            censors_complaints: rng.random_bool(0.5),
+            rng,
+        })
+    }
+
+    pub fn publish_message(&mut self, message: &Message) {
+        let is_complaint =
+            matches!(&message.body, Body::Review(review) if !review.complaints.is_empty());
+        let audience = match self.rng.random_range(0..200) {
+            _ if is_complaint && self.censors_complaints => Audience::Only(self.victim),
+            0 => Audience::Only(self.victim),
+            1 => Audience::Except(self.victim),
+            _ => Audience::Everyone,
+        };
+        self.publish_to_audience(message, audience);
+    }
+
+    pub fn publish_to_audience(&mut self, message: &Message, audience: Audience) {
+        self.audiences
+            .entry(message.get_digest())
+            .or_insert_with(|| {
+                let decoded = Message::decode(&self.archive.roster, message.as_bytes());
+                self.archive.insert(decoded.unwrap());
+                audience
+            });
+    }
+
+    /// Returns the messages that one read by `member` finds.
+    pub fn draw_visible_messages(&mut self, member: MemberId) -> BTreeSet<Digest> {
+        let entries = self
+            .audiences
+            .iter()
+            .filter(|(_, audience)| match **audience {
+                Audience::Everyone => true,
+                Audience::Only(id) => id == member,
+                Audience::Except(id) => id != member,
+            });
+        let delivered = entries.filter(|_| !self.rng.random_bool(self.drop_probability));
+        delivered.map(|(digest, _)| *digest).collect()
+    }
+
+    /// The result shares the archive's cached verdicts, each of which depends on one message only.
+    pub fn build_board(&self, digests: &BTreeSet<Digest>) -> Board {
+        let mut board = Board::new(self.archive.roster.clone());
+        for digest in digests {
+            board.insert(self.archive.messages[digest].clone());
+        }
+        for (digest, dealing) in &mut board.dealings {
+            *dealing = self.archive.dealings[digest].clone();
+        }
+        for (digest, transcript) in &mut board.transcripts {
+            let received = &self.archive.transcripts[digest];
+            if received.proposal == transcript.proposal {
+                *transcript = received.clone();
+            }
+        }
+        board
+    }
+}

@@ -1,0 +1,208 @@
+//! One member's secrets, and what the commands and its validator do with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use morrow_crypto::{Digest, SecretShare, SigningKey};
+use morrow_types::{AdminSignature, Configuration, MemberId};
+
+use super::Weakenings;
+use super::channel::Channel;
+use crate::board::get_voters;
+use crate::tests::resharing::sign_card;
+use crate::{
+    Board, CardState, MemberCard, MemberSecret, Participant, ProposedChange, Round, ShareStatus,
+    StepOptions,
+};
+
+#[derive(Clone)]
+pub struct StoredCard {
+    pub card: MemberCard,
+    pub secret: MemberSecret,
+    state: CardState,
+}
+
+pub struct Member {
+    pub id: MemberId,
+    pub identity: SigningKey,
+    pub shares: Vec<(Arc<Configuration>, SecretShare)>,
+    pub cards: Vec<StoredCard>,
+    /// The messages that the member has stored, by the digest of their change.
+    pub stored_messages: BTreeMap<Digest, BTreeSet<Digest>>,
+    pub weakenings: Weakenings,
+    approved_digest: Option<Digest>,
+    /// The epoch of the last handover that its validator has received.
+    latest_epoch: u64,
+}
+
+impl Member {
+    pub fn new(id: MemberId, identity: SigningKey, weakenings: Weakenings) -> Self {
+        Self {
+            id,
+            identity,
+            shares: Vec::new(),
+            cards: Vec::new(),
+            stored_messages: BTreeMap::new(),
+            weakenings,
+            approved_digest: None,
+            latest_epoch: 0,
+        }
+    }
+
+    pub fn sign_message(&self, message: &[u8]) -> AdminSignature {
+        AdminSignature {
+            member: self.id,
+            signature: self.identity.sign(message),
+        }
+    }
+
+    pub fn find_share(
+        &self,
+        configuration: &Configuration,
+    ) -> Option<&(Arc<Configuration>, SecretShare)> {
+        (self.shares.iter()).find(|(stored, _)| stored.threshold == configuration.threshold)
+    }
+
+    pub fn write_card(&mut self, current: &Configuration) {
+        let secret = MemberSecret::generate();
+        self.cards.push(StoredCard {
+            card: sign_card(current, self.id, &secret, &self.identity, &self.identity),
+            secret,
+            state: CardState::Unused {
+                epoch: current.change.epoch,
+            },
+        });
+    }
+
+    /// Returns `None` if the change has a card of this member that has served another change.
+    pub fn approve_change(&mut self, proposed: &ProposedChange) -> Option<AdminSignature> {
+        if self
+            .find_card(proposed)
+            .is_some_and(|index| !self.can_use_card(index, proposed))
+        {
+            return None;
+        }
+        self.approved_digest = Some(proposed.compute_digest());
+        Some(
+            self.sign_message(
+                &proposed
+                    .change
+                    .get_approval_message(proposed.compute_cards_digest()),
+            ),
+        )
+    }
+
+    /// Runs one step on the `visible` messages, and returns everything that the member then has.
+    pub fn run_step(
+        &mut self,
+        channel: &mut Channel,
+        mut visible: BTreeSet<Digest>,
+        mut options: StepOptions,
+    ) -> Board {
+        let (proposed, digest) = (&channel.proposed, channel.proposed.compute_digest());
+        visible.extend(self.stored_messages.get(&digest).into_iter().flatten());
+        let (mut board, mut messages) = (channel.build_board(&visible), Vec::new());
+        let card_index = self.find_card(proposed);
+        if card_index.is_some_and(|index| !self.can_use_card(index, proposed)) {
+            return board;
+        }
+        if let Some((_, share)) = self.find_share(&proposed.current)
+            && (proposed
+                .check_dealing(self.latest_epoch, self.approved_digest)
+                .is_ok()
+                || self.weakenings.deals_for_any_change)
+        {
+            messages.extend(board.deal_share(&self.identity, share).unwrap());
+            messages
+                .iter()
+                .for_each(|dealing| board.insert(dealing.clone()));
+        }
+        if let Some(index) = card_index {
+            if let state @ CardState::Unused { .. } = &mut self.cards[index].state {
+                *state = CardState::from_change(proposed);
+            }
+            options.skip_late_approvals |= self.weakenings.accepts_any_answer
+                && has_any_answer_from_everyone(&board, options.round);
+            let participant = self.create_participant(index, &board);
+            messages.extend(participant.step_until_idle(&mut board, options).messages);
+        }
+        let stored = self.stored_messages.entry(digest).or_default();
+        for message in &messages {
+            stored.insert(message.get_digest());
+            channel.publish_message(message);
+        }
+        board
+    }
+
+    /// Stores the member's share of `next`, if `board` yields it.
+    pub fn store_share(
+        &mut self,
+        proposed: &ProposedChange,
+        board: &Board,
+        next: &Arc<Configuration>,
+    ) {
+        if self.find_share(next).is_none()
+            && let Some(index) = self.find_card(proposed)
+            && let Ok(share) = self.create_participant(index, board).compute_share(board)
+        {
+            self.shares.push((next.clone(), share));
+            if let state @ CardState::Bound { .. } = &mut self.cards[index].state {
+                *state = CardState::Finished(next.clone());
+            }
+        }
+    }
+
+    /// Does what a validator does once `current` has a durable block.
+    pub fn erase_retired_secrets(&mut self, current: &Configuration) {
+        self.latest_epoch = current.change.epoch;
+        let status = match (
+            current.change.find_member(self.id),
+            self.find_share(current),
+        ) {
+            (Some(_), Some((first, _))) => ShareStatus::Held {
+                first_epoch: first.change.epoch,
+            },
+            (Some(_), None) => ShareStatus::Missing,
+            (None, _) => ShareStatus::NotMember,
+        };
+        self.cards.retain(|card| match &card.state {
+            CardState::Finished(configuration) if self.weakenings.reuses_cards => {
+                !current.retires_sharing(configuration)
+            }
+            state => !state.is_retired(current, status),
+        });
+        self.shares
+            .retain(|(configuration, _)| !current.retires_sharing(configuration));
+    }
+
+    fn find_card(&self, proposed: &ProposedChange) -> Option<usize> {
+        let mut cards = proposed.resharing.as_ref()?.iter_cards();
+        let card = cards.find(|(member, _)| member.id == self.id)?.1?;
+        self.cards.iter().position(|stored| stored.card == *card)
+    }
+
+    fn can_use_card(&self, index: usize, proposed: &ProposedChange) -> bool {
+        let has_stepped = self
+            .stored_messages
+            .contains_key(&proposed.compute_digest());
+        self.weakenings.reuses_cards || self.cards[index].state.can_serve(proposed, has_stepped)
+    }
+
+    fn create_participant(&self, card_index: usize, board: &Board) -> Participant {
+        let secret = self.cards[card_index].secret.clone();
+        Participant::with_identity(&board.roster, secret, self.identity.clone()).unwrap()
+    }
+}
+
+/// The naive condition for signing, which `Weakenings::accepts_any_answer` selects.
+fn has_any_answer_from_everyone(board: &Board, round: Round) -> bool {
+    let Some(ballot) = board.iter_approved().find(|ballot| ballot.round == round) else {
+        return false;
+    };
+    let transcript = &board.transcripts[&ballot.transcript].transcript;
+    board.list_unanswered(ballot).into_iter().all(|member| {
+        let mut exposures = board.get_findings().iter_exposures(transcript);
+        get_voters(&board.approvals, round).contains(member)
+            || exposures.any(|exposure| exposure.complainers.contains(member))
+    })
+}

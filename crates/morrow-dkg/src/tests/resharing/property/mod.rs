@@ -1,0 +1,138 @@
+//! Seeded histories of resharings, in which the group key must be neither lost nor disclosed.
+//!
+//! Honest members run the real protocol and the real rules of `custody`. Hostile members, among
+//! them the first coordinator, deal invalid shares, equivocate, reuse cards and submit early. The
+//! channel drops messages, shows them to some members only, and replays earlier changes.
+
+mod adversary;
+mod channel;
+mod history;
+mod member;
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use self::history::{Summary, run_history};
+
+/// The defenses that a run replaces with the naive rule.
+#[derive(Clone, Copy, Default)]
+struct Weakenings {
+    /// An approval of any transcript, or any complaint, counts as a member's answer.
+    accepts_any_answer: bool,
+    /// A card serves several changes, and its secret is erased with the share of the first.
+    reuses_cards: bool,
+    /// A member deals for whatever approved change the channel presents.
+    deals_for_any_change: bool,
+    /// The readiness of any quorum activates a change. Waiting for every member hides the first two.
+    activates_with_any_quorum: bool,
+}
+
+#[derive(Debug, PartialEq)]
+enum Violation {
+    KeyLost,
+    KeyDisclosed,
+    HonestShareDisclosed,
+    RetiredSecretRemains,
+}
+
+/// Odd seeds activate with any quorum, so that the other defenses must hold by themselves.
+fn check_seeds(seeds: Range<u64>) {
+    let run_seed = |seed| {
+        let weakenings = Weakenings {
+            activates_with_any_quorum: seed % 2 == 1,
+            ..Weakenings::default()
+        };
+        run_history(seed, weakenings)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"))
+    };
+    let summaries: Vec<Summary> = seeds.into_par_iter().map(run_seed).collect();
+    let check_total = |name: &str, get_count: fn(&Summary) -> usize| {
+        let total: usize = summaries.iter().map(get_count).sum();
+        println!("{name}: {total}");
+        assert!(total > 0, "no history has {name}");
+    };
+    check_total("approved resharings", |summary| summary.attempt_count);
+    check_total("activated resharings", |summary| summary.activation_count);
+    check_total("shares computed after activation", |summary| {
+        summary.late_share_count
+    });
+    check_total("exposed dealings", |summary| summary.exposure_count);
+    check_total("steps on a replayed change", |summary| summary.replay_count);
+    check_total("refusals of a used card", |summary| summary.refusal_count);
+}
+
+/// Finds a seed that fails with `weakenings`, and checks that it passes with `baseline`.
+fn assert_violation_is_found(weakenings: Weakenings, baseline: Weakenings, expected: Violation) {
+    let has_violation =
+        |&seed: &u64| run_history(seed, weakenings).err().as_ref() == Some(&expected);
+    let seed = (0..1000)
+        .find(has_violation)
+        .expect("some seed shows the violation");
+    println!("seed {seed}: {expected:?}");
+    assert_eq!(run_history(seed, baseline).err(), None, "seed {seed}");
+}
+
+#[test]
+fn key_is_neither_lost_nor_disclosed() {
+    check_seeds(0..64);
+}
+
+#[test]
+#[ignore = "takes about an hour of CPU time"]
+fn key_is_neither_lost_nor_disclosed_in_20000_seeds() {
+    check_seeds(0..20_000);
+}
+
+#[test]
+fn seed_determines_every_message() {
+    assert_eq!(
+        run_history(1, Weakenings::default()),
+        run_history(1, Weakenings::default())
+    );
+}
+
+#[test]
+fn accepting_any_answer_loses_the_key() {
+    let baseline = Weakenings {
+        activates_with_any_quorum: true,
+        ..Weakenings::default()
+    };
+    assert_violation_is_found(
+        Weakenings {
+            accepts_any_answer: true,
+            ..baseline
+        },
+        baseline,
+        Violation::KeyLost,
+    );
+}
+
+#[test]
+fn reusing_cards_loses_the_key() {
+    let baseline = Weakenings {
+        activates_with_any_quorum: true,
+        ..Weakenings::default()
+    };
+    assert_violation_is_found(
+        Weakenings {
+            reuses_cards: true,
+            ..baseline
+        },
+        baseline,
+        Violation::KeyLost,
+    );
+}
+
+#[test]
+fn dealing_for_any_change_discloses_the_key() {
+    let baseline = Weakenings::default();
+    assert_violation_is_found(
+        Weakenings {
+            deals_for_any_change: true,
+            ..baseline
+        },
+        baseline,
+        Violation::KeyDisclosed,
+    );
+}

@@ -1,0 +1,96 @@
+//! The paths of card secrets. A path states how far its card has been used, so one rename binds a
+//! card to a change, and the validator can erase a secret without unsealing it.
+//!
+//! ```text
+//! cards/card-EPOCH-ID.key       unused, and written in EPOCH
+//! cards/used-EPOCH-CHANGE.key   bound to the change with digest CHANGE, which starts EPOCH
+//! epochs/DIGEST/card.key        has yielded the share beside it
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use morrow_dkg::CardState;
+
+use super::shares::{get_share_directory, list_share_directories, read_configuration};
+use super::{get_share_label, list_directory};
+use crate::Config;
+
+const CARD_DIRECTORY_NAME: &str = "cards";
+const FINISHED_CARD_FILE_NAME: &str = "card.key";
+
+/// The file of a card's secret.
+pub struct CardFile {
+    /// Where it is.
+    pub path: PathBuf,
+    /// What the path states.
+    pub state: CardState,
+}
+
+impl CardFile {
+    /// Returns the label under which a file at this path is sealed.
+    pub fn get_sealing_label(&self) -> String {
+        match &self.state {
+            CardState::Finished(configuration) => get_share_label(configuration),
+            _ => self
+                .path
+                .file_stem()
+                .unwrap_or_default()
+                .display()
+                .to_string(),
+        }
+    }
+}
+
+/// Returns the path of the secret of the card that has `encryption_key` and is in `state`.
+pub fn get_card_path(config: &Config, state: &CardState, encryption_key: &[u8]) -> PathBuf {
+    let directory = get_card_directory(config);
+    match state {
+        CardState::Unused { epoch } => {
+            let id = hex::encode(&morrow_crypto::hash_parts(&[encryption_key]).0[..8]);
+            directory.join(format!("card-{epoch}-{id}.key"))
+        }
+        CardState::Bound { epoch, change } => directory.join(format!("used-{epoch}-{change}.key")),
+        CardState::Finished(configuration) => {
+            get_share_directory(config, configuration).join(FINISHED_CARD_FILE_NAME)
+        }
+    }
+}
+
+/// Returns every card secret of the member, the finished ones last.
+pub fn list_card_files(config: &Config) -> Result<Vec<CardFile>> {
+    let mut files = list_unfinished_cards(config)?;
+    for directory in list_share_directories(config)? {
+        let path = directory.join(FINISHED_CARD_FILE_NAME);
+        if path.exists()
+            && let Ok(Some(configuration)) = read_configuration(&directory)
+        {
+            let state = CardState::Finished(configuration);
+            files.push(CardFile { path, state });
+        }
+    }
+    Ok(files)
+}
+
+pub(super) fn get_card_directory(config: &Config) -> PathBuf {
+    config.key_file.with_file_name(CARD_DIRECTORY_NAME)
+}
+
+pub(super) fn list_unfinished_cards(config: &Config) -> Result<Vec<CardFile>> {
+    let paths = list_directory(&get_card_directory(config))?.into_iter();
+    let parse_path = |path: PathBuf| parse_state(&path).map(|state| CardFile { path, state });
+    Ok(paths.filter_map(parse_path).collect())
+}
+
+fn parse_state(path: &Path) -> Option<CardState> {
+    let mut fields = path.file_name()?.to_str()?.strip_suffix(".key")?.split('-');
+    let (kind, epoch) = (fields.next()?, fields.next()?.parse().ok()?);
+    match kind {
+        "card" => Some(CardState::Unused { epoch }),
+        "used" => Some(CardState::Bound {
+            epoch,
+            change: fields.next()?.parse().ok()?,
+        }),
+        _ => None,
+    }
+}

@@ -1,0 +1,157 @@
+//! Erases the secrets of earlier epochs and of failed attempts.
+//!
+//! Only paths and public files decide what is erased, so a secret that no longer unseals is too.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use morrow_dkg::{CardState, ShareStatus};
+use morrow_types::{Configuration, MemberId};
+use rustix::fs::{Access, access};
+
+use super::cards::{get_card_directory, list_unfinished_cards};
+use super::shares::{
+    KEY_FILE_NAME, get_epochs_directory, list_share_directories, read_configuration,
+};
+use super::{MemberKeys, StoredIdentity, list_directory, process_all};
+use crate::Config;
+
+/// Marks a share's directory whose erasure has begun.
+const RETIRED_EXTENSION: &str = "retired";
+/// A command that is killed while it writes a file leaves one with this prefix.
+const TEMPORARY_FILE_PREFIX: &[u8] = b".tmp";
+
+/// Fails unless this process may delete every secret in the key directory.
+pub fn check_write_access(config: &Config) -> Result<()> {
+    let mut directories = list_share_directories(config)?;
+    let key_paths = directories
+        .iter()
+        .map(|directory| directory.join(KEY_FILE_NAME));
+    let link_targets = Vec::from_iter(
+        key_paths
+            .chain([config.key_file.clone()])
+            .flat_map(fs::canonicalize),
+    );
+    directories.extend(link_targets.iter().map(|path| path.with_file_name("")));
+    directories.extend([
+        std::path::absolute(&config.key_file)?.with_file_name(""),
+        get_epochs_directory(config),
+        get_card_directory(config),
+    ]);
+    for directory in directories.iter().filter(|directory| directory.exists()) {
+        access(directory, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK).with_context(|| {
+            format!(
+                "cannot write to {}, so a retired share could not be erased, and this validator will not prepare for a resharing; move key_file to a directory that the validator's user owns",
+                directory.display()
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// Erases what has no use once `current` has a durable block, from the disk and from `keys`.
+pub fn erase_retired_secrets(
+    config: &Config,
+    genesis: &Configuration,
+    current: &Configuration,
+    member: MemberId,
+    keys: &mut MemberKeys,
+) -> Result<()> {
+    let status = match (current.change.find_member(member), keys.find_share(current)) {
+        (None, _) => ShareStatus::NotMember,
+        (Some(_), Some(share)) => ShareStatus::Held {
+            first_epoch: share.configuration.change.epoch,
+        },
+        (Some(entry), None) => {
+            let key = keys
+                .find_identity(entry.identity)
+                .or_else(|| keys.list_identities().pop());
+            if let Some(key) = key.filter(|_| keys.identity.is_none()) {
+                let identity = StoredIdentity { member, key };
+                identity.save(config)?;
+                keys.identity = Some(identity);
+            }
+            ShareStatus::Missing
+        }
+    };
+    let mut result =
+        erase_cards(config, current, status).and(erase_later_shares(config, current, status));
+    if current.retires_sharing(genesis) {
+        result = result.and(delete_secret(&config.key_file));
+    }
+    if status != ShareStatus::Missing {
+        keys.identity = None;
+        result = result.and(delete_secret(&StoredIdentity::describe_file(config).0));
+    }
+    (keys.shares).retain(|share| !current.retires_sharing(&share.configuration));
+    result.and(finish_erasures(config))
+}
+
+/// Deletes the directories that are marked as retired.
+pub fn finish_erasures(config: &Config) -> Result<()> {
+    let mut paths = list_directory(&get_epochs_directory(config))?;
+    paths.retain(|path| path.extension() == Some(RETIRED_EXTENSION.as_ref()));
+    process_all(paths, |path| delete_secret(&path))
+}
+
+fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
+    let mut paths = list_directory(&get_card_directory(config))?;
+    paths.retain(|path| {
+        let name = path.file_name().unwrap_or_default();
+        name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX)
+    });
+    let cards = list_unfinished_cards(config)?.into_iter();
+    paths.extend(
+        cards
+            .filter(|card| card.state.is_retired(current, status))
+            .map(|card| card.path),
+    );
+    process_all(paths, |path| delete_secret(&path))
+}
+
+fn erase_later_shares(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
+    process_all(list_share_directories(config)?, |directory| {
+        let Some(configuration) = read_configuration(&directory)? else {
+            // Nothing can load a share without its configuration, but it may be the missing one.
+            return match status {
+                ShareStatus::Missing => Ok(()),
+                _ => mark_retired(&directory),
+            };
+        };
+        let is_share_retired = current.retires_sharing(&configuration);
+        if CardState::Finished(configuration).is_retired(current, status) {
+            mark_retired(&directory)
+        } else if is_share_retired {
+            delete_secret(&directory.join(KEY_FILE_NAME))
+        } else {
+            Ok(())
+        }
+    })
+}
+
+/// Deleting a directory is not atomic, so it is first renamed for [`finish_erasures`].
+fn mark_retired(directory: &Path) -> Result<()> {
+    fs::rename(directory, directory.with_added_extension(RETIRED_EXTENSION))
+        .and_then(|()| File::open(directory.with_file_name(""))?.sync_all())
+        .with_context(|| format!("cannot erase {}", directory.display()))
+}
+
+fn delete_secret(path: &Path) -> Result<()> {
+    let delete = || {
+        // A link's target holds the secret.
+        let target = fs::canonicalize(path)?;
+        match target.is_file() {
+            true => fs::remove_file(&target)?,
+            false => fs::remove_dir_all(&target)?,
+        }
+        File::open(target.with_file_name(""))?.sync_all()?;
+        tracing::info!(path = %path.display(), "erased a retired secret");
+        std::io::Result::Ok(())
+    };
+    match delete() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot erase {}", path.display())),
+    }
+}

@@ -1,0 +1,62 @@
+//! The identity key of a member that lacks its current share.
+//!
+//! A key file holds an identity key together with a share. When a skipped member's only share
+//! retires, the identity key must outlive it: the validator connects with it, and it may be the
+//! member's admin key.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use morrow_crypto::SigningKey;
+use morrow_types::MemberId;
+use zeroize::Zeroizing;
+
+use crate::keys::decode_secret;
+use crate::{Config, create_sealed_file, read_sealed_file};
+
+const FILE_NAME: &str = "retained-identity.key";
+const SEALING_LABEL: &str = "identity";
+/// The file is one line: this prefix, the member id, a colon and the hexadecimal seed.
+const FORMAT_PREFIX: &str = "morrow-identity-1:";
+
+/// The contents of `retained-identity.key`.
+pub struct StoredIdentity {
+    pub(super) member: MemberId,
+    pub(super) key: SigningKey,
+}
+
+impl StoredIdentity {
+    /// Returns the path and the sealing label of the file.
+    pub fn describe_file(config: &Config) -> (PathBuf, &'static str) {
+        (config.key_file.with_file_name(FILE_NAME), SEALING_LABEL)
+    }
+
+    pub(super) fn load(config: &Config) -> Result<Option<Self>> {
+        let (path, _) = Self::describe_file(config);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let bytes = read_sealed_file(&path, config.sealing.as_ref())?;
+        let parse = || {
+            let fields = str::from_utf8(&bytes)
+                .ok()?
+                .trim()
+                .strip_prefix(FORMAT_PREFIX)?;
+            let (member, seed) = fields.split_once(':')?;
+            Some(Self {
+                member: MemberId(member.parse().ok()?),
+                key: SigningKey::from_seed(*decode_secret("the seed", seed).ok()?),
+            })
+        };
+        (parse().map(Some))
+            .with_context(|| format!("{} is not {FORMAT_PREFIX}ID:SEED", path.display()))
+    }
+
+    pub(super) fn save(&self, config: &Config) -> Result<()> {
+        let (path, label) = Self::describe_file(config);
+        let seed = Zeroizing::new(hex::encode(&Zeroizing::new(self.key.to_seed())[..]));
+        let text =
+            Zeroizing::new([FORMAT_PREFIX, &self.member.to_string(), ":", &seed, "\n"].concat());
+        create_sealed_file(&path, config.sealing.as_ref(), label, text.as_bytes())
+    }
+}

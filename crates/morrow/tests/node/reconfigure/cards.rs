@@ -1,0 +1,75 @@
+//! A card serves one change, and its secret does not outlive that change.
+
+use crate::support::{TestNetwork, wait_until};
+
+#[test]
+fn used_card_is_refused_by_approve_and_by_step() {
+    let network = TestNetwork::start(&[]);
+    network.approve_refresh("first");
+    network.complete_resharing(0..4, "first");
+    network.run_members(0..1, "finish --channel first");
+
+    // The retry differs from the first change only in the card of member 3.
+    network.run_members(3..4, "card --directory . --output 3.json");
+    let parse_file =
+        |name| serde_json::from_slice::<serde_json::Value>(&network.read_file(name)).unwrap();
+    let mut file = parse_file("first/change.json");
+    file["cards"][3] = parse_file("3.json");
+    network.run_script("mkdir retry");
+    network.write_file("retry/change.json", file.to_string());
+    let digest = network.read_digest("retry");
+    for id in 0..3 {
+        let line = format!("approve --directory . --channel retry --digest {digest}");
+        network.assert_member_failure(id, &line, "has already served another change");
+        network.approve_without_key_files(id, "retry");
+    }
+    for id in 0..3 {
+        let line = format!("step --channel retry --digest {digest}");
+        network.assert_member_failure(id, &line, "has already served another change");
+    }
+    assert_eq!(network.count_dealings("retry"), 0);
+}
+
+#[test]
+fn card_secrets_of_stalled_and_unproposed_attempts_are_erased() {
+    let network = TestNetwork::start(&[]);
+    network.run_members(0..1, "card --directory . --output spare.json --spare");
+    network.approve_refresh("stalled");
+    network.run_members(0..3, "step --channel stalled");
+    assert_eq!(network.count_card_secrets(0), 2);
+
+    network.change_parameters("cancellation");
+    wait_until("only the spare card remains", || {
+        network.count_card_secrets(0) == 1
+    });
+    network.read_output(
+        "reconfigure propose --directory . --channel retry 0.json 1.json 2.json 3.json",
+    );
+    let line = format!(
+        "approve --directory . --channel retry --digest {}",
+        network.read_digest("retry")
+    );
+    network.assert_member_failure(0, &line, "no longer has the secret of its card");
+
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+}
+
+#[test]
+fn each_card_has_new_secrets() {
+    let network = TestNetwork::start(&[]);
+    for (flags, field) in [
+        ("", "encryption_keys"),
+        (" --spare", "encryption_keys"),
+        (" --new-identity", "identity"),
+    ] {
+        let write_card = || {
+            network.run_members(
+                0..1,
+                &format!("card --directory . --output card.json{flags}"),
+            );
+            serde_json::from_slice::<serde_json::Value>(&network.read_file("card.json")).unwrap()
+        };
+        assert_ne!(write_card()["keys"][field], write_card()["keys"][field]);
+    }
+}

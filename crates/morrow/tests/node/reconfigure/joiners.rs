@@ -1,0 +1,93 @@
+//! A joiner's vote log, its addresses and its second attempt.
+
+use morrow_node::Config;
+use rustix::process::Signal;
+
+use crate::support::TestNetwork;
+
+const JOINER: usize = 4;
+
+fn start_network_with_joiner() -> TestNetwork {
+    let network = TestNetwork::start(&[]);
+    let address = network.get_address(JOINER, 0);
+    network.read_output(&format!(
+        "reconfigure join --genesis genesis.json --address {address} --output validator-4"
+    ));
+    network
+}
+
+/// Completes the resharing of a change in which the joiner replaces member 0, without member 0.
+fn reshare_to_joiner(network: &TestNetwork, channel: &str) {
+    let address = network.get_address(JOINER, 0);
+    network.run_members(1..4, "card --directory . --output {id}.json");
+    network.run_members(
+        4..5,
+        &format!("card --directory . --output 4.json --name joiner --address {address}"),
+    );
+    network.read_output(&format!("reconfigure propose --directory . --channel {channel} --remove 0 1.json 2.json 3.json 4.json"));
+    network.approve_change(1..4, channel);
+    network.complete_resharing(1..5, channel);
+}
+
+fn activate_change(network: &mut TestNetwork, channel: &str) {
+    network.run_members(1..5, &format!("finish --channel {channel}"));
+    network.run_members(1..5, &format!("ready --channel {channel}"));
+    network.spawn(JOINER, network.create_validator_command(JOINER));
+    network.read_output(&format!(
+        "reconfigure submit --directory . --channel {channel} --wait 90"
+    ));
+}
+
+#[test]
+fn joiner_gets_a_vote_log_on_a_new_volume_and_the_address_of_a_departing_member() {
+    let network = start_network_with_joiner();
+    network.run_script("mkdir -p validator-4/data/lost+found");
+    reshare_to_joiner(&network, "change");
+    network.run_members(4..5, "finish --channel change");
+    assert!(network.get_path(JOINER, "data/votes.log").exists());
+    let config = Config::load(&network.get_path(JOINER, "config.toml")).unwrap();
+    assert_eq!(
+        config.peer.addresses,
+        Vec::from_iter((0..5).map(|id| network.get_address(id, 0)))
+    );
+    assert!(
+        network
+            .run_members(4..5, "finish --channel change")
+            .contains("Created no vote log")
+    );
+}
+
+#[test]
+fn restored_joiner_gets_no_empty_vote_log() {
+    let mut network = start_network_with_joiner();
+    reshare_to_joiner(&network, "change");
+    network.run_script("cp -Rp validator-4 backup");
+    activate_change(&mut network, "change");
+    network.stop_validator(JOINER, Signal::KILL);
+    network.run_script("rm -r validator-4 && mv backup validator-4");
+
+    assert!(
+        network
+            .run_members(4..5, "finish --channel change")
+            .contains("may have voted")
+    );
+    for id in 1..4 {
+        network.stop_validator(id, Signal::KILL);
+    }
+    network.assert_member_failure(
+        JOINER,
+        "finish --channel change",
+        "cannot confirm that this joiner has never voted",
+    );
+    assert!(!network.get_path(JOINER, "data").exists());
+}
+
+#[test]
+fn joiner_writes_a_new_card_after_a_failed_attempt() {
+    let mut network = start_network_with_joiner();
+    reshare_to_joiner(&network, "failed");
+    network.run_members(1..5, "finish --channel failed");
+    reshare_to_joiner(&network, "retry");
+    activate_change(&mut network, "retry");
+    (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+}

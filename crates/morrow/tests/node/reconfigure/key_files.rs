@@ -1,0 +1,154 @@
+//! Key files that are read-only, unreadable, incomplete or sealed.
+
+use std::fs;
+use std::process::Command;
+
+use morrow_node::SealingConfig;
+use rustix::process::{Signal, geteuid};
+
+use crate::support::{TestNetwork, assert_failure};
+
+const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1";
+
+/// Returns a validator command to which file modes apply, even if the test runs as root.
+fn create_unprivileged_command(network: &TestNetwork, id: usize) -> Command {
+    let validator = network.create_validator_command(id);
+    if !geteuid().is_root() {
+        return validator;
+    }
+    let mut command = Command::new("setpriv");
+    command.args(["--bounding-set=-all", "--inh-caps=-all"]);
+    command
+        .arg(validator.get_program())
+        .args(validator.get_args());
+    command
+}
+
+/// Seals the files of member 0. Unsealing first runs `script` in the network's directory.
+fn start_sealed_network(script: &str) -> TestNetwork {
+    let mut network = TestNetwork::initialize(&[]);
+    let script = format!(
+        "cd {}; {script}; exec base64 -d",
+        network.directory.path().display()
+    );
+    let sealing = SealingConfig {
+        seal_command: vec!["base64".into()],
+        unseal_command: vec!["sh".into(), "-ec".into(), script],
+        timeout_seconds: 3.try_into().ok(),
+    };
+    network.edit_config(0, |config| config.sealing = Some(sealing));
+    network.run_members(0..1, "seal");
+    network.start_validators(0..4);
+    network
+}
+
+#[test]
+fn validator_that_cannot_erase_its_share_does_not_prepare() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("chmod 555 validator-0");
+    let check = create_unprivileged_command(&network, 0)
+        .arg("--check")
+        .output();
+    assert_failure(&check.unwrap(), 1, "a retired share could not be erased");
+
+    network.spawn(0, create_unprivileged_command(&network, 0));
+    network.wait_until_ready(0);
+    network.read_output(SUBMIT);
+    network.wait_for_log(0, "cannot prepare for the submitted change");
+    assert_failure(
+        &network.run_client(&format!("{SUBMIT} --wait 3")),
+        1,
+        "validator-0 (member 0)",
+    );
+    network.run_script("chmod 700 validator-0");
+    network.wait_until_only_current_secrets_remain(0);
+}
+
+#[test]
+fn unreadable_next_share_does_not_stop_the_validator() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    for path in ["epochs/*/validator.key", "epochs"] {
+        network.stop_validator(0, Signal::TERM);
+        network.run_script(&format!("chmod 0 validator-0/{path}"));
+        let check = create_unprivileged_command(&network, 0)
+            .arg("--check")
+            .output();
+        assert_failure(&check.unwrap(), 1, "Permission denied");
+        network.spawn(0, create_unprivileged_command(&network, 0));
+        network.wait_until_ready(0);
+        network.wait_for_log(0, "cannot load a key file");
+    }
+    network.run_script("chmod 700 validator-0/epochs");
+
+    // Only root can create a directory that another user owns.
+    if geteuid().is_root() {
+        network.run_script("chown 65534 validator-1");
+        network.assert_member_failure(1, "finish --channel changes/1-1", "sudo -u '#65534'");
+    }
+}
+
+#[test]
+fn blocked_unseal_command_is_killed_and_repeated() {
+    let network = start_sealed_network("if rm block 2>/dev/null; then exec sleep 600; fi");
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.write_file("block", "");
+    network.read_output(&format!("{SUBMIT} --wait 90"));
+    network.wait_for_log(0, "did not end within sealing.timeout_seconds = 3");
+}
+
+#[test]
+fn abandoned_share_is_erased_without_its_wrapping_key_or_its_configuration() {
+    let mut network = start_sealed_network("test ! -e destroyed-$MORROW_KEY_LABEL");
+    for channel in ["abandoned", "retry"] {
+        network.approve_refresh(channel);
+        network.complete_resharing(0..4, channel);
+        network.run_members(1..4, &format!("finish --channel {channel}"));
+        let output = network.run_members(0..1, &format!("finish --channel {channel}"));
+        if channel == "abandoned" {
+            let (_, label) = output.trim().split_once("Its sealing label is ").unwrap();
+            network.write_file(&format!("destroyed-{label}"), "");
+            network.run_script("rm validator-1/epochs/*/configuration.json");
+        }
+    }
+    network.stop_validator(0, Signal::TERM);
+    network.start_validators(0..1);
+    network.wait_for_log(0, "cannot unseal");
+    network.run_members(0..4, "ready --channel retry");
+    network.read_output("reconfigure submit --directory . --channel retry --wait 90");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+}
+
+#[test]
+fn documented_backup_restores_a_member_after_a_change() {
+    const KEY_DIRECTORY: &str = "/var/lib/morrow/keys";
+    let page = include_str!("../../../../../docs/operations.md");
+    assert!(page.contains(&format!("key_file = \"{KEY_DIRECTORY}/validator.key\"")));
+    assert!(
+        include_str!("../../../../../deploy/morrow.service").contains("\nStateDirectory=morrow\n")
+    );
+    let find_command = |prefix| {
+        let line = page.lines().find(|line| line.starts_with(prefix)).unwrap();
+        line.replace("sudo ", "").replace(KEY_DIRECTORY, "keys")
+    };
+
+    let mut network = TestNetwork::initialize(&[]);
+    let key_directory = network.directory.path().join("keys");
+    network.run_script("mkdir keys && mv validator-0/validator.key keys");
+    network.edit_config(0, |config| {
+        config.key_file = key_directory.join("validator.key")
+    });
+    network.start_validators(0..4);
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    network.wait_for_log(0, "erased a retired secret");
+    network.run_script(&find_command("(umask 077 && sudo tar --create"));
+
+    network.stop_validator(0, Signal::TERM);
+    fs::remove_dir_all(&key_directory).unwrap();
+    fs::create_dir(&key_directory).unwrap();
+    network.run_script(&find_command("sudo tar --extract"));
+    network.start_validators(0..1);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+}
