@@ -6,6 +6,7 @@
 mod download;
 mod handovers;
 mod import;
+mod salvage;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -27,6 +27,7 @@ mod reader;
 mod receipt;
 mod recovery;
 mod retention;
+mod salvage;
 mod scrub;
 mod store;
 mod vote_log;
@@ -45,5 +46,6 @@ pub use open::{
 };
 pub use options::{Options, SpaceLevel};
 pub use reader::BlockReader;
+pub use recovery::ReplayReport;
 pub use scrub::ScrubCursor;
 pub use vote_log::VoteLog;

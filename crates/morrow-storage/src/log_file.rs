@@ -2,7 +2,8 @@
 //!
 //! The watermark is the offset up to which a sync has completed. It is overwritten after each sync
 //! and becomes durable with the next, so it never overstates. An invalid frame below it is damage,
-//! and one at or above it is a torn tail.
+//! and one at or above it is a torn tail. Without a valid watermark, nothing counts as a torn tail
+//! of a segment.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -195,9 +196,7 @@ pub(crate) fn scan_frames(
             (scan.end, scan.is_damaged) = (scan.watermark, true);
             continue;
         };
-        payload.resize(location.length as usize, 0);
-        let is_read = ignore_damage(file.read_at(location.offset.into(), &mut payload))?.is_some();
-        if is_read && header.matches(&payload) {
+        if read_payload(file, &header, location, &mut payload)? {
             visit(header.kind, location, &payload);
         } else if is_synced {
             scan.is_damaged = true;
@@ -206,6 +205,57 @@ pub(crate) fn scan_frames(
         }
         scan.end = location.get_end() as u32;
     }
+}
+
+/// Like [`scan_frames`], for a file that [`LogFile::resume`] will trim. An invalid watermark may
+/// have covered the rest of the file, so that rest is damage, and is kept.
+pub(crate) fn scan_segment(
+    directory: &Directory,
+    file: &File,
+    segment: u32,
+    synced: Range<u32>,
+    visit: impl FnMut(FrameKind, Location, &[u8]),
+) -> Result<Scan> {
+    let mut scan = scan_frames(directory, file, segment, synced, visit)?;
+    let length = file.get_length()?.min(u32::MAX.into()) as u32;
+    if scan.end < length && read_watermark(file)?.is_none() {
+        (scan.watermark, scan.end, scan.is_damaged) = (length, length, true);
+    }
+    Ok(scan)
+}
+
+/// Passes each valid frame of a damaged file to `visit`, and searches for the next one after
+/// any damage. A client can have placed such a frame in a memo, so no frame is trustworthy.
+pub(crate) fn search_frames(
+    file: &File,
+    segment: u32,
+    mut visit: impl FnMut(FrameKind, Location, &[u8]),
+) -> Result<()> {
+    let limit = file.get_length()?.min(u32::MAX.into());
+    let (mut offset, mut payload) = (FIRST_FRAME_OFFSET, Vec::new());
+    while u64::from(offset) < limit {
+        let frame = read_frame_header(file, segment, offset, limit)?;
+        offset += 1;
+        if let Some((header, location)) = frame
+            && read_payload(file, &header, location, &mut payload)?
+        {
+            visit(header.kind, location, &payload);
+            offset = location.get_end() as u32;
+        }
+    }
+    Ok(())
+}
+
+/// Reads the payload of `header` into `payload`, and returns whether it is intact.
+fn read_payload(
+    file: &File,
+    header: &FrameHeader,
+    location: Location,
+    payload: &mut Vec<u8>,
+) -> Result<bool> {
+    payload.resize(location.length as usize, 0);
+    let is_read = ignore_damage(file.read_at(location.offset.into(), payload))?.is_some();
+    Ok(is_read && header.matches(payload))
 }
 
 /// Decodes every valid frame of the file `name`. Returns `None` if the file does not exist.

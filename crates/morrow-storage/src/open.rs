@@ -8,7 +8,9 @@ use crate::directory::Directory;
 use crate::error::Result;
 use crate::manifest::{MANIFEST_NAME, Manifest, parse_segment_name};
 use crate::permanent_log::read_records;
-use crate::recovery::{replay_segments, restore_batches, restore_checkpoint, restore_window};
+use crate::recovery::{
+    ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
+};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
 use crate::{BlockReader, DataLog, Disk, Options, StorageError, VoteLog};
@@ -23,6 +25,8 @@ pub struct Opened {
     pub reader: BlockReader,
     /// What the validator starts from.
     pub restored: Restored,
+    /// The damage that this start has found.
+    pub report: ReplayReport,
 }
 
 /// Creates the vote log of a validator that has never voted. Refuses a used directory.
@@ -57,7 +61,12 @@ pub fn open(
     directory.sync()?;
     let store = Arc::new(Store::new(directory.clone(), *network, options));
     let mut replay = replay_segments(&store)?;
+    let replayed_height = store.get_catalog().height;
     let checkpoint = restore_checkpoint(&store)?;
+    let report = ReplayReport {
+        lost_block_count: replayed_height - store.get_catalog().height,
+        ..replay.report.clone()
+    };
     let (window, lane_indexes) = match &checkpoint {
         Some(checkpoint) => (
             restore_window(&store, checkpoint)?,
@@ -83,6 +92,7 @@ pub fn open(
         data_log,
         reader,
         restored,
+        report,
     })
 }
 

@@ -12,10 +12,21 @@ use crate::error::{Result, ignore_damage};
 use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::{BlockHead, SegmentStart, decode_key_entry};
-use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, scan_frames};
+use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, scan_segment};
 use crate::manifest::{FirstFiles, Manifest, get_segment_name, parse_segment_name};
 use crate::scrub::verify_block;
 use crate::store::Store;
+
+/// What a start has found wrong in the segments. The driver tells the operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplayReport {
+    /// The names of the segments with damage. Their bytes stay, and nothing is appended to them.
+    pub damaged_segments: Vec<String>,
+    /// The bytes after the last completed sync that were incomplete, and were removed.
+    pub trimmed_bytes: u64,
+    /// The number of the highest blocks that are damaged, and no longer count as stored.
+    pub lost_block_count: u64,
+}
 
 /// The writer's state at the end of the segments.
 pub(crate) struct Replay {
@@ -25,6 +36,7 @@ pub(crate) struct Replay {
     pub last_file: Option<LogFile>,
     /// The lowest segment number that was never used.
     pub next_segment: u32,
+    pub report: ReplayReport,
 }
 
 /// Fills the catalog. In a writable directory it also trims a torn tail and syncs what it finds.
@@ -40,6 +52,7 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
         first_files: manifest.first_files,
         last_file: None,
         next_segment: manifest.segment,
+        report: ReplayReport::default(),
     };
     let open_segment = |number| store.directory.open_file(&get_segment_name(number));
     let (mut file, mut offset) = (open_segment(manifest.segment)?, manifest.offset);
@@ -85,14 +98,20 @@ fn replay_segment(
     let visit = |kind, location, payload: &[u8]| {
         entries.extend(apply_frame(store, replay, kind, location, payload));
     };
-    let scan = scan_frames(directory, &file, segment, synced, visit)?;
+    let scan = scan_segment(directory, &file, segment, synced, visit)?;
     if directory.is_writable() {
+        let length = file.get_length()?;
         let file = LogFile::resume(file, segment, &scan)?;
+        replay.report.trimmed_bytes += length.saturating_sub(file.get_end().into());
         replay.last_file = (!scan.is_damaged).then_some(file);
         write_index(directory, &entries)?;
         store.get_catalog_mut().trim_entries();
     }
     if scan.is_damaged {
+        replay
+            .report
+            .damaged_segments
+            .push(get_segment_name(segment));
         for &height in entries.keys() {
             ignore_damage(verify_block(store, height, 0, &mut { usize::MAX }))?;
         }

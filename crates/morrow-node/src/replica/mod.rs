@@ -24,7 +24,7 @@ use crate::driver::InputSender;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::node::create_api_runtime;
-use crate::storage::Reader;
+use crate::storage::{Reader, log_damage};
 use crate::threads::{Supervisor, ThreadClass};
 use crate::{ApiConfig, Limits};
 
@@ -37,6 +37,8 @@ pub struct Replica {
     pub sink: BlockSink,
     /// Reads the synced blocks.
     pub blocks: BlockReader,
+    /// The names of the segments in which this start has found damage.
+    pub damaged_segments: Vec<String>,
     state: Arc<ReplicaState>,
     supervisor: Supervisor,
 }
@@ -72,6 +74,7 @@ impl Replica {
                 error => error.into(),
             })
             .with_context(|| format!("cannot open data directory {}", directory.display()))?;
+        log_damage(&opened.report);
         let reader = Reader {
             blocks: opened.reader.clone(),
             inputs: InputSender::disconnected(),
@@ -94,6 +97,7 @@ impl Replica {
         let replica = Self {
             sink: BlockSink::spawn(&supervisor, opened.data_log, state.clone())?,
             blocks: opened.reader,
+            damaged_segments: opened.report.damaged_segments,
             state,
             supervisor,
         };

@@ -226,3 +226,28 @@ fn a_scrub_that_starts_in_the_middle_wraps_around_before_its_pass_ends() {
     let cursor = morrow_storage::ScrubCursor::start_at(Height(3));
     assert_eq!(finish_scrub(&opened.reader, cursor, 1), [3, 1, 5]);
 }
+
+#[test]
+fn a_zeroed_first_sector_is_reported_and_removes_no_byte() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    let mut chain = Chain::new(create_network());
+    write_records(&mut opened, &chain.add_blocks(5, 4, 1_000));
+    let mut bytes = read_file(&disk, FIRST_SEGMENT);
+    bytes[..512].fill(0);
+    write_file(&disk, FIRST_SEGMENT, &bytes);
+
+    let opened = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(opened.report.damaged_segments, [FIRST_SEGMENT]);
+    let found = opened
+        .reader
+        .salvage_segments(&opened.report.damaged_segments)
+        .unwrap();
+    assert!(check_chunks(&found, &chain.blocks[0]).is_err());
+    for block in &chain.blocks[1..] {
+        check_chunks(&found, block).unwrap();
+    }
+    assert_eq!(check_and_repair(opened, &chain), 5);
+    open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(read_file(&disk, FIRST_SEGMENT)[512..], bytes[512..]);
+}

@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::support::*;
 
 /// The index of the observer's directory, ports and process.
-pub const OBSERVER: usize = TWIN;
+pub const OBSERVER: usize = MAX_PROCESS_COUNT - 2;
 const OBSERVE: &str = "observe --directory . --data-directory";
 
 impl TestNetwork {
@@ -167,5 +167,39 @@ fn bad_usage_names_its_cause() {
             code,
             cause,
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn zeroed_first_sector_destroys_no_other_block_of_an_observer_or_a_validator() {
+    let mut network = TestNetwork::start(&[]);
+    network.submit_transfers(10, 4_000).await;
+    let height = get_max_height(&network.submit_transfers(400, 4_000).await);
+    network.read_output(&format!("{OBSERVE} observer --to-height {height}"));
+    let read_block = |network: &TestNetwork, index| {
+        let node = network.get_node_flag(index);
+        network.run_json(&format!(
+            "follow {node} --genesis genesis.json --from-height {height} --to-height {height}"
+        ))
+    };
+    let expected = read_block(&network, 0);
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    let segments = ["observer", "validator-0/data"].map(|directory| {
+        let name = format!("{directory}/data-0000000000.log");
+        let mut bytes = network.read_file(&name);
+        bytes[..4096].fill(0);
+        network.write_file(&name, &bytes);
+        (name, bytes)
+    });
+
+    network.start_observer("");
+    assert!(read_block(&network, OBSERVER) == expected);
+    network.start_validators(0..VALIDATOR_COUNT);
+    assert!(read_block(&network, 0) == expected);
+    for (index, (name, bytes)) in [OBSERVER, 0].into_iter().zip(segments) {
+        network.wait_for_log(index, "a segment is damaged");
+        assert!(network.read_file(&name)[4096..] == bytes[4096..]);
     }
 }

@@ -93,6 +93,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn store_blocks(observer: &Observer, arguments: &Arguments) -> Result<()> {
+    observer.salvage_blocks().await?;
     for path in &arguments.import {
         observer.import_archive(path).await?;
     }

@@ -20,14 +20,14 @@ fn write_node_list(network: &TestNetwork, indexes: &[usize]) {
 fn services_warn_of_departed_validators_and_reload_their_node_lists() {
     let mut network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
+    network.read_output("reconfigure rehearse --directory . --add 1");
+    network.start_validators(4..5);
     write_node_list(&network, &[0, 1]);
     let gateway = GatewayProcess::start(&network, &account, "--nodes listed.json");
     network.start_observer("--nodes listed.json");
     gateway.client.wait_for_metric("nodes{state=\"current\"} 2");
     assert!(!gateway.read_log().contains(WARNING));
 
-    network.read_output("reconfigure rehearse --directory . --add 1");
-    network.start_validators(4..5);
     network.read_output("reconfigure rehearse --directory . --remove 0");
     gateway
         .client

@@ -1,0 +1,50 @@
+//! Obtains the blocks that the replica lacks from its own damaged segments, which may hold the last copy.
+
+use anyhow::Result;
+use morrow_client::{ChainVerifier, VerifiedBlock};
+use morrow_storage::BlockReader;
+use morrow_types::Height;
+
+use crate::Observer;
+
+impl Observer {
+    /// Stores again each block of a damaged segment that is missing and still verifies.
+    pub async fn salvage_blocks(&self) -> Result<()> {
+        let replica = &self.replica;
+        if replica.damaged_segments.is_empty() {
+            return Ok(());
+        }
+        let found = replica.blocks.salvage_segments(&replica.damaged_segments)?;
+        let gaps: Vec<_> = found
+            .list_held()
+            .into_iter()
+            .flat_map(|heights| self.list_gaps(heights))
+            .collect();
+        let mut block_count = 0u64;
+        for height in gaps.into_iter().flat_map(|gap| gap.start().0..=gap.end().0) {
+            if let Some(block) = self.verify_block(&found, Height(height)) {
+                self.store_block(block).await?;
+                block_count += 1;
+            }
+        }
+        replica.sink.flush().await;
+        tracing::warn!(
+            block_count,
+            "salvaged the intact blocks of the damaged segments"
+        );
+        Ok(())
+    }
+
+    fn verify_block(&self, blocks: &BlockReader, height: Height) -> Option<VerifiedBlock> {
+        let mut chain = ChainVerifier::new(self.network, self.verifier.clone(), height);
+        chain.require_lane_indexes();
+        let mut position = 0;
+        loop {
+            let chunk = blocks.read_chunk(height, position).ok()??;
+            position += chunk.transfers.len() as u32;
+            if let Some(block) = chain.handle_chunk(chunk).ok()? {
+                return Some(block);
+            }
+        }
+    }
+}
