@@ -68,7 +68,7 @@ def check_clients(
     paths = records.glob("history-probe*.jsonl")
     probe_results = [result for path in paths for result in read_json_lines(path)]
     check_payments(probe_results, faults, report)
-    check_expiry(probe_results, genesis, report)
+    check_expiry(probe_results, faults, genesis, report)
 
 
 def check_validators(

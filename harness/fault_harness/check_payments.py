@@ -22,7 +22,7 @@ def find_first_receipt(
         if result["status"] == "acknowledged"
         and result["amount"] in amounts
         # An id's creation time is rounded down to a millisecond.
-        and get_creation_seconds(result["id"]) > created_after - 0.001
+        and result.get("created", get_creation_seconds(result["id"])) > created_after - 0.001
     )
     return min(times, default=float("inf"))
 
@@ -49,12 +49,19 @@ def check_payments(results: list[Result], faults: list[Fault], report: Report) -
     report.figures["payment_resumptions"] = resumptions
 
 
-def check_expiry(results: list[Result], genesis: Genesis, report: Report) -> None:
-    """Block time is at most one step budget ahead of the true time, whatever the clocks read."""
+def check_expiry(
+    results: list[Result], faults: list[Fault], genesis: Genesis, report: Report
+) -> None:
+    """Block time is at most one step budget ahead of the true time, whatever the clocks read.
+
+    A restart under clocks that are ahead looks like an outage, and adds its offset.
+    """
+    restarts = [fault for fault in faults if fault["name"].startswith("restart-ahead")]
     min_age_seconds = (genesis.transfer_lifetime_ms - genesis.step_budget_ms) / 1000
     for result in results:
         if result["status"] != "expired":
             continue
-        age_seconds = result["time"] - get_creation_seconds(result["id"])
+        offsets = (f["clock_offset_seconds"] for f in restarts if f["start"] < result["time"])
+        age_seconds = result["time"] + max(offsets, default=0) - get_creation_seconds(result["id"])
         if age_seconds < min_age_seconds:
             report.add_violation("early-expiry", f"{result} is {age_seconds:.1f} s old")

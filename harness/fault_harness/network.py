@@ -4,6 +4,7 @@ import http.client
 import json
 import re
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -92,6 +93,24 @@ class Network:
             resident_bytes=int(metrics["process_resident_memory_bytes"]),
             descriptor_count=int(metrics["process_open_fds"]),
         )
+
+    def fetch_block_time_ms(self, index: int) -> int | None:
+        """Returns the timestamp of the latest block of validator `index`, if it is ready."""
+        sample = self.fetch_sample(index)
+        if not (sample and sample["is_ready"]):
+            return None
+        height = str(sample["durable_height"])
+        command = [
+            *(str(self.binary), "follow", "--json", *self.get_connection_flags(index)),
+            *("--from-height", height, "--to-height", height),
+        ]
+        try:
+            line = subprocess.check_output(
+                command, stderr=subprocess.DEVNULL, timeout=HTTP_TIMEOUT_SECONDS
+            )
+        except subprocess.SubprocessError:
+            return None
+        return int(json.loads(line)["timestamp_ms"])
 
     def fetch_samples(self, validators: list[int]) -> dict[int, Sample]:
         """Returns the state of each of `validators` that answers."""

@@ -43,15 +43,29 @@ class Probe:
         self._key = key
         self._history = history
         self._lock = Lock()
+        self._has_fresh_id_expired = False
+        # The true time at which each fresh id was created.
+        self._creation_times: dict[str, float] = {}
         self._sent: list[tuple[str, int]] = []
         command = [str(network.binary), "keygen", "--output", str(key), "--json"]
         self._account = json.loads(subprocess.check_output(command))["public_key"]
 
+    def _get_id_time_ms(self) -> int:
+        """Returns the later of the true time and block time, as the clients do for a new id."""
+        block_times = (self._network.fetch_block_time_ms(index) for index in self._trusted)
+        block_time_ms = next(filter(None, block_times), 0) if self._has_fresh_id_expired else 0
+        return max(block_time_ms, int(time.time() * 1000))
+
+    def _create_fresh_id(self) -> str:
+        transfer_id = create_id(self._get_id_time_ms())
+        self._creation_times[transfer_id] = time.time()
+        return transfer_id
+
     def plan_round(self) -> list[tuple[str, int]]:
         """Returns the (id, amount) pairs to submit concurrently."""
-        now_ms = int(time.time() * 1000)
+        now_ms = self._get_id_time_ms()
         oldest_ms = now_ms - self._network.genesis.transfer_lifetime_ms
-        contested_id = create_id(now_ms)
+        contested_id = self._create_fresh_id()
         submissions = [
             *((contested_id, amount) for amount in FRESH_AMOUNTS),
             (create_id(oldest_ms - 60_000), 3),
@@ -66,13 +80,16 @@ class Probe:
     def make_payment(self, validators: list[int], offset_seconds: int = 0) -> None:
         """Submits a new id of the time `offset_seconds` ahead, until a receipt or the timeout."""
         deadline = time.monotonic() + RESUMPTION_LIMIT_SECONDS
-        transfer_id = create_id(int((time.time() + offset_seconds) * 1000))
-        submission = (transfer_id, STEPPED_AMOUNT if offset_seconds else FRESH_AMOUNTS[0])
-        self._sent.append(submission)
-        while self.submit_transfer(submission, validators) not in ("acknowledged", "expired"):
-            if time.monotonic() > deadline:
-                return
-            time.sleep(ROUND_INTERVAL_SECONDS)
+        status = "expired"
+        while status != "acknowledged" and time.monotonic() < deadline:
+            if status != "expired":
+                time.sleep(ROUND_INTERVAL_SECONDS)
+            elif offset_seconds:
+                stepped_id = create_id(int((time.time() + offset_seconds) * 1000))
+                self._sent.append((stepped_id, STEPPED_AMOUNT))
+            else:
+                self._sent.append((self._create_fresh_id(), FRESH_AMOUNTS[0]))
+            status = self.submit_transfer(self._sent[-1], validators)
 
     def list_stepped_submissions(self) -> list[tuple[str, int]]:
         return [submission for submission in self._sent if submission[1] == STEPPED_AMOUNT]
@@ -100,6 +117,9 @@ class Probe:
         )
         if "height" in answer:
             result["height"], result["sequence"] = answer["height"], answer["sequence"]
+        if transfer_id in self._creation_times:
+            result["created"] = self._creation_times[transfer_id]
+            self._has_fresh_id_expired |= result["status"] == "expired"
         with self._lock:
             write_json_line(self._history, {**result, "validator": validator, "time": time.time()})
         return result["status"]

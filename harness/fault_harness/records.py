@@ -35,6 +35,8 @@ class Result(TypedDict):
     sequence: NotRequired[int]
     # When a probe got the answer, in Unix seconds.
     time: NotRequired[float]
+    # When a probe created a fresh id, whose own time is later while block time is ahead.
+    created: NotRequired[float]
 
 
 class Header(TypedDict):

@@ -96,6 +96,13 @@ class PaymentsTest(FaultTest):
         self.record.results[-1]["time"] += 0.1
         self.assert_violations("payment-stall")
 
+    def test_counts_id_of_block_time_from_its_true_creation(self) -> None:
+        self.add_fault("clock-behind", [0])["payments"] = "resume"
+        self.add_payment(32, 31)
+        self.assert_violations()
+        self.record.results[-1]["created"] = START + 29
+        self.assert_violations("payment-stall")
+
     def test_requires_ids_of_both_times_during_step(self) -> None:
         fault = self.add_fault("clock-ahead", [0])
         fault["payments"], fault["clock_offset_seconds"] = "continue", OFFSET_SECONDS

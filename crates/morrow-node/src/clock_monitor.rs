@@ -63,7 +63,7 @@ fn report_lag(metrics: &Metrics, lag_seconds: i64) {
         1 => tracing::warn!(
             lag_seconds,
             "the network clock stepped forward, and block time follows only once the step is \
-             confirmed; unless the network was down that long, correct the validators' clocks now"
+             confirmed; if the new time is wrong, correct the clocks before any validator restarts"
         ),
         -1 => tracing::warn!(
             lead_seconds = -lag_seconds,

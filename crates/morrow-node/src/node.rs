@@ -20,8 +20,9 @@ use tokio::task::spawn_blocking;
 
 use crate::activity::ActivityMonitor;
 use crate::api::{ApiParts, Authenticator, spawn_api};
+use crate::clock::Clock;
 use crate::descriptors::reserve_descriptors;
-use crate::driver::{Clock, Driver, InputSender};
+use crate::driver::{Driver, InputSender};
 use crate::http::{Reporter, spawn_http};
 use crate::membership::Membership;
 use crate::metrics::Metrics;

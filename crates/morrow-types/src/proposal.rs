@@ -9,6 +9,7 @@ use crate::{BatchId, Network, ValidatorIndex, View, hash_value};
 
 /// Precedes a proposal of version 2. Version 1 starts with its view, which is never this high.
 const VERSION_2_TAG: u64 = u64::MAX;
+const VERSION_3_TAG: u64 = u64::MAX - 1;
 /// The lane of the only tip in a handover's cut, whose digest is the next configuration's.
 const HANDOVER_LANE: ValidatorIndex = ValidatorIndex(u16::MAX);
 
@@ -19,8 +20,11 @@ pub enum ProposalVersion {
     /// must yield the header that some validators may already have signed: no batch expires, and
     /// its own `seed` field, which is `seed(view - 1)`, shuffles the lanes.
     V1,
-    /// Leases expire, and `seed(view)` shuffles the lanes.
+    /// From a data directory of format version 2, and it gets no new vote either. Leases expire,
+    /// and `seed(view)` shuffles the lanes.
     V2,
+    /// Adds `witnessed_ms`.
+    V3,
 }
 
 /// A leader's block: a cut through the lanes. It carries no transfer.
@@ -36,6 +40,9 @@ pub struct Proposal {
     pub parent: Digest,
     /// The proposer's clock in Unix milliseconds.
     pub timestamp_ms: u64,
+    /// That clock without any forward step that the proposer's monotonic clock did not witness.
+    /// Block time is at least this. It is 0 before version 3.
+    pub witnessed_ms: u64,
     /// `seed(parent_view)`. A parent that only a descendant finalizes takes its lane order from here.
     pub seed: ThresholdSignature,
     /// At most one tip per lane, in ascending lane order.
@@ -75,15 +82,17 @@ impl Proposal {
     pub fn get_expired_index(&self, network: &Network) -> u64 {
         match self.version {
             ProposalVersion::V1 => 0,
-            ProposalVersion::V2 => network.get_expired_index(self.view),
+            ProposalVersion::V2 | ProposalVersion::V3 => network.get_expired_index(self.view),
         }
     }
 }
 
 impl BorshSerialize for Proposal {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.version == ProposalVersion::V2 {
-            VERSION_2_TAG.serialize(writer)?;
+        match self.version {
+            ProposalVersion::V1 => {}
+            ProposalVersion::V2 => VERSION_2_TAG.serialize(writer)?,
+            ProposalVersion::V3 => (VERSION_3_TAG, self.witnessed_ms).serialize(writer)?,
         }
         (
             self.view,
@@ -99,9 +108,13 @@ impl BorshSerialize for Proposal {
 
 impl BorshDeserialize for Proposal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (version, view) = match u64::deserialize_reader(reader)? {
-            VERSION_2_TAG => (ProposalVersion::V2, View::deserialize_reader(reader)?),
-            view => (ProposalVersion::V1, View(view)),
+        let (version, (witnessed_ms, view)) = match u64::deserialize_reader(reader)? {
+            VERSION_3_TAG => (
+                ProposalVersion::V3,
+                BorshDeserialize::deserialize_reader(reader)?,
+            ),
+            VERSION_2_TAG => (ProposalVersion::V2, (0, View::deserialize_reader(reader)?)),
+            view => (ProposalVersion::V1, (0, View(view))),
         };
         let (parent_view, parent, timestamp_ms, seed, cut) =
             BorshDeserialize::deserialize_reader(reader)?;
@@ -111,6 +124,7 @@ impl BorshDeserialize for Proposal {
             parent_view,
             parent,
             timestamp_ms,
+            witnessed_ms,
             seed,
             cut,
         })

@@ -86,11 +86,12 @@ impl Flood {
             16 => Message::ProbeAcknowledgement(view.0),
             _ => {
                 let proposal = Arc::new(Proposal {
-                    version: ProposalVersion::V2,
+                    version: ProposalVersion::V3,
                     view: view.plus(1),
                     parent_view: View(0),
                     parent: digest,
                     timestamp_ms: u64::MAX,
+                    witnessed_ms: u64::MAX,
                     seed: member.network.initial_seed,
                     cut: vec![draw_tip(member)],
                 });

@@ -99,10 +99,11 @@ impl SequenceTask {
         let timestamp_ms = match proposal.version {
             // Its ancestors have version 1 too, so `clock` is the default and adds no id rule.
             ProposalVersion::V1 => proposal.timestamp_ms.max(previous_ms.saturating_add(1)),
-            ProposalVersion::V2 => {
-                clock.advance(network, previous_ms, proposal.timestamp_ms, |created_ms| {
-                    self.window.count_keys(created_ms)
-                })
+            ProposalVersion::V2 | ProposalVersion::V3 => {
+                let count_keys = |created_ms| self.window.count_keys(created_ms);
+                let timestamp_ms =
+                    clock.advance(network, previous_ms, proposal.timestamp_ms, count_keys);
+                clock.reach_witnessed_time(network, timestamp_ms, proposal.witnessed_ms)
             }
         };
         let batch_bytes = self

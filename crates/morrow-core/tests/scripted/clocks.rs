@@ -95,16 +95,59 @@ fn forward_step_of_any_number_of_clocks_expires_nothing() {
 }
 
 #[test]
-fn restart_with_clocks_ahead_orders_the_ids_of_both_times() {
-    let mut cluster = start_cluster(None);
-    restart_all(&mut cluster, 72 * HOUR_MS);
-    let receipts =
-        [72 * HOUR_MS, HOUR_MS, 0].map(|error_ms| order_transfer(&mut cluster, error_ms));
-    restart_all(&mut cluster, 0);
-    order_transfer(&mut cluster, 0);
-    for receipt in &receipts {
-        assert_same_receipt(&mut cluster, 1, receipt);
+fn first_receipt_after_an_outage_has_the_true_time() {
+    for stopped_count in [4, 2] {
+        let mut cluster = start_cluster(None);
+        (0..stopped_count).for_each(|index| cluster.cut_power(index));
+        cluster.run_for(19 * 60_000);
+        (0..stopped_count).for_each(|index| cluster.start(index));
+        cluster.run_for(15_000);
+        assert_true_block_time(&mut cluster);
     }
+}
+
+#[test]
+fn one_restart_during_a_wrong_step_does_not_confirm_it() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [YEAR_MS; 4]);
+    cluster.cut_power(3);
+    cluster.start(3);
+    cluster.run_for(90_000);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn restart_of_more_than_f_validators_confirms_a_correct_step() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    restart_all(&mut cluster, -YEAR_MS);
+    set_clock_errors(&mut cluster, [0; 4]);
+    let early_receipt = order_transfer(&mut cluster, 0);
+    for index in 2..4 {
+        cluster.cut_power(index);
+        cluster.start(index);
+    }
+    cluster.run_for(60_000);
+    assert_true_block_time(&mut cluster);
+    assert_same_receipt(&mut cluster, 1, &early_receipt);
+}
+
+#[test]
+fn restart_with_clocks_ahead_keeps_every_answer_true() {
+    let mut cluster = start_cluster(None);
+    let (earlier, unsent) = (
+        order_transfer(&mut cluster, 0),
+        create_transfer(&mut cluster, 0),
+    );
+    restart_all(&mut cluster, 72 * HOUR_MS);
+    let later = order_transfer(&mut cluster, 72 * HOUR_MS);
+    for _ in 0..2 {
+        assert_same_receipt(&mut cluster, 1, &earlier);
+        assert_same_receipt(&mut cluster, 1, &later);
+        assert_eq!(get_answer(&mut cluster, 1, &unsent), Answer::Expired);
+        restart_all(&mut cluster, 0);
+    }
+    // Clients date their ids by block time while it is ahead.
+    assert_eq!(order_transfer(&mut cluster, 72 * HOUR_MS).get_sequence(), 3);
 }
 
 #[test]

@@ -106,11 +106,12 @@ fn million_early_messages_from_49_peers_are_capped_and_honest_early_votes_count(
                 };
                 let certificate = Arc::new(Certificate { subject, signature });
                 let proposal = Arc::new(Proposal {
-                    version: ProposalVersion::V2,
+                    version: ProposalVersion::V3,
                     view,
                     parent_view: View(1),
                     parent: digest,
                     timestamp_ms: cluster.get_now().unix_ms,
+                    witnessed_ms: cluster.get_now().unix_ms,
                     seed: cluster.network.initial_seed,
                     cut: Vec::new(),
                 });

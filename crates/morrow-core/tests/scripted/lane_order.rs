@@ -20,11 +20,12 @@ fn sequence_cut(view: View, is_finalized_by_child: bool) -> Digest {
     };
     let proposal = Proposal {
         cut: (1..13).map(send_batch).collect(),
-        version: ProposalVersion::V2,
+        version: ProposalVersion::V3,
         view,
         parent_view: View(0),
         parent: cluster.network.id,
         timestamp_ms: cluster.get_now().unix_ms,
+        witnessed_ms: cluster.get_now().unix_ms,
         seed: cluster.network.initial_seed,
     };
     let child = Proposal {

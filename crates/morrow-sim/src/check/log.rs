@@ -43,6 +43,8 @@ pub(crate) struct LogChecker<'a> {
     pub(super) path_hasher: PathHasher,
     pub finalized_height: Height,
     pub durable_height: Height,
+    /// The timestamp of the block at `durable_height`.
+    pub block_time_ms: u64,
     /// When `durable_height` last rose, or the stabilization time if that is later.
     pub last_block_time: Micros,
     pub max_block_gap: Micros,
@@ -65,6 +67,7 @@ impl<'a> LogChecker<'a> {
             expired: BTreeMap::new(),
             finalized_height: Height(0),
             durable_height: Height(0),
+            block_time_ms: 0,
             last_block_time: stabilization,
             max_block_gap: 0,
             timeline: None,
@@ -146,6 +149,7 @@ impl<'a> LogChecker<'a> {
         self.honest_proposals = self.honest_proposals.split_off(&proposal);
         self.hostile_block_count += u64::from(!self.honest_proposals.contains(&proposal));
         self.durable_height = self.durable_height.max(header.height);
+        self.block_time_ms = self.block_time_ms.max(header.timestamp_ms);
         if let Err(error) = block
             .certified
             .verify(&self.keys.network, &*self.keys.strict_verifier)

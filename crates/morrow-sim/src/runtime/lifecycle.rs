@@ -69,6 +69,7 @@ impl World<'_, '_> {
             data_log,
             reader,
             restored,
+            ..
         }) = opened.inspect_err(|error| self.handle_storage_error(process, error))
         else {
             return false;
@@ -98,6 +99,7 @@ impl World<'_, '_> {
             has_writeback: false,
         });
         self.running[usize::from(process)] = Some(state.validator);
+        self.checkers.payments.observe_start(state.clock_offset_ms);
         if state.is_on_backup {
             self.checkers.observe_undeclared_rollback(state.validator);
         }

@@ -86,6 +86,11 @@ pub fn create_finality(version: ProposalVersion, view: u64) -> Finality {
         parent_view: View(view).minus(1),
         parent: Digest([4; 32]),
         timestamp_ms: START_MS + view,
+        witnessed_ms: if version == ProposalVersion::V3 {
+            START_MS
+        } else {
+            0
+        },
         seed: PLACEHOLDER,
         cut: Vec::new(),
     });
@@ -148,7 +153,7 @@ impl Chain {
             clock: ClockState::default(),
             serial: 0,
             dealing: None,
-            proposal_version: ProposalVersion::V2,
+            proposal_version: ProposalVersion::V3,
         }
     }
 

@@ -78,6 +78,11 @@ fn version_2_files_are_read() {
     check_fixtures(2, ProposalVersion::V2);
 }
 
+#[test]
+fn version_3_files_are_read() {
+    check_fixtures(3, ProposalVersion::V3);
+}
+
 /// A build that reads only version 1 checks this file first, before it writes anything.
 #[test]
 fn opening_version_1_files_raises_the_version_of_the_vote_log() {
@@ -95,10 +100,12 @@ fn opening_version_1_files_raises_the_version_of_the_vote_log() {
 }
 
 #[test]
-fn version_1_proposal_keeps_its_bytes() {
-    let bytes = morrow_types::encode(&create_finality(ProposalVersion::V1, 5).proposal);
-    let file = read_file(&load_fixtures(1), "votes.log");
-    assert!(file.windows(bytes.len()).any(|window| window == bytes));
+fn earlier_proposals_keep_their_bytes() {
+    for (format_version, version) in [(1, ProposalVersion::V1), (2, ProposalVersion::V2)] {
+        let bytes = morrow_types::encode(&create_finality(version, 5).proposal);
+        let file = read_file(&load_fixtures(format_version), "votes.log");
+        assert!(file.windows(bytes.len()).any(|window| window == bytes));
+    }
 }
 
 fn check_fixtures(format_version: u32, version: ProposalVersion) {
@@ -124,7 +131,7 @@ fn check_fixtures(format_version: u32, version: ProposalVersion) {
 #[test]
 fn the_current_version_is_written_byte_for_byte() {
     let (actual, expected) = (
-        create_files(ProposalVersion::V2).0,
+        create_files(ProposalVersion::V3).0,
         load_fixtures(STORAGE_FORMAT_VERSION),
     );
     assert_eq!(actual.list_files().unwrap(), expected.list_files().unwrap());
@@ -140,7 +147,7 @@ fn the_current_version_is_written_byte_for_byte() {
 #[ignore = "writes into the source tree"]
 fn write_fixtures() {
     let (disk, directory) = (
-        create_files(ProposalVersion::V2).0,
+        create_files(ProposalVersion::V3).0,
         get_directory(STORAGE_FORMAT_VERSION),
     );
     fs::create_dir(&directory).expect("the fixtures of a version never change");

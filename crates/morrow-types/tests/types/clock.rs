@@ -1,9 +1,11 @@
 //! Block time over hours of blocks, with wrong clocks and hostile leaders.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use morrow_types::{
-    ClockState, Height, IdAge, MAX_CLOCK_STATE_WORDS, Network, Proposal, ProposalVersion, View,
+    ClockState, ClockWitness, Height, IdAge, MAX_CLOCK_STATE_WORDS, Network, Proposal,
+    ProposalVersion, View,
 };
 use proptest::prelude::*;
 
@@ -92,7 +94,7 @@ fn correct_clocks_give_the_proposal_timestamps_and_no_state() {
 }
 
 #[test]
-fn outage_is_confirmed_sooner_the_more_ids_follow_it() {
+fn unwitnessed_step_is_confirmed_sooner_the_more_ids_follow_it() {
     for (id_count, block_count) in [(0, 86_400), (1, 3600), (20_000, 839), (200_000, 300)] {
         let mut log = Log::new();
         log.now_ms += 3 * DAY_MS as u64;
@@ -114,7 +116,7 @@ fn outage_is_confirmed_sooner_the_more_ids_follow_it() {
 }
 
 #[test]
-fn wrong_step_is_not_confirmed_with_an_outage_before_it() {
+fn wrong_step_is_not_confirmed_with_a_correct_step_before_it() {
     let mut log = Log::new();
     log.now_ms += DAY_MS as u64;
     log.add_blocks(3599, 0, 1);
@@ -146,7 +148,7 @@ fn hostile_leaders_cannot_split_a_wrong_step_into_small_ones() {
 }
 
 #[test]
-fn hostile_leaders_neither_censor_nor_delay_after_an_outage() {
+fn hostile_leaders_neither_censor_nor_delay_after_a_correct_step() {
     let mut log = Log::new();
     log.now_ms += DAY_MS as u64;
     for _ in 0..114 {
@@ -163,22 +165,72 @@ fn hostile_leaders_neither_censor_nor_delay_after_an_outage() {
 }
 
 #[test]
-fn only_the_first_proposal_has_a_lower_bound() {
-    let network = Fixture::new().network;
-    let accepts = |parent_view, timestamp_ms| {
-        let proposal = Proposal {
-            version: ProposalVersion::V2,
-            view: View(2),
-            parent_view: View(parent_view),
-            parent: network.id,
-            timestamp_ms,
-            seed: network.initial_seed,
-            cut: Vec::new(),
-        };
-        network.accepts_timestamp(&proposal, CREATED_MS)
+fn witnessed_time_ends_any_lag_at_once_and_ages_no_block() {
+    let mut log = Log::new();
+    log.now_ms += 3 * DAY_MS as u64;
+    log.add_blocks(400, 0, 1);
+    let lagging_ms = log.block_ms;
+    log.block_ms = log
+        .clock
+        .reach_witnessed_time(&log.network, lagging_ms, log.now_ms);
+    assert_eq!((log.get_error_ms(), log.clock.lag_ms), (0, 0));
+    assert_eq!(
+        log.clock.get_retention_time_ms(log.block_ms, DAY_MS as u64),
+        lagging_ms
+    );
+    // The latest early ids have not expired, so their blocks stay in the window.
+    assert_eq!(log.clock.early_ranges.find_highest(log.height), log.height);
+    log.add_blocks(301, 0, 1);
+    assert_eq!(
+        (
+            log.get_error_ms(),
+            log.clock.early_ranges.find_highest(log.height)
+        ),
+        (0, Height(0))
+    );
+}
+
+/// All times are offsets from `CREATED_MS`, at which the voter started.
+fn is_accepted(
+    [elapsed_ms, wall_ms, block_ms]: [i64; 3],
+    [timestamp_ms, witnessed_ms]: [i64; 2],
+) -> bool {
+    let (network, to_time) = (Fixture::new().network, |offset_ms| {
+        CREATED_MS.strict_add_signed(offset_ms)
+    });
+    let proposal = Proposal {
+        version: ProposalVersion::V3,
+        view: View(2),
+        parent_view: View(1),
+        parent: network.id,
+        timestamp_ms: to_time(timestamp_ms),
+        witnessed_ms: to_time(witnessed_ms),
+        seed: network.initial_seed,
+        cut: Vec::new(),
     };
-    assert!(accepts(0, CREATED_MS - 150_000) && !accepts(0, CREATED_MS - 150_001));
-    assert!(accepts(1, 0) && accepts(1, CREATED_MS + 2000) && !accepts(1, CREATED_MS + 2001));
+    let elapsed = Duration::from_millis(elapsed_ms as u64);
+    ClockWitness::new(Duration::ZERO, CREATED_MS)
+        .read_clocks(&network, elapsed, to_time(wall_ms), to_time(block_ms))
+        .accepts_proposal(&network, &proposal)
+}
+
+#[test]
+fn voter_bounds_both_times_of_a_proposal_also_after_an_outage() {
+    for clocks in [[0, 0, -1000], [0, 0, -DAY_MS]] {
+        assert!(is_accepted(clocks, [-30_000; 2]) && is_accepted(clocks, [2000; 2]));
+        for times in [[0, -30_001], [-DAY_MS; 2], [2001, 0], [0, 1]] {
+            assert!(!is_accepted(clocks, times), "{times:?}");
+        }
+    }
+}
+
+#[test]
+fn voter_accepts_its_own_step_only_once_block_time_confirms_it_or_blocks_stop() {
+    assert!(is_accepted([0, DAY_MS, 0], [DAY_MS, 30_000]));
+    assert!(!is_accepted([0, DAY_MS, 30_000], [DAY_MS, 30_001]));
+    assert!(!is_accepted([30_000, DAY_MS, 0], [DAY_MS; 2]));
+    assert!(is_accepted([30_001, DAY_MS, 0], [DAY_MS; 2]));
+    assert!(is_accepted([0, DAY_MS, DAY_MS - 1000], [DAY_MS; 2]));
 }
 
 proptest! {

@@ -68,11 +68,12 @@ impl Fixture {
 
     pub fn create_proposal(&self) -> Proposal {
         Proposal {
-            version: ProposalVersion::V2,
+            version: ProposalVersion::V3,
             view: View(7),
             parent_view: View(5),
             parent: Digest([3; 32]),
             timestamp_ms: CREATED_MS,
+            witnessed_ms: CREATED_MS,
             seed: self.network.initial_seed,
             cut: vec![BatchId {
                 lane: ValidatorIndex(2),

@@ -111,16 +111,22 @@ async fn clocks_a_year_ahead_expire_and_prune_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restart_three_days_later_is_safe_whether_or_not_the_clocks_are_right() {
+async fn restart_three_days_later_shows_that_time_and_is_safe_if_it_was_wrong() {
     let mut clocks = ClockNetwork::start().await;
     clocks.restart_with_error(72 * HOUR_SECONDS);
     let key = SigningKey::from_seed([8; 32]);
     let fields = create_fields(&key, get_unix_ms() + 72_000 * HOUR_SECONDS as u64, 0);
     let transfer = fields.sign(&clocks.network.get_network(), &key).unwrap();
     let receipt = clocks.get_receipt(transfer.clone()).await;
+    let timestamp_ms = receipt.certified.header.timestamp_ms;
+    let true_ms = fields.id.get_created_ms()..=get_unix_ms() + 72_000 * HOUR_SECONDS as u64;
+    assert!(
+        true_ms.contains(&timestamp_ms),
+        "timestamp_ms={timestamp_ms}, expected {true_ms:?}"
+    );
 
     clocks.restart_with_error(0);
-    clocks.network.submit_transfers(1, 0).await;
+    clocks.network.submit_with_generated_id().await;
     assert_eq!(clocks.get_receipt(transfer).await, receipt);
 }
 

@@ -611,7 +611,7 @@ class BlockChunk(_message.Message):
     def certified(self) -> Global___CertifiedHeader: ...
     @_builtins.property
     def lane_indexes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """Every lane's ordered index after this block."""
+        """The preimage of `lanes_digest`: every lane's ordered index after this block, and then the state of block time, if any."""
 
     def __init__(
         self,
