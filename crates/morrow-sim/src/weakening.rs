@@ -40,6 +40,8 @@ pub enum Weakening {
     VoteBeforeSync,
     /// The data log is reported as synced, and written back a second later
     AckBeforeDurable,
+    /// Clients date ids by their own clock alone, wherever block time is
+    LocalIdClock,
     /// f + 1 reports make a batch available
     WeakAvailability,
     /// A lane may have any number of unordered batches, and each is reported at once

@@ -30,7 +30,15 @@ fn clock_steps_keep_every_promise_while_retention_prunes() {
 fn payments_resume_in_a_log_whose_first_block_is_hours_ahead() {
     let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
     // The run must outlast the fault by a minute, and the views of a skipped leader take no time.
-    run_without_violation(&parse_scenario(400, fault));
+    let mut scenario = parse_scenario(400, fault);
+    run_without_violation(&scenario);
+    scenario.weaken = Some(morrow_sim::Weakening::LocalIdClock);
+    let report = run(&scenario).unwrap();
+    assert!(has_failed_check(&report, "early-expiry"));
+    let mut violations = report.violations.iter();
+    let violation = violations.find(|v| v.check == "payments-not-resumed");
+    let time_ms = violation.expect("payments-not-resumed must fail").time_ms;
+    assert!((65_000.0..66_000.0).contains(&time_ms), "time_ms={time_ms}");
 }
 
 #[test]

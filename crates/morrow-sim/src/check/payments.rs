@@ -15,7 +15,8 @@ pub(crate) struct PaymentChecker {
     /// The least true age of an expired id.
     min_expiry_age_ms: u64,
     /// The most that a clock was ahead when its validator started, which looks like an outage.
-    start_lead_ms: u64,
+    /// It excuses nothing for clients that ignore block time.
+    start_lead_ms: Option<u64>,
     last_fault_end: Option<Micros>,
 }
 
@@ -34,7 +35,7 @@ impl PaymentChecker {
                 .parameters
                 .transfer_lifetime_ms
                 .saturating_sub(lead_ms),
-            start_lead_ms: 0,
+            start_lead_ms: (scenario.weaken != Some(crate::Weakening::LocalIdClock)).then_some(0),
             last_fault_end: scenario
                 .faults
                 .iter()
@@ -44,13 +45,16 @@ impl PaymentChecker {
     }
 
     pub fn observe_start(&mut self, clock_offset_ms: i64) {
-        self.start_lead_ms = self.start_lead_ms.max(clock_offset_ms.max(0) as u64);
+        if let Some(lead_ms) = &mut self.start_lead_ms {
+            *lead_ms = (*lead_ms).max(clock_offset_ms.max(0) as u64);
+        }
     }
 
     /// Checks that `transfer`, which an honest validator calls expired, is that old.
     pub fn check_expiry_age(&self, now: Micros, transfer: &Transfer, violations: &mut Violations) {
         let id = transfer.to_ref().get_id();
-        let age_ms = (to_unix_ms(now) + self.start_lead_ms).saturating_sub(id.get_created_ms());
+        let age_ms =
+            (to_unix_ms(now) + self.start_lead_ms.unwrap_or(0)).saturating_sub(id.get_created_ms());
         if age_ms < self.min_expiry_age_ms {
             let message = format!(
                 "transfer {id} expired at the age of {age_ms} ms, expected at least {}",
