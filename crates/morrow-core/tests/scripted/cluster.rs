@@ -144,7 +144,7 @@ impl Cluster {
             recover: false,
             retention_ms: self.storage_options.retention_ms,
         };
-        let (now, node) = (self.get_now(), &mut self.nodes[index]);
+        let (now, node) = (self.read_clocks(index), &mut self.nodes[index]);
         let mut storage = morrow_storage::open(
             node.disk.clone(),
             &self.network,
@@ -388,9 +388,14 @@ impl Cluster {
             .for_each(|input| self.handle(index, input));
     }
 
-    pub fn handle(&mut self, index: usize, input: Input) {
+    fn read_clocks(&self, index: usize) -> Now {
         let mut now = self.get_now();
         now.unix_ms = (now.unix_ms).saturating_add_signed(self.nodes[index].clock_error_ms);
+        now
+    }
+
+    pub fn handle(&mut self, index: usize, input: Input) {
+        let now = self.read_clocks(index);
         let Some(process) = &mut self.nodes[index].process else {
             return;
         };

@@ -173,7 +173,8 @@ impl<'a> LogChecker<'a> {
                 violations.add(now, Promise::P7, check, message);
             }
         }
-        self.forget_transfers(header.timestamp_ms);
+        // Clients retry by the true time, also after block time has jumped ahead.
+        self.forget_transfers(header.timestamp_ms.min(crate::time::to_unix_ms(now)));
         true
     }
 
