@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use morrow_core::{Machine, Now, PeerTable};
+use morrow_core::{DiskGate, Machine, Now, PeerTable};
 use morrow_service::signals::ReloadSignal;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::Opened;
@@ -159,7 +159,8 @@ impl Starter<'_> {
             setup.keyring.get_genesis(),
             &opened.restored.epochs,
         ));
-        let machine = create_machine(opened.restored, clock.get_now());
+        let now = clock.get_now();
+        let machine = DiskGate::new(create_machine(opened.restored, now), now);
         let status = machine.get_status(clock.get_now());
 
         // Set before the listener starts, so that no departed member is admitted.

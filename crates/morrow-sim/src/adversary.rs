@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use morrow_adversary::{Behavior, Coalition, MemberSetup, Parameter, Strategy, create_adversary};
-use morrow_core::{Config, Machine, MachineFactory, Now, Timing};
-use morrow_types::{MemberId, Restored, ValidatorIndex};
+use morrow_core::{MachineFactory, Timing};
+use morrow_types::{MemberId, ValidatorIndex};
 
 use crate::Scenario;
 use crate::ceremonies::Ceremonies;
@@ -59,24 +59,6 @@ impl Adversary {
             coalition: Arc::new(coalition),
             timing: scenario.timing.unwrap_or_default(),
         })
-    }
-
-    pub fn create_machine(
-        &self,
-        keys: &Keys,
-        config: Config,
-        restored: Restored,
-        now: Now,
-    ) -> Box<dyn Machine> {
-        let setup = MemberSetup {
-            config,
-            coalition: self.coalition.clone(),
-            forger: keys.signers[config.index.as_usize()].clone(),
-            verifier: keys.verifier.clone(),
-            timing: self.timing,
-            sign_message: keys.sign_message,
-        };
-        create_adversary(setup, restored, now)
     }
 
     /// Returns what creates a hostile member's machine in each epoch.

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use morrow_core::{EpochKeys, Keyring};
 use morrow_types::{Configuration, MemberId};
 
+use crate::check::ShareAudit;
 use crate::keys::{EpochSecrets, Keys};
 
 struct Ceremony {
@@ -30,14 +31,8 @@ pub(crate) struct Ceremonies(Arc<Mutex<Vec<Ceremony>>>);
 
 impl Ceremonies {
     pub fn new(keys: &Keys) -> Self {
-        let genesis = EpochSecrets {
-            configuration: keys.genesis.clone(),
-            sharing_seed: None,
-            verifier: keys.verifier.clone(),
-            signers: keys.signers.clone(),
-        };
         let ceremonies = Self(Arc::default());
-        ceremonies.add_secrets(genesis, &[]);
+        ceremonies.add_secrets(keys.get_genesis_secrets(), &[]);
         ceremonies
     }
 
@@ -87,6 +82,7 @@ impl Ceremonies {
 pub(crate) struct MemberKeyring {
     pub ceremonies: Ceremonies,
     pub member: MemberId,
+    pub audit: ShareAudit,
 }
 
 impl Keyring for MemberKeyring {
@@ -101,7 +97,9 @@ impl Keyring for MemberKeyring {
             .find_index(self.member)
             .filter(|_| has_share);
         Some(EpochKeys {
-            verifier: secrets.verifier.clone(),
+            verifier: self
+                .audit
+                .wrap_verifier(configuration.change.epoch, secrets.verifier.clone()),
             signer: index.map(|index| secrets.signers[index.as_usize()].clone() as _),
         })
     }

@@ -18,7 +18,9 @@ pub(crate) struct EpochSecrets {
     pub configuration: Arc<Configuration>,
     /// `None` for the sharing in genesis.
     pub sharing_seed: Option<[u8; 32]>,
+    /// What validators verify with. It carries the run's weakening.
     pub verifier: Arc<dyn Verifier>,
+    pub strict_verifier: Arc<dyn Verifier>,
     /// By validator index.
     pub signers: Vec<Arc<dyn Forger>>,
 }
@@ -50,6 +52,16 @@ impl Keys {
         }
     }
 
+    pub fn get_genesis_secrets(&self) -> EpochSecrets {
+        EpochSecrets {
+            configuration: self.genesis.clone(),
+            sharing_seed: None,
+            verifier: self.verifier.clone(),
+            strict_verifier: self.strict_verifier.clone(),
+            signers: self.signers.clone(),
+        }
+    }
+
     fn deal<C: Curve>(scenario: &Scenario) -> Self {
         let (count, quorum) = (scenario.count_founders(), scenario.get_quorum());
         let seed = derive_seed(scenario.seed, "keys", 0);
@@ -58,15 +70,11 @@ impl Keys {
             parameters.guard_committee_size = 0;
         }
         let (genesis, secrets) = Genesis::deal::<C>(count, quorum, parameters, seed);
-        let create_key_set = || {
+        let weakening = scenario.weaken;
+        let (verifier, strict_verifier) = create_verifiers(weakening, || {
             KeySet::<C>::new(&genesis.threshold, &genesis.get_identities())
                 .expect("dealt keys are valid")
-        };
-        let strict_verifier: Arc<dyn Verifier> = Arc::new(create_key_set());
-        let verifier = match scenario.weaken.and_then(Weakening::to_crypto_weakening) {
-            Some(weakening) => Arc::new(create_key_set().weaken(weakening)),
-            None => strict_verifier.clone(),
-        };
+        });
         let create_signer = |index: usize| -> Arc<dyn Forger> {
             let (share, identity) = (&secrets.shares[index], &secrets.identities[index]);
             let signer = ShareSigner::<C>::new(&genesis.threshold, index as u16, share, identity);
@@ -80,7 +88,7 @@ impl Keys {
         Self {
             network: genesis.to_network(),
             genesis: Arc::new(Configuration::from_genesis(&genesis)),
-            deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone()),
+            deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone(), weakening),
             identities,
             signers: (0..count).map(create_signer).collect(),
             verifier,
@@ -90,6 +98,19 @@ impl Keys {
             is_validly_signed: is_validly_signed::<C>,
         }
     }
+}
+
+/// Returns the verifier that carries `weakening`, and the strict one.
+fn create_verifiers<C: Curve>(
+    weakening: Option<Weakening>,
+    create_key_set: impl Fn() -> KeySet<C>,
+) -> (Arc<dyn Verifier>, Arc<dyn Verifier>) {
+    let strict_verifier: Arc<dyn Verifier> = Arc::new(create_key_set());
+    let verifier = match weakening.and_then(Weakening::to_crypto_weakening) {
+        Some(weakening) => Arc::new(create_key_set().weaken(weakening)),
+        None => strict_verifier.clone(),
+    };
+    (verifier, strict_verifier)
 }
 
 fn is_validly_signed<C: Curve>(transfer: TransferRef<'_>, network: &Network) -> bool {
@@ -105,6 +126,7 @@ fn is_validly_signed<C: Curve>(transfer: TransferRef<'_>, network: &Network) -> 
 fn create_epoch_dealer<C: Curve>(
     genesis: Dealing,
     identities: Arc<[SigningKey]>,
+    weakening: Option<Weakening>,
 ) -> Box<EpochDealer> {
     Box::new(move |change, sharing_seed| {
         let count = change.members.len();
@@ -126,14 +148,16 @@ fn create_epoch_dealer<C: Curve>(
                     .with_epoch(change.epoch),
             )
         };
-        let verifier = KeySet::<C>::new(&dealing.public, &change.get_identities());
+        let (verifier, strict_verifier) = create_verifiers(weakening, || {
+            let key_set = KeySet::<C>::new(&dealing.public, &change.get_identities());
+            key_set
+                .expect("dealt keys are valid")
+                .with_epoch(change.epoch)
+        });
         EpochSecrets {
             sharing_seed,
-            verifier: Arc::new(
-                verifier
-                    .expect("dealt keys are valid")
-                    .with_epoch(change.epoch),
-            ),
+            verifier,
+            strict_verifier,
             signers: (0..count).map(create_signer).collect(),
             configuration: Arc::new(Configuration {
                 change,

@@ -28,6 +28,7 @@ mod sweep;
 mod time;
 mod trace;
 mod twin;
+mod violation;
 mod weakening;
 mod workload;
 
@@ -35,8 +36,8 @@ pub use html::{render_comparison_html, render_html};
 pub use morrow_core::Timing;
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
 pub use report::{
-    BankLatency, Counters, Distribution, IntervalReport, Percentiles, Promise, Report,
-    ServiceReport, StageLatencies, Violation,
+    BankLatency, Counters, Distribution, IntervalReport, Percentiles, Report, ServiceReport,
+    StageLatencies,
 };
 pub use resources::{CoreUsage, Resources};
 pub use runtime::{RunOptions, run, run_with_options};
@@ -49,4 +50,5 @@ pub use search::{Evaluation, SearchOptions, list_search_behaviors, search_strate
 pub use shrink::{Shrunk, shrink};
 pub use sweep::{SweepControl, SweepSummary, get_current_scenario, sweep};
 pub use trace::{Detail, TraceSink};
+pub use violation::{Check, Promise, Violation};
 pub use weakening::Weakening;

@@ -6,6 +6,7 @@ use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use crate::time::Micros;
+use crate::violation::Violation;
 use crate::{Crypto, Resources, Weakening};
 
 /// The result of a run. It is the JSON output of `sim run`.
@@ -122,54 +123,6 @@ pub struct BankLatency {
     pub validator: u16,
     /// From submission to the verified receipt.
     pub latency_ms: Distribution,
-}
-
-/// A promise of the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
-pub enum Promise {
-    /// Honest validators never fork, and never sign conflicting votes.
-    P1,
-    /// A receipt means that a quorum has synced the block.
-    P2,
-    /// Each view has one seed and one leader.
-    P3,
-    /// After stabilization, blocks finalize within five views, and everyone is served.
-    P4,
-    /// Invalid shares are dropped, and only their senders are blamed.
-    P5,
-    /// One seed yields one trace.
-    P6,
-    /// Each transfer is valid, is ordered at most once and gets a true answer.
-    P7,
-}
-
-/// A broken promise.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Violation {
-    /// The promise.
-    pub promise: Promise,
-    /// The name of the check that failed.
-    pub check: &'static str,
-    /// The virtual time of the failure.
-    pub time_ms: f64,
-    /// What was observed.
-    pub message: String,
-}
-
-impl std::fmt::Display for Violation {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self {
-            promise,
-            check,
-            time_ms,
-            message,
-        } = self;
-        write!(
-            formatter,
-            "{promise} {check} at {:.4} s: {message}",
-            time_ms / 1_000.0
-        )
-    }
 }
 
 /// Event counts. They show that the scheduled faults took effect.

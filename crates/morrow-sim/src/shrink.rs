@@ -1,7 +1,7 @@
 //! Reduces a failing scenario to one in which every remaining part is needed for the failure.
 
 use crate::scenario::LoadSettings;
-use crate::{FaultKind, Report, Scenario, ScenarioError, run};
+use crate::{Check, FaultKind, Report, Scenario, ScenarioError, run};
 
 /// Shorter faults are not tried.
 const MIN_DURATION_MS: u64 = 20;
@@ -47,7 +47,7 @@ pub fn shrink(scenario: &Scenario, max_run_count: usize) -> Result<Option<Shrunk
 
 struct Search {
     best: Shrunk,
-    check: &'static str,
+    check: Check,
     max_run_count: usize,
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::Serialize;
 
 use crate::report::merge_counts;
-use crate::{Counters, Distribution, Promise, Report, Scenario, ScenarioError, Violation, run};
+use crate::{Check, Counters, Distribution, Report, Scenario, ScenarioError, Violation, run};
 
 /// Every seed that this divides runs twice, to check P6.
 const REPEAT_PERIOD: u64 = 101;
@@ -125,11 +125,12 @@ fn run_and_compare(scenario: &Scenario) -> Result<Report, ScenarioError> {
         let (first, second) = (&report.trace_hash, run(scenario)?.trace_hash);
         if *first != second {
             let message = format!("two runs have the trace hashes {first} and {second}");
-            let (promise, check, time_ms) = (Promise::P6, "different-traces", report.duration_ms);
+            let check = Check::DifferentTraces;
             report.violations.push(Violation {
-                promise,
+                promise: check.get_promise(),
                 check,
-                time_ms,
+                epoch: report.counters.handovers,
+                time_ms: report.duration_ms,
                 message,
             });
         }

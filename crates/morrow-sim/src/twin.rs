@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Input, Machine, Now, Output, Status, Validator};
+use morrow_core::{
+    EpochMachine, EpochStart, Inheritance, Input, Machine, NextEpoch, Now, Output, Status,
+    Validator,
+};
 use morrow_types::Message;
 
 /// The honest validator, except that it never hears of its twin's votes. An honest process stops
@@ -32,5 +35,19 @@ impl Machine for Twin {
 
     fn get_status(&self, now: Now) -> Status {
         self.0.get_status(now)
+    }
+}
+
+impl EpochMachine for Twin {
+    fn start_epoch(&mut self, start: EpochStart) {
+        self.0.start_epoch(start);
+    }
+
+    fn set_next_epochs(&mut self, next_epochs: Vec<NextEpoch>) {
+        self.0.set_next_epochs(next_epochs);
+    }
+
+    fn into_inheritance(self: Box<Self>) -> Inheritance {
+        Box::new(self.0).into_inheritance()
     }
 }

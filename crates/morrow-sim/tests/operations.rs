@@ -3,7 +3,7 @@
 mod common;
 
 use common::{generate, has_failed_check, run_without_violation, sweep_without_violation};
-use morrow_sim::{Scenario, run};
+use morrow_sim::{Check, Scenario, run};
 
 /// Returns a scenario in which all four validators have the fault with the keys `fault`.
 fn parse_scenario(views: u64, fault: &str) -> Scenario {
@@ -36,7 +36,7 @@ fn payments_resume_in_a_log_whose_first_block_is_hours_ahead() {
     let report = run(&scenario).unwrap();
     assert!(has_failed_check(&report, "early-expiry"));
     let mut violations = report.violations.iter();
-    let violation = violations.find(|v| v.check == "payments-not-resumed");
+    let violation = violations.find(|v| v.check == Check::PaymentsNotResumed);
     let time_ms = violation.expect("payments-not-resumed must fail").time_ms;
     assert!((65_000.0..66_000.0).contains(&time_ms), "time_ms={time_ms}");
 }

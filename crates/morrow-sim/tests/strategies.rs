@@ -6,7 +6,7 @@ use std::num::NonZero;
 
 use common::{generate, run_without_violation, sweep_without_violation};
 use morrow_adversary::{Behavior, Parameter, Strategy};
-use morrow_sim::{Report, Scenario, SearchOptions, Weakening, run, search_strategies};
+use morrow_sim::{Check, Report, Scenario, SearchOptions, Weakening, run, search_strategies};
 
 const HEADER: &str =
     "validators = 7\nviews = 40\nbyzantine = [1, 2]\n[strategy]\nformat_version = 1\n";
@@ -243,5 +243,5 @@ fn search_returns_the_first_strategy_that_breaks_a_promise() {
     let options = create_options(&[Behavior::SplitVoteSilent], 3, 4);
     let best = search_strategies(&base, &options, |_, _| {}).unwrap();
     let violations = run(&best.to_scenario(&base)).unwrap().violations;
-    assert_eq!(violations[0].check, "five-views");
+    assert_eq!(violations[0].check, Check::FiveViews);
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{
-    Config, Event, Input, LaneLimits, Machine, Now, Output, Refusal, Status, Ticket, Timing,
-    Validator, elect_committee,
+    BoundaryRules, Config, DiskGate, EpochKeys, EpochManager, Event, Input, Keyring, LaneLimits,
+    Machine, ManagerSetup, Now, Output, Refusal, Status, Ticket, Timing, Validator,
+    elect_committee,
 };
 use morrow_crypto::{KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
 use morrow_storage::{MemoryDisk, Opened, Options, Resolution};
@@ -25,7 +26,7 @@ pub enum Answer {
 }
 
 pub struct Process {
-    pub validator: Validator,
+    pub validator: DiskGate,
     pub storage: Opened,
     log_counts: (u64, u64),
     data_counts: (u64, u64),
@@ -40,12 +41,28 @@ pub struct Node {
     pub is_data_held: bool,
     /// The error of the wall clock.
     pub clock_error_ms: i64,
+    /// Whether the next start has `--accept-lost-votes`.
+    pub accepts_lost_votes: bool,
+}
+
+/// Holds the keys of genesis, which no scripted test replaces.
+struct GenesisKeyring(EpochKeys);
+
+impl Keyring for GenesisKeyring {
+    fn load_keys(&self, _: &Configuration) -> Option<EpochKeys> {
+        Some(self.0.clone())
+    }
+
+    fn erase_retired_keys(&self, _: &Configuration) {}
 }
 
 type Filter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
 
 pub struct Cluster {
     pub network: Network,
+    genesis: Arc<Configuration>,
+    /// What the keyrings hold. Jobs run with `verifier`, which a test may replace.
+    genesis_verifier: Arc<KeySet<Model>>,
     pub verifier: KeySet<Model>,
     pub nodes: Vec<Node>,
     /// Every message that a validator emitted, before the filter. A broadcast has no recipient.
@@ -97,11 +114,16 @@ impl Cluster {
                 is_log_held: false,
                 is_data_held: false,
                 clock_error_ms: 0,
+                accepts_lost_votes: false,
             }
         };
+        let create_verifier =
+            || KeySet::new(&genesis.threshold, &genesis.get_identities()).unwrap();
         Self {
             network,
-            verifier: KeySet::new(&genesis.threshold, &genesis.get_identities()).unwrap(),
+            genesis: Arc::new(Configuration::from_genesis(&genesis)),
+            genesis_verifier: Arc::new(create_verifier()),
+            verifier: create_verifier(),
             nodes: (0..count).map(create_node).collect(),
             sent: Vec::new(),
             answers: BTreeMap::new(),
@@ -152,14 +174,27 @@ impl Cluster {
             self.storage_options,
         )
         .unwrap();
-        let validator = Validator::with_rules(
+        let (timing, accepts_lost_votes) = (self.timing, node.accepts_lost_votes);
+        let setup = ManagerSetup {
             config,
-            node.signer.clone(),
-            std::mem::take(&mut storage.restored),
-            now,
-            self.timing,
-            LaneLimits::new(&self.network),
-        );
+            genesis: self.genesis.clone(),
+            keyring: Arc::new(GenesisKeyring(EpochKeys {
+                verifier: self.genesis_verifier.clone(),
+                signer: Some(node.signer.clone()),
+            })),
+            create_machine: Box::new(move |config, signer, restored, now| {
+                let limits = LaneLimits::new(&config.network);
+                let mut validator =
+                    Validator::with_rules(config, signer, restored, now, timing, limits);
+                if accepts_lost_votes {
+                    validator.accept_lost_votes();
+                }
+                Box::new(validator)
+            }),
+            rules: BoundaryRules::default(),
+        };
+        let manager = EpochManager::new(setup, std::mem::take(&mut storage.restored), now);
+        let validator = DiskGate::new(Box::new(manager), now);
         node.process = Some(Process {
             validator,
             storage,
@@ -404,7 +439,6 @@ impl Cluster {
         let mut jobs = Vec::new();
         for output in outputs {
             match output {
-                Output::Peers(_) => unreachable!("only an epoch manager changes peers"),
                 Output::Job(job) => jobs.push(job),
                 output => self.apply_output(index, output),
             }
@@ -429,7 +463,7 @@ impl Cluster {
     fn apply_output(&mut self, index: usize, output: Output) {
         let process = self.nodes[index].process.as_mut().unwrap();
         match output {
-            Output::Peers(_) => unreachable!("only an epoch manager changes peers"),
+            Output::Peers(table) => assert_eq!(table.configuration, self.genesis),
             Output::Send { to, message } => self.send(index, Some(to.as_usize()), message),
             Output::Broadcast(message) => self.send(index, None, message),
             Output::WriteLog(record) => {

@@ -109,8 +109,10 @@ fn recovery_of_more_than_f_validators_waits_for_the_operator() {
     );
 
     let height = cluster.get_status(2).durable_height;
-    for node in &mut cluster.nodes[..2] {
-        node.process.as_mut().unwrap().validator.accept_lost_votes();
+    for index in 0..2 {
+        cluster.nodes[index].accepts_lost_votes = true;
+        cluster.cut_power(index);
+        cluster.start(index);
     }
     cluster.run_until(|cluster| cluster.get_status(0).durable_height > height.plus(2));
     let retry = cluster.submit(0, &transfer);

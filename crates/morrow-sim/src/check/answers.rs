@@ -5,8 +5,8 @@ use morrow_types::{Receipt, Transfer};
 
 use super::transfer_index::LogEntry;
 use super::{LogChecker, Violations};
-use crate::report::Promise;
 use crate::time::Micros;
+use crate::violation::Check;
 
 impl LogChecker<'_> {
     /// Checks what honest validator `validator` says about `submitted`.
@@ -28,7 +28,7 @@ impl LogChecker<'_> {
         if let Err(cause) = cause {
             let id = submitted.to_ref().get_id();
             let message = format!("validator {validator} answered transfer {id} with {cause}");
-            violations.add(now, Promise::P7, "wrong-answer", message);
+            violations.add(now, Check::WrongAnswer, message);
         }
     }
 
@@ -57,7 +57,7 @@ impl LogChecker<'_> {
         if let Err(cause) = cause {
             let id = submitted.to_ref().get_id();
             let message = format!("the client of bank {bank} ended transfer {id} with {cause}");
-            violations.add(now, Promise::P7, "wrong-outcome", message);
+            violations.add(now, Check::WrongOutcome, message);
         }
     }
 

@@ -11,8 +11,8 @@ use morrow_types::{
 use super::Violations;
 use super::transfer_index::{LogEntry, TransferIndex};
 use crate::keys::Keys;
-use crate::report::Promise;
 use crate::time::{Micros, to_milliseconds};
+use crate::violation::Check;
 
 /// How many headers are remembered below the highest one.
 const HEADER_HISTORY: u64 = 4_096;
@@ -102,7 +102,7 @@ impl<'a> LogChecker<'a> {
                     first.observer,
                     describe(&first.header),
                 );
-                violations.add(now, Promise::P1, "fork", message);
+                violations.add(now, Check::Fork, message);
                 self.has_fork = true;
             }
             None if height.plus(HEADER_HISTORY) < self.finalized_height => {}
@@ -154,15 +154,10 @@ impl<'a> LogChecker<'a> {
             .certified
             .verify(&self.keys.network, &*self.keys.strict_verifier)
         {
-            violations.add(
-                now,
-                Promise::P2,
-                "invalid-durability-certificate",
-                error.to_string(),
-            );
+            violations.add(now, Check::InvalidDurabilityCertificate, error.to_string());
         }
         if let Err(error) = BlockBody::from_chunks(header, vec![block.body.iter().collect()]) {
-            violations.add(now, Promise::P7, "wrong-block-body", error.to_string());
+            violations.add(now, Check::WrongBlockBody, error.to_string());
         }
         let clock = ClockState::decode(&self.keys.network, &block.lane_indexes);
         for (position, transfer) in (0..).zip(block.body.iter()) {
@@ -170,7 +165,7 @@ impl<'a> LogChecker<'a> {
                 let (id, height) = (transfer.get_id(), header.height);
                 let message =
                     format!("transfer {id} at height {height}, position {position} {cause}");
-                violations.add(now, Promise::P7, check, message);
+                violations.add(now, check, message);
             }
         }
         // Clients retry by the true time, also after block time has jumped ahead.
@@ -199,7 +194,7 @@ impl<'a> LogChecker<'a> {
                 "height {} has previous {:.8}, first_sequence {} and timestamp {}; expected {previous:.8}, {first_sequence} and above {parent_timestamp_ms}",
                 header.height, header.previous, header.first_sequence, header.timestamp_ms,
             );
-            violations.add(now, Promise::P1, "broken-chain", message);
+            violations.add(now, Check::BrokenChain, message);
         }
     }
 
@@ -210,7 +205,7 @@ impl<'a> LogChecker<'a> {
         clock: &ClockState,
         position: u32,
         transfer: TransferRef<'_>,
-    ) -> Result<(), (&'static str, String)> {
+    ) -> Result<(), (Check, String)> {
         let (network, key) = (&self.keys.network, transfer.compute_key());
         let entry = LogEntry::new(header.height, position, transfer);
         let first = self.entries.get_or_insert(key, entry);
@@ -219,10 +214,10 @@ impl<'a> LogChecker<'a> {
                 "is also at height {}, position {}",
                 first.height, first.position
             );
-            return Err(("duplicate-transfer", cause));
+            return Err((Check::DuplicateTransfer, cause));
         }
         if !(self.keys.is_validly_signed)(transfer, network) {
-            return Err(("forged-transfer", "has an invalid signature".to_owned()));
+            return Err((Check::ForgedTransfer, "has an invalid signature".to_owned()));
         }
         let age = clock.get_id_age(
             network,
@@ -231,13 +226,13 @@ impl<'a> LogChecker<'a> {
         );
         if age != IdAge::Current {
             return Err((
-                "id-out-of-range",
+                Check::IdOutOfRange,
                 format!("is {age:?} at the block's timestamp"),
             ));
         }
         match self.expired.get(&key) {
             Some(time) => Err((
-                "false-expiry",
+                Check::FalseExpiry,
                 format!("was declared expired at {} ms", to_milliseconds(*time)),
             )),
             None => Ok(()),

@@ -4,9 +4,9 @@ use morrow_client::Outcome;
 use morrow_types::{Network, Transfer};
 
 use super::Violations;
-use crate::report::Promise;
 use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds, to_unix_ms};
+use crate::violation::Check;
 
 /// The time after the last fault within which payments must resume.
 const RESUMPTION_TIMEOUT: Micros = 60 * SECOND;
@@ -60,7 +60,7 @@ impl PaymentChecker {
                 "transfer {id} expired at the age of {age_ms} ms, expected at least {}",
                 self.min_expiry_age_ms
             );
-            violations.add(now, Promise::P7, "early-expiry", message);
+            violations.add(now, Check::EarlyExpiry, message);
         }
     }
 
@@ -85,7 +85,7 @@ impl PaymentChecker {
                 outcome.get_name(),
                 to_milliseconds(fault_end),
             );
-            violations.add(now, Promise::P4, "payments-not-resumed", message);
+            violations.add(now, Check::PaymentsNotResumed, message);
         }
     }
 }

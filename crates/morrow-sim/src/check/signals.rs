@@ -7,9 +7,9 @@ use morrow_types::{Configuration, Height};
 use rangemap::RangeInclusiveSet;
 
 use super::Violations;
-use crate::report::Promise;
 use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, Micros, to_milliseconds};
+use crate::violation::Check;
 
 /// How long a signal may lag the truth, in units of Δ, beside two block intervals.
 const SIGNAL_LAG_DELAY_BOUNDS: u64 = 130;
@@ -93,7 +93,7 @@ impl<'a> SignalChecker<'a> {
                     "validator {index} pruned the blocks below height {}, expected at most {first_height}",
                     blocks.first_height
                 );
-                violations.add(now, Promise::P2, "early-pruning", message);
+                violations.add(now, Check::EarlyPruning, message);
             }
             let last_height = self.get_settled_height(oldest_time.max(*started_at));
             match find_gap(&blocks.heights, first_height, last_height) {
@@ -102,7 +102,7 @@ impl<'a> SignalChecker<'a> {
                     let message = format!(
                         "validator {index} reports is_whole, and its disk lacks height {height}"
                     );
-                    violations.add(now, Promise::P2, "false-whole", message);
+                    violations.add(now, Check::FalseWhole, message);
                 }
                 Some(_) => {}
             }
@@ -124,7 +124,7 @@ impl<'a> SignalChecker<'a> {
                 observation.status.index,
                 to_milliseconds(oldest_time),
             );
-            violations.add(now, Promise::P2, "false-safe-to-stop", message);
+            violations.add(now, Check::FalseSafeToStop, message);
         }
     }
 
@@ -143,7 +143,7 @@ impl<'a> SignalChecker<'a> {
         let first_height = self.get_first_required();
         if let Some(height) = find_gap(&union, first_height, last_height) {
             let message = format!("height {height} was acknowledged, and no honest disk holds it");
-            violations.add(now, Promise::P2, "lost-block", message);
+            violations.add(now, Check::LostBlock, message);
         }
     }
 

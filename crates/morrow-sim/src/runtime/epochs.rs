@@ -2,36 +2,32 @@
 
 use std::sync::Arc;
 
-use morrow_core::{
-    Config, EpochManager, Input, LaneLimits, Machine, MachineFactory, ManagerSetup, Now, Validator,
-};
+use morrow_core::{Input, PeerTable};
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, Handover, LanePolicy, MemberId, Message,
-    Package, Restored, ValidatorIndex,
+    Network, Package, ValidatorIndex,
 };
 
 use super::World;
-use crate::boundary_attack::BoundaryAttacker;
-use crate::ceremonies::{Ceremonies, MemberKeyring};
+use crate::ceremonies::Ceremonies;
+use crate::check::BudgetChecker;
 use crate::keys::Keys;
 use crate::random::derive_seed;
-use crate::report::Promise;
-use crate::scenario::{Role, ScheduledChange};
+use crate::scenario::ScheduledChange;
 use crate::time::{MILLISECOND, Micros, SECOND, to_unix_ms};
-use crate::weakening::Weakening;
+use crate::violation::Check;
 
 /// How long before its activation time a package is submitted.
 const SUBMISSION_LEAD: Micros = 2 * SECOND;
 /// How long after a handover the absent members get their shares.
 const LATE_SHARE_DELAY: Micros = SECOND;
-/// The time for those shares and for the restart protocol, in units of Δ, after which a new epoch's
-/// views must keep the liveness promises.
-const SETTLING_DELAY_BOUNDS: u64 = 30;
 
 pub(super) struct Epochs {
-    ceremonies: Ceremonies,
+    pub ceremonies: Ceremonies,
     /// The configuration of each epoch that has begun at any validator.
     pub configurations: Vec<Arc<Configuration>>,
+    /// The network of each of those epochs.
+    networks: Vec<Network>,
     entered_at: Micros,
     /// The packages for the next epoch.
     packages: Vec<Arc<Package>>,
@@ -42,6 +38,7 @@ impl Epochs {
         Self {
             ceremonies: Ceremonies::new(keys),
             configurations: vec![keys.genesis.clone()],
+            networks: vec![keys.network],
             entered_at: 0,
             packages: Vec::new(),
         }
@@ -72,56 +69,23 @@ impl<'a> World<'a, '_> {
         honest
     }
 
-    pub(super) fn create_manager(
-        &self,
-        role: Role,
-        config: Config,
-        restored: Restored,
-        now: Now,
-    ) -> Box<dyn Machine> {
-        let (ceremonies, genesis) = (self.epochs.ceremonies.clone(), self.keys.genesis.clone());
-        let (timing, weakening) = (
-            self.scenario.timing.unwrap_or_default(),
-            self.scenario.weaken,
-        );
-        let adversary = self.adversary.as_ref().filter(|_| role == Role::Byzantine);
-        let create_machine: MachineFactory = match adversary {
-            Some(adversary) => {
-                adversary.create_factory(self.scenario, self.keys, ceremonies.clone())
-            }
-            None => Box::new(move |config, signer, restored, now| {
-                Box::new(Validator::with_rules(
-                    config,
-                    signer,
-                    restored,
-                    now,
-                    timing,
-                    LaneLimits::new(&config.network),
-                ))
-            }),
-        };
-        let setup = ManagerSetup {
-            config,
-            genesis: genesis.clone(),
-            keyring: Arc::new(MemberKeyring {
-                ceremonies,
-                member: MemberId::from_address(config.index),
-            }),
-            create_machine,
-            rules: weakening
-                .map(Weakening::to_boundary_rules)
-                .unwrap_or_default(),
-        };
-        let manager = EpochManager::new(setup, restored, now);
-        match adversary {
-            Some(_) => Box::new(BoundaryAttacker::new(manager, genesis)),
-            None => Box::new(manager),
+    /// Observes the peers that `process` outputs at its start, in a new epoch, or for a package.
+    pub(super) fn update_peers(&mut self, process: u16, table: Arc<PeerTable>) {
+        let (index, epoch) = (usize::from(process), table.configuration.change.epoch);
+        let previous = self.processes[index].peers.replace(table);
+        if index < self.scenario.validators
+            && previous.is_none_or(|table| table.configuration.change.epoch != epoch)
+        {
+            self.checkers.member_epochs[index] = epoch;
+            self.checkers.budgets[index] =
+                BudgetChecker::new(&self.epochs.networks[epoch as usize]);
         }
     }
 
     /// Returns whether the node would admit a connection between `process` and `peer`.
     fn admits_peer(&self, process: u16, peer: u16) -> bool {
-        let (member, peer) = (MemberId(process), MemberId(peer));
+        let [member, peer] =
+            [process, peer].map(|process| MemberId(self.scenario.get_validator(process)));
         self.processes[usize::from(process)]
             .peers
             .as_ref()
@@ -144,19 +108,20 @@ impl<'a> World<'a, '_> {
         to: Option<ValidatorIndex>,
         receiver: u16,
     ) -> bool {
-        self.processes[usize::from(sender)]
-            .peers
-            .as_ref()
-            .is_none_or(|table| {
-                (to.is_some()
-                    || table
-                        .configuration
-                        .change
-                        .find_index(MemberId(receiver))
-                        .is_some())
-                    && self.admits_peer(sender, receiver)
-                    && self.admits_peer(receiver, sender)
-            })
+        self.scenario.changes.is_empty()
+            || self.processes[usize::from(sender)]
+                .peers
+                .as_ref()
+                .is_none_or(|table| {
+                    (to.is_some()
+                        || table
+                            .configuration
+                            .change
+                            .find_index(MemberId(self.scenario.get_validator(receiver)))
+                            .is_some())
+                        && self.admits_peer(sender, receiver)
+                        && self.admits_peer(receiver, sender)
+                })
     }
 
     /// Observes a handover that any validator writes.
@@ -166,14 +131,11 @@ impl<'a> World<'a, '_> {
                 .configurations
                 .push(handover.configuration.clone());
             (self.epochs.entered_at, self.epochs.packages) = (self.now, Vec::new());
-            let settling_time =
-                SETTLING_DELAY_BOUNDS * self.scenario.protocol.delay_bound_ms * MILLISECOND;
-            let stabilization = self
-                .scenario
-                .get_stabilization_time()
-                .max(self.now + LATE_SHARE_DELAY + settling_time);
-            self.checkers
-                .enter_epoch(&handover.to_network(&self.keys.network), stabilization);
+            let network = handover.to_network(&self.keys.network);
+            self.epochs.networks.push(network);
+            let secrets =
+                (self.epochs.ceremonies).get_secrets(|other| *other == *handover.configuration);
+            self.checkers.enter_epoch(&network, secrets);
             self.counters.handovers += 1;
             self.announce_epoch_to_clients();
         }
@@ -220,7 +182,7 @@ impl<'a> World<'a, '_> {
             );
             self.checkers
                 .violations
-                .add(self.now, Promise::P4, "change-not-activated", message);
+                .add(self.now, Check::ChangeNotActivated, message);
         }
         !is_overdue
     }

@@ -2,13 +2,25 @@
 
 use std::sync::Arc;
 
-use morrow_core::Input;
-use morrow_types::{Batch, BatchId, Fragment, Message, Proposal, ValidatorIndex};
+use morrow_core::{Input, Status, VotingState};
+use morrow_types::{Batch, BatchId, Fragment, MemberId, Message, Proposal, ValidatorIndex};
 
 use super::World;
-use crate::report::Promise;
 use crate::scenario::Role;
 use crate::time::{MILLISECOND, to_milliseconds};
+use crate::violation::Check;
+
+/// Returns `status` with its peers by lane instead of by member id, or `None` if it has no lanes.
+pub(super) fn index_by_lane(mut status: Status) -> Option<Status> {
+    let mut ids = (0..).map(MemberId);
+    if status.peers.len() > status.members.len() {
+        (status.peers).retain(|_| {
+            ids.next()
+                .is_some_and(|id| status.members.binary_search(&id).is_ok())
+        });
+    }
+    (status.voting != VotingState::Following).then_some(status)
+}
 
 impl World<'_, '_> {
     /// A validator logs a proposal before its vote leaves.
@@ -37,7 +49,7 @@ impl World<'_, '_> {
     /// Observes a message of an honest validator before it enters the link. Checks invariant 5.
     pub(super) fn observe_honest_send(&mut self, process: u16, message: &Message) {
         let index = usize::from(process);
-        match message {
+        match message.get_payload() {
             Message::Fragment(fragment) => self.checkers.budgets[index]
                 .charged_ids
                 .push(fragment.batch),
@@ -51,7 +63,7 @@ impl World<'_, '_> {
                     );
                     self.checkers
                         .violations
-                        .add(self.now, Promise::P4, "vote-queued", message);
+                        .add(self.now, Check::VoteQueued, message);
                 }
             }
             _ => {}
@@ -63,8 +75,21 @@ impl World<'_, '_> {
         let draw = usize::from(process) + usize::from(id.digest.0[0]);
         draw.is_multiple_of(self.scenario.validators / 4)
             && self.processes[usize::from(process)].role == Role::Honest
-            && self.scenario.changes.is_empty()
+            && self.checkers.member_epochs[usize::from(process)]
+                == self.epochs.get_latest().change.epoch
             && self.checkers.stable_batches.contains(id)
+    }
+
+    /// Returns whether `fragment` goes from its lane's owner to the validator that must forward it.
+    pub(super) fn is_own_shard(
+        &self,
+        process: u16,
+        from: ValidatorIndex,
+        fragment: &Fragment,
+    ) -> bool {
+        let members = &self.epochs.get_latest().change.members;
+        let get_id = |index: ValidatorIndex| Some(members.get(index.as_usize())?.id.0);
+        get_id(fragment.index) == Some(process) && get_id(fragment.batch.lane) == Some(from.0)
     }
 
     /// Delivers the shard that `process` must forward. Checks invariant 4.
@@ -73,12 +98,11 @@ impl World<'_, '_> {
         process: u16,
         from: ValidatorIndex,
         fragment: Arc<Fragment>,
+        message: Message,
     ) {
-        let message = Message::Fragment(fragment.clone());
         self.handle_input(process, Input::Message { from, message });
-        if from == fragment.batch.lane
-            && self.is_admission_checked(process, &fragment.batch)
-            && let Some(status) = self.get_status(process)
+        if self.is_admission_checked(process, &fragment.batch)
+            && let Some(status) = self.get_status(process).and_then(index_by_lane)
         {
             let checkers = &mut self.checkers;
             checkers.budgets[usize::from(process)].check_shard_admission(
@@ -91,13 +115,20 @@ impl World<'_, '_> {
     }
 
     /// Delivers `batch`. Checks invariant 4.
-    pub(super) fn deliver_batch(&mut self, process: u16, from: ValidatorIndex, batch: Arc<Batch>) {
+    pub(super) fn deliver_batch(
+        &mut self,
+        process: u16,
+        from: ValidatorIndex,
+        batch: Arc<Batch>,
+        message: Message,
+    ) {
         let is_checked = self.is_admission_checked(process, &batch.id);
-        let before = is_checked.then(|| self.get_status(process)).flatten();
-        let message = Message::Batch(batch.clone());
+        let before = is_checked
+            .then(|| self.get_status(process).and_then(index_by_lane))
+            .flatten();
         self.handle_input(process, Input::Message { from, message });
         if let Some(before) = before
-            && let Some(after) = self.get_status(process)
+            && let Some(after) = self.get_status(process).and_then(index_by_lane)
         {
             let checkers = &mut self.checkers;
             checkers.budgets[usize::from(process)].check_admission(

@@ -1,19 +1,15 @@
 //! Starts and stops processes.
 
-use morrow_core::{Config, LaneLimits, Machine, Validator};
 use morrow_storage::Opened;
-use morrow_types::Restored;
 
 use super::World;
 use super::block_store::{BlockStore, SharedView};
 use super::process::Instance;
 use super::storage::{self, Storage};
-use crate::check::{BudgetChecker, SyncedRecords};
-use crate::random::derive_seed;
+use crate::check::SyncedRecords;
 use crate::scenario::Role;
 use crate::time::Micros;
 use crate::trace::Entry;
-use crate::twin::Twin;
 
 impl World<'_, '_> {
     /// Every process exists before any of them sends, so that no first message is lost.
@@ -42,13 +38,12 @@ impl World<'_, '_> {
         if state.instance.take().is_none() {
             return;
         }
-        self.running[usize::from(process)] = None;
+        (self.running[usize::from(process)], state.peers) = (None, None);
         // A loss of state that was noticed and never synced is unknown to the next run.
         if state.synced.has_vote_floor {
             (state.recover, state.is_on_backup) = (false, false);
         }
         if state.role == Role::Honest {
-            self.checkers.budgets[usize::from(process)] = BudgetChecker::new(&self.keys.network);
             self.checkers.views.set_vote_floor(state.validator, None);
         }
         self.trace
@@ -104,42 +99,5 @@ impl World<'_, '_> {
             self.checkers.observe_undeclared_rollback(state.validator);
         }
         true
-    }
-
-    fn create_machine(&self, process: u16, restored: Restored) -> Box<dyn Machine> {
-        let state = &self.processes[usize::from(process)];
-        let start = u64::from(process) << 16 | u64::from(state.epoch);
-        let config = Config {
-            network: self.keys.network,
-            index: state.validator,
-            seed: derive_seed(self.scenario.seed, "validator", start),
-            recover: state.recover,
-            retention_ms: self.scenario.protocol.retention_ms,
-        };
-        let now = state.read_clocks(self.now);
-        if !self.scenario.changes.is_empty() {
-            return self.create_manager(state.role, config, restored, now);
-        }
-        if let Some(adversary) = self
-            .adversary
-            .as_ref()
-            .filter(|_| state.role == Role::Byzantine)
-        {
-            return adversary.create_machine(self.keys, config, restored, now);
-        }
-        let signer = self.keys.signers[state.validator.as_usize()].clone();
-        let (timing, limits) = (
-            self.scenario.timing.unwrap_or_default(),
-            self.scenario
-                .weaken
-                .map_or(LaneLimits::new(&config.network), |weakening| {
-                    weakening.to_lane_limits(&config.network, config.index)
-                }),
-        );
-        let validator = Validator::with_rules(config, signer, restored, now, timing, limits);
-        match state.role {
-            Role::Twin => Box::new(Twin(validator)),
-            _ => Box::new(validator),
-        }
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{Job, Machine, Now, PeerTable};
+use morrow_core::{DiskGate, Job, Now, PeerTable};
 use morrow_storage::MemoryDisk;
 use morrow_types::{ValidatorIndex, View};
 
@@ -19,7 +19,7 @@ use crate::time::{Micros, to_unix_ms};
 
 /// The state that a stop discards.
 pub(super) struct Instance {
-    pub machine: Box<dyn Machine>,
+    pub machine: DiskGate,
     pub started_at: Micros,
     /// When the pending timer action is due.
     pub timer: Micros,
@@ -69,7 +69,7 @@ pub(super) struct Process {
     pub is_on_backup: bool,
     /// The last view entered.
     pub view: View,
-    /// `None` in a scenario without changes.
+    /// `None` while the process is down.
     pub peers: Option<Arc<PeerTable>>,
 }
 

@@ -27,7 +27,7 @@ impl World<'_, '_> {
             return;
         };
         if !ignore_signal {
-            let quorum = self.keys.network.quorum;
+            let quorum = self.epochs.get_latest().threshold.get_quorum();
             let is_safe = |process: &u16| {
                 self.get_status(*process)
                     .is_some_and(|status| status.is_safe_to_stop(quorum))

@@ -1,9 +1,9 @@
 //! Samples the validators' disks and statuses for the checkers and the report.
 
 use super::World;
+use super::lanes::index_by_lane;
 use crate::check::Observation;
 use crate::time::{Micros, to_milliseconds};
-use morrow_core::VotingState;
 
 impl World<'_, '_> {
     /// Takes the sample that stands for `interval`.
@@ -16,26 +16,28 @@ impl World<'_, '_> {
             &observations,
             &mut checkers.violations,
         );
-        for Observation { status, .. } in &observations {
+        if observations.len() == honest_count {
+            checkers
+                .signals
+                .check_no_block_lost(self.now, &observations, &mut checkers.violations);
+        }
+        for Observation { status, .. } in observations {
             let index = status.index.as_usize();
             let (state, budget) = (&mut self.processes[index], &mut checkers.budgets[index]);
             state.has_lost_state &= state.has_undeclared_loss || !status.is_whole;
-            // The budget checker takes lanes for member ids, which holds only in epoch 0.
-            let is_checked = status.epoch == 0
-                && status.voting != VotingState::Following
-                && budget.durable_view.get_epoch() == 0;
-            if is_checked {
-                budget.check_costs(self.now, status, &mut checkers.violations);
-                let [control_bytes, _] = self.links.sent_bytes[index];
-                budget.check_control_rate(
-                    self.now,
-                    status,
-                    control_bytes,
-                    interval,
-                    &mut checkers.violations,
-                );
-            }
-            if is_checked && checkers.views.first_stable_view.is_some() {
+            let Some(status) = &index_by_lane(status) else {
+                continue;
+            };
+            budget.check_costs(self.now, status, &mut checkers.violations);
+            let [control_bytes, _] = self.links.sent_bytes[index];
+            budget.check_control_rate(
+                self.now,
+                status,
+                control_bytes,
+                interval,
+                &mut checkers.violations,
+            );
+            if checkers.views.first_stable_view.is_some() {
                 let (oldest_ticket, pending_bytes) = self.clients.measure_backlog(index);
                 budget.check_share(
                     self.now,
@@ -47,11 +49,6 @@ impl World<'_, '_> {
             }
             self.resources
                 .record_status(status, to_milliseconds(interval) / honest_count as f64);
-        }
-        if observations.len() == honest_count {
-            checkers
-                .signals
-                .check_no_block_lost(self.now, &observations, &mut checkers.violations);
         }
     }
 
@@ -79,7 +76,7 @@ mod tests {
     use crate::{RunOptions, Scenario};
 
     /// Returns the checks that fail on the last sample of a healthy run, after `change_sample`.
-    fn list_failed_checks(change_sample: fn(&mut Vec<Observation>)) -> Vec<&'static str> {
+    fn list_failed_checks(change_sample: fn(&mut Vec<Observation>)) -> Vec<String> {
         let mut scenario = Scenario::generate("honest", 1, 4, 10).unwrap();
         scenario.protocol.retention_ms = Some(400_000);
         let keys = Keys::new(&scenario);
@@ -97,7 +94,7 @@ mod tests {
             .violations
             .list
             .iter()
-            .map(|violation| violation.check)
+            .map(|violation| violation.check.to_string())
             .collect()
     }
 
@@ -112,7 +109,7 @@ mod tests {
             world.sample_validators(SECOND);
             let violations = world.checkers.violations.list.iter();
             assert_eq!(
-                Vec::from_iter(violations.map(|violation| violation.check)),
+                Vec::from_iter(violations.map(|violation| violation.check.to_string())),
                 expected
             );
         }

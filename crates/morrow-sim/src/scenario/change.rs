@@ -50,11 +50,6 @@ impl Scenario {
         )?;
         let mut members = Vec::from_iter(0..next_id);
         for change in &self.changes {
-            check_range(
-                "the number of twins, with changes",
-                self.twins.len() as u64,
-                0..=0,
-            )?;
             check_range("at_ms", change.at_ms, 0..=max_time_ms)?;
             let removed_count = change.removed.len() as u64;
             check_range(

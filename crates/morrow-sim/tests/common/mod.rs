@@ -2,7 +2,7 @@
 
 #![allow(dead_code)]
 
-use morrow_sim::{Report, Scenario, SweepControl, SweepSummary, run, sweep};
+use morrow_sim::{Check, Report, Scenario, SweepControl, SweepSummary, run, sweep};
 
 pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenario {
     Scenario::generate(name, seed, validators, views).unwrap()
@@ -37,6 +37,7 @@ pub fn sweep_without_violation(
 }
 
 pub fn has_failed_check(report: &Report, check: &str) -> bool {
+    let check: Check = check.parse().expect("no check has this name");
     report
         .violations
         .iter()

@@ -7,8 +7,8 @@ use morrow_core::{LaneLimits, Status, Ticket};
 use morrow_types::{Batch, BatchId, Fragment, Height, Network, View};
 
 use crate::check::Violations;
-use crate::report::Promise;
 use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds};
+use crate::violation::Check;
 
 /// The batch bytes that still leave a validator within 512 MiB, beside a full duplicate window.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -29,8 +29,8 @@ struct Wait {
 }
 
 #[derive(Clone)]
-pub(crate) struct BudgetChecker<'a> {
-    network: &'a Network,
+pub(crate) struct BudgetChecker {
+    network: Network,
     /// The unordered batches that the validator has written or sent a shard of, with repetitions.
     pub charged_ids: Vec<BatchId>,
     /// The view of its latest durable block.
@@ -42,10 +42,10 @@ pub(crate) struct BudgetChecker<'a> {
     control_bytes: u64,
 }
 
-impl<'a> BudgetChecker<'a> {
-    pub fn new(network: &'a Network) -> Self {
+impl BudgetChecker {
+    pub fn new(network: &Network) -> Self {
         Self {
-            network,
+            network: *network,
             charged_ids: Vec::new(),
             durable_view: View(0),
             wait: None,
@@ -59,8 +59,7 @@ impl<'a> BudgetChecker<'a> {
         let mut report_cause = |cause: String| {
             violations.add(
                 now,
-                Promise::P4,
-                "lane-over-budget",
+                Check::LaneOverBudget,
                 format!("validator {} {cause}", status.index),
             );
         };
@@ -89,7 +88,7 @@ impl<'a> BudgetChecker<'a> {
         self.charged_ids.sort_unstable();
         self.charged_ids.dedup();
         // A receiver admits twice an owner's count, and as many other batches can be available.
-        let max_count = 4 * LaneLimits::new(self.network).unordered_count;
+        let max_count = 4 * LaneLimits::new(&self.network).unordered_count;
         let mut lanes = self
             .charged_ids
             .chunk_by(|left, right| left.lane == right.lane);
@@ -112,7 +111,7 @@ impl<'a> BudgetChecker<'a> {
         pending_bytes: usize,
         violations: &mut Violations,
     ) {
-        let is_within_share = pending_bytes <= LaneLimits::new(self.network).base_window_bytes;
+        let is_within_share = pending_bytes <= LaneLimits::new(&self.network).base_window_bytes;
         let ticket = oldest_ticket.filter(|_| is_within_share && status.missing_block_count == 0);
         self.wait.take_if(|wait| Some(wait.ticket) != ticket);
         let Some(ticket) = ticket else {
@@ -135,7 +134,7 @@ impl<'a> BudgetChecker<'a> {
                 wait.height,
                 status.durable_height
             );
-            violations.add(now, Promise::P4, "lane-starved", message);
+            violations.add(now, Check::LaneStarved, message);
         }
     }
 
@@ -150,7 +149,7 @@ impl<'a> BudgetChecker<'a> {
     ) {
         let byte_count = sent_bytes - std::mem::replace(&mut self.control_bytes, sent_bytes);
         let rate =
-            CONTROL_RATE_FACTOR * LaneLimits::new(self.network).report_bytes_per_second as u64;
+            CONTROL_RATE_FACTOR * LaneLimits::new(&self.network).report_bytes_per_second as u64;
         let burst = self.network.parameters.delay_bound_ms * MILLISECOND;
         let max_bytes = rate * (interval + burst) / SECOND;
         if byte_count > max_bytes {
@@ -159,7 +158,7 @@ impl<'a> BudgetChecker<'a> {
                 status.index,
                 to_milliseconds(interval)
             );
-            violations.add(now, Promise::P4, "control-over-budget", message);
+            violations.add(now, Check::ControlOverBudget, message);
         }
     }
 
@@ -188,7 +187,7 @@ impl<'a> BudgetChecker<'a> {
                 "validator {} refused its shard of batch {lane}:{index} of an honest owner",
                 status.index
             );
-            violations.add(now, Promise::P4, "honest-shard-refused", message);
+            violations.add(now, Check::HonestShardRefused, message);
         }
     }
 
@@ -210,7 +209,7 @@ impl<'a> BudgetChecker<'a> {
                 "validator {} refused batch {}:{} of an honest owner",
                 after.index, batch.id.lane, batch.id.index
             );
-            violations.add(now, Promise::P4, "honest-batch-refused", message);
+            violations.add(now, Check::HonestBatchRefused, message);
         }
     }
 }

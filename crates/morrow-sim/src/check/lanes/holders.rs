@@ -6,8 +6,8 @@ use std::sync::Arc;
 use morrow_types::{BatchId, Network, Proposal, Restored};
 
 use crate::check::Violations;
-use crate::report::Promise;
 use crate::time::Micros;
+use crate::violation::Check;
 
 /// A proposal is checked again only if it is logged after this many others.
 const RECENT_PROPOSAL_COUNT: usize = 16;
@@ -73,7 +73,7 @@ impl HolderChecker {
                         "batch {lane}:{} has an honest vote in view {} and is on {count} honest disks, expected at least {required_count}",
                         id.index, proposal.view
                     );
-                    violations.add(now, Promise::P2, "too-few-holders", message);
+                    violations.add(now, Check::TooFewHolders, message);
                 }
             }
         }

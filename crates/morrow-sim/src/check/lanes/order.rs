@@ -5,8 +5,8 @@ use morrow_types::{DurableBlock, Subject};
 
 use crate::check::Violations;
 use crate::keys::Keys;
-use crate::report::Promise;
 use crate::time::Micros;
+use crate::violation::Check;
 
 /// Checks the order against the seed of the block's own view, which takes honest votes to compute.
 pub(crate) fn check_lane_order(
@@ -41,6 +41,6 @@ pub(crate) fn check_lane_order(
             "the lanes of height {} are not in the order of the seed of view {}",
             header.height, header.view
         );
-        violations.add(now, Promise::P3, "predictable-lane-order", message);
+        violations.add(now, Check::PredictableLaneOrder, message);
     }
 }

@@ -1,0 +1,65 @@
+//! A validator whose disk is stalled is cut off until its writes are synced.
+
+use std::time::Duration;
+
+use morrow_core::{Input, MAX_SYNC_WAIT, Machine, Refusal};
+
+use crate::cluster::{Answer, Cluster};
+
+fn get_sync_wait(cluster: &Cluster) -> Duration {
+    let process = cluster.nodes[0].process.as_ref().unwrap();
+    process.validator.get_sync_wait()
+}
+
+/// Returns a cluster in which validator 0 has just made a write that its data log does not sync.
+fn start_with_held_write() -> Cluster {
+    let mut cluster = Cluster::start_all(4);
+    cluster.nodes[0].is_data_held = true;
+    cluster.run_until(|cluster| get_sync_wait(cluster) > Duration::from_millis(10));
+    cluster
+}
+
+#[test]
+fn stalled_disk_stops_messages_and_submissions_until_its_sync() {
+    let mut cluster = start_with_held_write();
+    cluster.run_until(|cluster| get_sync_wait(cluster) >= MAX_SYNC_WAIT);
+    cluster.sent.clear();
+    let (view, transfer) = (cluster.get_status(0).view, cluster.create_transfer());
+    let ticket = cluster.submit(0, &transfer);
+    assert_eq!(cluster.answers[&ticket], Answer::Refused(Refusal::Behind));
+    cluster.run_for(5_000);
+    assert!(cluster.sent.iter().all(|(from, ..)| *from != 0));
+    assert_eq!(cluster.get_status(0).view, view);
+    assert!(cluster.get_status(1).view > view.plus(3));
+
+    cluster.nodes[0].is_data_held = false;
+    let height = cluster.get_status(1).durable_height;
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > height);
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
+}
+
+#[test]
+fn disk_that_syncs_only_its_oldest_write_stays_stalled() {
+    let mut cluster = start_with_held_write();
+    cluster.run_for(10_000);
+    let previous_wait = get_sync_wait(&cluster);
+    cluster.handle(0, Input::DataSynced { count: 1 });
+    assert!((MAX_SYNC_WAIT..previous_wait).contains(&get_sync_wait(&cluster)));
+    cluster.nodes[0].is_data_held = false;
+    cluster.run_for(1);
+    assert_eq!(get_sync_wait(&cluster), Duration::ZERO);
+}
+
+#[test]
+fn pause_of_the_process_is_no_disk_stall() {
+    let mut cluster = start_with_held_write();
+    let (mut now, previous_wait) = (cluster.get_now(), get_sync_wait(&cluster));
+    now.monotonic += Duration::from_secs(60);
+    let process = cluster.nodes[0].process.as_mut().unwrap();
+    process.validator.handle(now, Input::Tick);
+    assert_eq!(
+        get_sync_wait(&cluster),
+        previous_wait + Duration::from_secs(1)
+    );
+}

@@ -1,0 +1,76 @@
+//! Builds the machine of a process from the parts that the node runs.
+
+use std::sync::Arc;
+
+use morrow_core::{
+    Config, DiskGate, EpochManager, LaneLimits, Machine, MachineFactory, ManagerSetup, Validator,
+};
+use morrow_types::{MemberId, Restored};
+
+use super::World;
+use crate::boundary_attack::BoundaryAttacker;
+use crate::ceremonies::MemberKeyring;
+use crate::random::derive_seed;
+use crate::scenario::Role;
+use crate::twin::Twin;
+use crate::weakening::Weakening;
+
+impl World<'_, '_> {
+    pub(super) fn create_machine(&self, process: u16, restored: Restored) -> DiskGate {
+        let (scenario, state) = (self.scenario, &self.processes[usize::from(process)]);
+        let start = u64::from(process) << 16 | u64::from(state.epoch);
+        let setup = ManagerSetup {
+            config: Config {
+                network: self.keys.network,
+                index: state.validator,
+                seed: derive_seed(scenario.seed, "validator", start),
+                recover: state.recover,
+                retention_ms: scenario.protocol.retention_ms,
+            },
+            genesis: self.keys.genesis.clone(),
+            keyring: Arc::new(MemberKeyring {
+                ceremonies: self.epochs.ceremonies.clone(),
+                member: MemberId::from_address(state.validator),
+                audit: self.checkers.shares.audit.clone(),
+            }),
+            create_machine: self.create_factory(state.role),
+            rules: scenario
+                .weaken
+                .map(Weakening::to_boundary_rules)
+                .unwrap_or_default(),
+        };
+        let now = state.read_clocks(self.now);
+        let manager = EpochManager::new(setup, restored, now);
+        let machine: Box<dyn Machine> = match state.role {
+            Role::Byzantine if !scenario.changes.is_empty() => {
+                Box::new(BoundaryAttacker::new(manager, self.keys.genesis.clone()))
+            }
+            _ => Box::new(manager),
+        };
+        DiskGate::new(machine, now)
+    }
+
+    fn create_factory(&self, role: Role) -> MachineFactory {
+        if let (Some(adversary), Role::Byzantine) = (&self.adversary, role) {
+            return adversary.create_factory(
+                self.scenario,
+                self.keys,
+                self.epochs.ceremonies.clone(),
+            );
+        }
+        let (timing, weakening) = (
+            self.scenario.timing.unwrap_or_default(),
+            self.scenario.weaken,
+        );
+        Box::new(move |config, signer, restored, now| {
+            let limits = weakening.map_or(LaneLimits::new(&config.network), |weakening| {
+                weakening.to_lane_limits(&config.network, config.index)
+            });
+            let validator = Validator::with_rules(config, signer, restored, now, timing, limits);
+            match role {
+                Role::Twin => Box::new(Twin(validator)),
+                _ => Box::new(validator),
+            }
+        })
+    }
+}
