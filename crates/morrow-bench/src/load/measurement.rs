@@ -7,9 +7,10 @@ use morrow_client::Statistics;
 use serde::{Deserialize, Serialize};
 
 use super::slowest::{SlowTransfer, retain_slowest};
+use crate::Fingerprint;
 
 /// The version of the histogram file format.
-pub const HISTOGRAM_FORMAT_VERSION: u32 = 2;
+pub const HISTOGRAM_FORMAT_VERSION: u32 = 3;
 
 /// Durations in microseconds, to `DIGITS` significant digits. Serialized as `[value, count]` pairs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +131,18 @@ pub struct Measurement {
     pub(super) bank_latencies: BTreeMap<u16, Histogram<2>>,
     /// Latency by the second of the scheduled send, including the warm-up.
     pub(super) second_latencies: BTreeMap<u64, Histogram<2>>,
+    /// From an attempt to its `busy` answer. Attempts are recorded only if `run.slowest_count` is set.
+    #[serde(default)]
+    pub(super) refusal_latency: Histogram<2>,
+    /// The number of receipts by the second of their arrival.
+    #[serde(default)]
+    pub(super) second_receipt_counts: BTreeMap<u64, u64>,
+    /// The time of the last receipt by the second of the scheduled send.
+    #[serde(default)]
+    pub(super) second_last_receipts_us: BTreeMap<u64, u64>,
+    /// Of the acknowledged transfers, by height.
+    #[serde(default)]
+    pub(super) blocks: BTreeMap<u64, Fingerprint>,
     /// Slowest first.
     #[serde(default)]
     pub(super) slowest: Vec<SlowTransfer>,
@@ -167,6 +180,13 @@ impl Measurement {
         Ok(())
     }
 
+    /// Records a receipt at `time_us` for a transfer that was scheduled in `second`.
+    pub(super) fn record_receipt_time(&mut self, second: u64, time_us: u64) {
+        self.last_receipt_us = self.last_receipt_us.max(time_us);
+        let last_us = self.second_last_receipts_us.entry(second).or_default();
+        *last_us = time_us.max(*last_us);
+    }
+
     /// Adds other shards of the same run.
     pub fn merge(&mut self, other: Self) -> Result<()> {
         ensure!(
@@ -183,9 +203,13 @@ impl Measurement {
             );
             self.shards.push(shard);
         }
-        for (status, count) in other.status_counts {
-            *self.status_counts.entry(status).or_default() += count;
+        add_by_key(&mut self.status_counts, other.status_counts);
+        add_by_key(&mut self.second_receipt_counts, other.second_receipt_counts);
+        add_by_key(&mut self.blocks, other.blocks);
+        for (second, time_us) in other.second_last_receipts_us {
+            self.record_receipt_time(second, time_us);
         }
+        self.refusal_latency.merge(other.refusal_latency);
         self.retry_count += other.retry_count;
         self.last_receipt_us = self.last_receipt_us.max(other.last_receipt_us);
         self.client += other.client;
@@ -208,5 +232,14 @@ impl Measurement {
                 .merge(histogram);
         }
         Ok(())
+    }
+}
+
+fn add_by_key<K: Ord, V: Default + std::ops::AddAssign>(
+    totals: &mut BTreeMap<K, V>,
+    other: BTreeMap<K, V>,
+) {
+    for (key, value) in other {
+        *totals.entry(key).or_default() += value;
     }
 }

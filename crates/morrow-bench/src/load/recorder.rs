@@ -14,6 +14,7 @@ use serde::Serialize;
 use super::measurement::Measurement;
 use super::schedule::Payment;
 use super::slowest::{AttemptReport, SlowTransfer, retain_slowest};
+use crate::Fingerprint;
 
 /// A blocking receive would make the client's task pay for a wake-up with each outcome.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -177,11 +178,33 @@ impl Recorder {
             .status_counts
             .entry(record.status.to_owned())
             .or_default() += 1;
-        if record.sequence.is_some() {
-            measurement.last_receipt_us = measurement
-                .last_receipt_us
-                .max(payment.offset_us + record.latency_us);
-            let second = payment.offset_us / 1_000_000;
+        for attempt in &record.attempts {
+            if let Some((answered_at, answer)) = attempt.answer
+                && answer.starts_with("busy")
+            {
+                let latency = answered_at.duration_since(attempt.sent_at);
+                measurement
+                    .refusal_latency
+                    .record(latency.as_micros() as u64, 1);
+            }
+        }
+        if let Some((height, sequence)) = record.height.zip(record.sequence) {
+            *measurement.blocks.entry(height.0).or_default() += Fingerprint::from_transfer(
+                &record.sender,
+                record.id,
+                record.amount,
+                height,
+                sequence,
+            );
+            let (second, receipt_us) = (
+                payment.offset_us / 1_000_000,
+                payment.offset_us + record.latency_us,
+            );
+            measurement.record_receipt_time(second, receipt_us);
+            *(measurement
+                .second_receipt_counts
+                .entry(receipt_us / 1_000_000))
+            .or_default() += 1;
             measurement
                 .second_latencies
                 .entry(second)

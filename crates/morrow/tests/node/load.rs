@@ -214,12 +214,15 @@ fn slowest_transfers_show_a_failover_unless_it_is_disabled() {
 }
 
 #[test]
-fn histogram_file_of_format_version_1_is_merged() {
+fn histogram_files_of_earlier_format_versions_are_merged() {
     let network = TestNetwork::reserve();
-    network.write_file("shard", include_bytes!("../fixtures/histogram-v1.json"));
-    let report = network.run_json("bench merge shard").remove(0);
-    assert_eq!(report["acknowledged"], 10);
-    assert_eq!(report["honest_latency_ms"], report["latency_ms"]);
+    let version_1 = include_bytes!("../fixtures/histogram-v1.json").as_slice();
+    for fixture in [version_1, include_bytes!("../fixtures/histogram-v2.json")] {
+        network.write_file("shard", fixture);
+        let report = network.run_json("bench merge shard").remove(0);
+        assert_eq!(report["acknowledged"], 10);
+        assert_eq!(report["honest_latency_ms"], report["latency_ms"]);
+    }
 }
 
 #[test]
