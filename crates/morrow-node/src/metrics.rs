@@ -65,6 +65,7 @@ define_metrics! {
     peer_disconnects: IntCounterVec = create_counters("morrow_peer_disconnects_total", "Closed peer connections.", &["channel"]);
     peer_polls: IntCounterVec = create_counters("morrow_peer_polls_total", "Polls of the peer connections.", &["channel"]);
     peer_writes: IntCounterVec = create_counters("morrow_peer_writes_total", "Writes to peer connections.", &["channel"]);
+    peer_copies: IntCounterVec = create_counters("morrow_peer_copies_total", "Control messages that were sent twice because of packet loss, and received copies that overtook their originals.", &["result"]);
     handshake_failures: IntCounterVec = create_counters("morrow_handshake_failures_total", "Inbound connections closed before authentication.", &["listener"]);
     pending_handshakes: IntGaugeVec = create_gauges("morrow_pending_handshakes", "Inbound connections that are not yet authenticated.", &["listener"]);
     client_connections: IntGauge = create_gauge("morrow_client_connections", "Open gRPC connections.");
@@ -101,6 +102,8 @@ impl Metrics {
             received: create_kind_counters("received"),
             dropped_messages: self.peer_dropped_messages.with_label_values(&labels),
             disconnects: self.peer_disconnects.with_label_values(&labels),
+            sent_copies: self.peer_copies.with_label_values(&["sent"]),
+            delivered_copies: self.peer_copies.with_label_values(&["delivered"]),
             polls: self.peer_polls.with_label_values(&labels),
             writes: self.peer_writes.with_label_values(&labels),
         }
@@ -118,6 +121,8 @@ pub struct TrafficMetrics {
     pub received: KindCounters,
     pub dropped_messages: IntCounter,
     pub disconnects: IntCounter,
+    pub sent_copies: IntCounter,
+    pub delivered_copies: IntCounter,
     pub polls: IntCounter,
     pub writes: IntCounter,
 }

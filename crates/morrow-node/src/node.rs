@@ -168,8 +168,9 @@ impl Starter<'_> {
             configuration: membership.configuration.clone(),
             guests: Vec::new(),
         }));
-        let (control, control_handle) = self.create_mesh(Channel::Control)?;
-        let (bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
+        let (mut control, control_handle) = self.create_mesh(Channel::Control)?;
+        let (mut bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
+        control.share_copy_queues(&mut bulk);
         let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
         let (registry, peer_addresses) = self.spawn_connector(listeners.peer, meshes.clone())?;
         let reloader = Reloader {

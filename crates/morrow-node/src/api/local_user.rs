@@ -1,8 +1,10 @@
-//! Asks the kernel which user owns the other end of a loopback connection (sock_diag(7)).
+//! Asks the kernel which user owns the other end of a loopback connection.
 
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
+
+use crate::socket_diagnostics::SocketDiagnostics;
 
 /// Fails on a system that does not report the owners of connections to `ip`.
 pub fn check_user_lookup(ip: IpAddr) -> Result<()> {
@@ -12,55 +14,9 @@ pub fn check_user_lookup(ip: IpAddr) -> Result<()> {
 }
 
 /// Returns the id of the user that owns the open socket from `source` to `destination`.
-#[cfg(target_os = "linux")]
 pub fn get_socket_user_id(source: SocketAddr, destination: SocketAddr) -> Result<u32> {
-    use netlink_packet_core::{NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
-    use netlink_packet_sock_diag::SockDiagMessage;
-    use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP, TCP_ESTABLISHED};
-    use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
-
-    const NETLINK_SOCK_DIAG: i32 = 4;
-    const ANY_COOKIE: [u8; 8] = [0xff; 8];
-
-    let mut request = NetlinkMessage::from(SockDiagMessage::InetRequest(InetRequest {
-        family: if source.is_ipv4() { AF_INET } else { AF_INET6 },
-        protocol: IPPROTO_TCP,
-        extensions: ExtensionFlags::empty(),
-        states: StateFlags::ESTABLISHED,
-        socket_id: SocketId {
-            source_port: source.port(),
-            destination_port: destination.port(),
-            source_address: source.ip(),
-            destination_address: destination.ip(),
-            interface_id: 0,
-            cookie: ANY_COOKIE,
-        },
-    }));
-    request.header.flags = NLM_F_REQUEST;
-    request.finalize();
-    let mut request_bytes = vec![0; request.buffer_len()];
-    request.serialize(&mut request_bytes);
-
-    // The kernel queues its response before `send` returns.
-    let kernel = netlink_sys::Socket::new(NETLINK_SOCK_DIAG)?;
-    kernel.set_nonblocking(true)?;
-    kernel.send(&request_bytes, 0)?;
-    let (response_bytes, _) = kernel.recv_from_full()?;
-    match NetlinkMessage::deserialize(&response_bytes)?.payload {
-        // A lookup of one socket ignores `states`, and reports a closed socket as root's.
-        NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response))
-            if response.header.state == TCP_ESTABLISHED =>
-        {
-            Ok(response.header.uid)
-        }
-        NetlinkPayload::Error(error) => Err(error.to_io().into()),
-        _ => bail!("the other end has closed the connection"),
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn get_socket_user_id(_: SocketAddr, _: SocketAddr) -> Result<u32> {
-    bail!("only Linux reports the owner of a TCP socket")
+    let info = SocketDiagnostics::new()?.query_socket(source, destination)?;
+    Ok(info.user_id)
 }
 
 #[cfg(all(test, target_os = "linux"))]

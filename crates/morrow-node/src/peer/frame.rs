@@ -1,4 +1,5 @@
 //! Frames: a little-endian `u32` length, then one Borsh message. An empty frame is a heartbeat.
+//! If the highest bit of the length is set, the frame holds copies of control messages instead.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -6,6 +7,30 @@ use morrow_types::Message;
 
 pub const HEADER_BYTES: usize = 4;
 pub static HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
+const COPIES_FLAG: u32 = 1 << 31;
+
+/// The payload of a frame.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Frame<'a> {
+    Heartbeat,
+    Message(&'a [u8]),
+    Copies(&'a [u8]),
+}
+
+impl<'a> Frame<'a> {
+    fn from_bytes(frame: &'a [u8]) -> Self {
+        match read_header(frame) {
+            0 => Self::Heartbeat,
+            1..COPIES_FLAG => Self::Message(&frame[HEADER_BYTES..]),
+            COPIES_FLAG.. => Self::Copies(&frame[HEADER_BYTES..]),
+        }
+    }
+}
+
+/// Returns 0 if `prefix` is shorter than a header.
+fn read_header(prefix: &[u8]) -> u32 {
+    u32::from_le_bytes(prefix.first_chunk().copied().unwrap_or_default())
+}
 
 /// A length prefix above the channel's limit. The rest of the stream cannot be framed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +48,11 @@ pub fn encode_frame(message: &Message) -> Bytes {
     frame.into()
 }
 
+pub fn encode_copies_frame(copies: &[u8]) -> Bytes {
+    let header = (COPIES_FLAG | copies.len() as u32).to_le_bytes();
+    [&header, copies].concat().into()
+}
+
 /// Splits a byte stream into frames. It buffers only a frame that spans several inputs.
 pub struct FrameDecoder {
     limit: usize,
@@ -38,17 +68,17 @@ impl FrameDecoder {
         }
     }
 
-    /// Calls `deliver` with the payload of each frame that `input` completes.
+    /// Calls `deliver` with each frame that `input` completes.
     pub fn decode(
         &mut self,
         mut input: &[u8],
-        deliver: &mut impl FnMut(&[u8]),
+        deliver: &mut impl FnMut(Frame<'_>),
     ) -> Result<(), FrameTooLong> {
         while !input.is_empty() {
             if self.partial.is_empty()
                 && let Some((frame, rest)) = input.split_at_checked(self.get_frame_bytes(input)?)
             {
-                deliver(&frame[HEADER_BYTES..]);
+                deliver(Frame::from_bytes(frame));
                 input = rest;
                 continue;
             }
@@ -58,7 +88,7 @@ impl FrameDecoder {
             self.partial.extend_from_slice(part);
             input = rest;
             if self.partial.len() == self.get_frame_bytes(&self.partial)? {
-                deliver(&std::mem::take(&mut self.partial)[HEADER_BYTES..]);
+                deliver(Frame::from_bytes(&std::mem::take(&mut self.partial)));
             }
         }
         Ok(())
@@ -66,8 +96,7 @@ impl FrameDecoder {
 
     /// Returns the size of the frame that starts with `prefix`, or of a header if it is shorter.
     fn get_frame_bytes(&self, prefix: &[u8]) -> Result<usize, FrameTooLong> {
-        let header = prefix.first_chunk().copied().unwrap_or_default();
-        let (length, limit) = (u32::from_le_bytes(header) as usize, self.limit);
+        let (length, limit) = ((read_header(prefix) & !COPIES_FLAG) as usize, self.limit);
         if length > limit {
             return Err(FrameTooLong { length, limit });
         }
@@ -82,16 +111,24 @@ mod tests {
     #[test]
     fn decode_is_independent_of_input_boundaries() {
         let payloads = [vec![1; 16], vec![], vec![2], vec![3; 7]];
-        let stream: Vec<u8> = (payloads.iter())
+        let mut stream: Vec<u8> = (payloads.iter())
             .flat_map(|payload| borsh::to_vec(payload).unwrap())
             .collect();
+        stream.extend(encode_copies_frame(&[4; 16]));
+        let frames = [
+            Frame::Message(&payloads[0]),
+            Frame::Heartbeat,
+            Frame::Message(&payloads[2]),
+            Frame::Message(&payloads[3]),
+            Frame::Copies(&[4; 16]),
+        ];
         for input_bytes in 1..=stream.len() {
-            let (mut decoder, mut decoded) = (FrameDecoder::new(16), Vec::new());
+            let (mut decoder, mut expected) = (FrameDecoder::new(16), frames.iter());
             for input in stream.chunks(input_bytes) {
-                let mut deliver = |payload: &[u8]| decoded.push(payload.to_vec());
+                let mut deliver = |frame: Frame<'_>| assert_eq!(Some(&frame), expected.next());
                 decoder.decode(input, &mut deliver).unwrap();
             }
-            assert_eq!(decoded, payloads, "inputs of {input_bytes} bytes");
+            assert_eq!(expected.next(), None, "inputs of {input_bytes} bytes");
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod bulk;
 mod connector;
+mod copies;
 mod dialer;
 mod frame;
 mod handle;

@@ -31,7 +31,7 @@ struct Endpoint {
     roster: Arc<Roster>,
     address: String,
     mesh: Mesh,
-    _other_mesh: Mesh,
+    other_mesh: Mesh,
     disconnects: IntCounter,
 }
 
@@ -80,8 +80,10 @@ impl TestNetwork {
     /// Starts validator `index`, which dials the validators in `addresses`.
     async fn start_endpoint(&self, index: u16, channel: Channel, addresses: &[String]) -> Endpoint {
         let (metrics, network) = (Metrics::new().unwrap(), self.genesis.to_network());
-        let [(control, control_handle), (bulk, bulk_handle)] = [Channel::Control, Channel::Bulk]
-            .map(|c| Mesh::new(c, &network, metrics.get_traffic_metrics(c)).unwrap());
+        let [(mut control, control_handle), (mut bulk, bulk_handle)] =
+            [Channel::Control, Channel::Bulk]
+                .map(|c| Mesh::new(c, &network, metrics.get_traffic_metrics(c)).unwrap());
+        control.share_copy_queues(&mut bulk);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let connector = Connector {
@@ -92,7 +94,7 @@ impl TestNetwork {
         };
         let roster = connector.handshaker.roster.clone();
         connector.spawn(listener, addresses, metrics.get_listener_metrics("peer"));
-        let (mesh, _other_mesh) = match channel {
+        let (mesh, other_mesh) = match channel {
             Channel::Control => (control, bulk),
             Channel::Bulk => (bulk, control),
         };
@@ -100,7 +102,7 @@ impl TestNetwork {
             roster,
             address,
             mesh,
-            _other_mesh,
+            other_mesh,
             disconnects: metrics.get_traffic_metrics(channel).disconnects,
         }
     }
@@ -154,6 +156,12 @@ impl Endpoint {
     /// Runs one turn. A malformed message is `None`.
     fn run_turn(&mut self) -> Vec<(u16, Option<Message>)> {
         let mut inputs = Vec::new();
+        self.other_mesh
+            .wait(Duration::ZERO, Duration::ZERO)
+            .unwrap();
+        self.other_mesh
+            .receive(|_| panic!("an input arrived on the other channel"));
+        self.other_mesh.flush();
         self.mesh
             .wait(Duration::from_millis(5), Duration::ZERO)
             .unwrap();
@@ -446,4 +454,53 @@ async fn removed_link_is_deregistered() {
     duplicate.shutdown(std::net::Shutdown::Read).unwrap();
     mesh.receive(|_| {});
     assert!(!is_registered());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_replace_delayed_messages_only_after_a_loss() {
+    let network = TestNetwork::new(1);
+    let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;
+    let addresses = [receiver.address.clone()];
+    let mut sender = network
+        .start_endpoint(1, Channel::Control, &addresses)
+        .await;
+    let deadline = Instant::now() + TIMEOUT;
+    while sender.other_mesh.get_link(0).is_none() || receiver.other_mesh.get_link(1).is_none() {
+        assert!(Instant::now() < deadline, "the bulk channel did not open");
+        assert_eq!((sender.run_turn(), receiver.run_turn()), (vec![], vec![]));
+    }
+    // A link that does not write stands for a connection that waits for a retransmission.
+    let mut exchange_messages = |lost_count, is_blocked, sent: &[u64], expected: &[u64]| {
+        let link = sender.mesh.get_link(0).unwrap();
+        link.loss.record_count(Instant::now(), lost_count);
+        link.is_write_blocked = is_blocked;
+        for view in sent {
+            sender
+                .mesh
+                .send(Destination::All, &Message::Ready(View(*view)));
+        }
+        sender.mesh.flush();
+        sender.other_mesh.flush();
+        let expected: Vec<_> = (expected.iter())
+            .map(|view| (1, Some(Message::Ready(View(*view)))))
+            .collect();
+        assert_eq!(receiver.receive_inputs(expected.len()), expected);
+        assert!((0..10).all(|_| receiver.run_turn().is_empty()));
+    };
+    exchange_messages(0, true, &[1], &[]);
+    exchange_messages(0, false, &[2], &[1, 2]);
+    exchange_messages(1, true, &[3, 4], &[3, 4]);
+    exchange_messages(1, false, &[5], &[5]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_are_malformed_if_truncated_or_on_the_control_channel() {
+    let network = TestNetwork::new(1);
+    let mut endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
+    let handshaker = network.create_handshaker(1);
+    for channel in [Channel::Control, Channel::Bulk] {
+        let connection = endpoint.connect(&handshaker, channel).await.unwrap();
+        spawn_writer(connection, frame::encode_copies_frame(&[0xff; 24]).to_vec());
+        assert_eq!(endpoint.receive_inputs(1), [(1, None)]);
+    }
 }

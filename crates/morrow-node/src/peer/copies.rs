@@ -1,0 +1,176 @@
+//! Copies of control messages, which hide the loss of a packet.
+//!
+//! A vote is usually the last packet on its connection for a while, so TCP repairs its loss only
+//! after a timeout of over 200 ms. While a control connection loses packets, each of its messages is
+//! therefore also sent on the peer's bulk connection. The receiver takes whichever arrives first,
+//! and still delivers each message once and in order. Measurements are in `journal/packet-loss.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use morrow_types::Channel;
+
+use super::Wakeup;
+use crate::lock::Mutex;
+
+/// How long messages are copied after a loss. At 1% loss, an idle link loses a packet every 20 s.
+const COPY_DURATION: Duration = Duration::from_secs(60);
+
+/// Identifies one message of one control connection.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct MessageId {
+    link_id: u64,
+    /// From 1, without heartbeats.
+    number: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct MessageCopy {
+    pub id: MessageId,
+    pub payload: Bytes,
+}
+
+/// Numbers the messages of one link in both directions.
+#[derive(Default)]
+pub struct MessageSequence {
+    /// Equal at both ends. It keeps a late copy from replacing a message of the next connection.
+    link_id: u64,
+    sent_count: u64,
+    original_count: u64,
+    delivered_count: u64,
+}
+
+impl MessageSequence {
+    pub fn new(link_id: u64) -> Self {
+        Self {
+            link_id,
+            ..Self::default()
+        }
+    }
+
+    pub fn assign_id(&mut self) -> MessageId {
+        self.sent_count += 1;
+        MessageId {
+            link_id: self.link_id,
+            number: self.sent_count,
+        }
+    }
+
+    /// Counts a message from the link itself, and returns whether to deliver it.
+    pub fn accept_original(&mut self) -> bool {
+        self.original_count += 1;
+        self.accept_number(self.original_count)
+    }
+
+    /// Returns whether to deliver the copy of message `id`.
+    pub fn accept_copy(&mut self, id: MessageId) -> bool {
+        id.link_id == self.link_id && self.accept_number(id.number)
+    }
+
+    fn accept_number(&mut self, number: u64) -> bool {
+        let is_next = number == self.delivered_count + 1;
+        self.delivered_count += u64::from(is_next);
+        is_next
+    }
+}
+
+/// Decides for one link alone, so that a hostile peer cannot add packets to another peer's.
+#[derive(Default)]
+pub struct LossDetector {
+    lost_segment_count: u32,
+    lost_at: Option<Instant>,
+}
+
+impl LossDetector {
+    /// `lost_segment_count` is the kernel's total for the connection.
+    pub fn record_count(&mut self, now: Instant, lost_segment_count: u32) {
+        if lost_segment_count > std::mem::replace(&mut self.lost_segment_count, lost_segment_count)
+        {
+            self.lost_at = Some(now);
+        }
+    }
+
+    pub fn is_lossy(&self, now: Instant) -> bool {
+        self.lost_at.is_some_and(|time| now < time + COPY_DURATION)
+    }
+}
+
+/// Passes encoded [`MessageCopy`] values to the mesh of the other channel.
+pub struct CopyQueue {
+    by_peer: Mutex<BTreeMap<usize, Vec<u8>>>,
+    wakeup: Arc<Wakeup>,
+}
+
+impl CopyQueue {
+    pub fn new(wakeup: Arc<Wakeup>) -> Self {
+        Self {
+            by_peer: Mutex::default(),
+            wakeup,
+        }
+    }
+
+    /// The limit for one peer. It also keeps a copy within the size of a control message.
+    pub fn get_max_bytes() -> usize {
+        Channel::Control.get_max_message_bytes()
+    }
+
+    /// Drops `copies` if they do not fit, because their originals still arrive.
+    pub fn push_copies(&self, peer: usize, copies: &[u8]) {
+        let mut by_peer = self.by_peer.lock();
+        if by_peer.get(&peer).map_or(0, Vec::len) + copies.len() <= Self::get_max_bytes() {
+            by_peer.entry(peer).or_default().extend_from_slice(copies);
+        }
+    }
+
+    /// Wakes the reading mesh if a copy is queued.
+    pub fn flush(&self) {
+        if !self.by_peer.lock().is_empty() {
+            self.wakeup.notify();
+        }
+    }
+
+    pub fn take_copies(&self) -> BTreeMap<usize, Vec<u8>> {
+        std::mem::take(&mut self.by_peer.lock())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_interleaving_delivers_each_message_once_and_in_order() {
+        let mut sender = MessageSequence::new(7);
+        let ids = [(); 4].map(|()| sender.assign_id());
+        for (order_bits, copied_bits) in (0..1 << 12).map(|bits| (bits >> 4, bits & 15)) {
+            let (mut receiver, mut delivered) = (MessageSequence::new(7), Vec::new());
+            let mut originals = 0..4;
+            let mut copies = (0..4).filter(|index| copied_bits >> index & 1 == 1);
+            for step in 0..12 {
+                delivered.extend(match order_bits >> step & 1 {
+                    0 => originals.next().filter(|_| receiver.accept_original()),
+                    _ => copies
+                        .next()
+                        .filter(|index| receiver.accept_copy(ids[*index])),
+                });
+            }
+            assert_eq!(delivered, [0, 1, 2, 3]);
+        }
+        assert!(MessageSequence::new(7).accept_copy(ids[0]));
+        assert!(!MessageSequence::new(8).accept_copy(ids[0]));
+    }
+
+    #[test]
+    fn link_is_lossy_only_for_a_while_after_a_new_loss() {
+        let (mut detector, start) = (LossDetector::default(), Instant::now());
+        detector.record_count(start, 0);
+        assert!(!detector.is_lossy(start));
+        detector.record_count(start, 1);
+        assert!(detector.is_lossy(start + COPY_DURATION / 2));
+        detector.record_count(start + COPY_DURATION, 1);
+        assert!(!detector.is_lossy(start + COPY_DURATION));
+    }
+}
