@@ -14,7 +14,7 @@ from .hosts import read_hosts
 from .markdown import format_details, format_tables
 from .plan import read_plan, select_runs
 from .results import read_results
-from .runner import execute_schedule
+from .runner import Runner
 from .schedule import build_schedule, describe_schedule
 from .summary import summarize_run
 
@@ -53,15 +53,16 @@ def run_plan(arguments: argparse.Namespace) -> bool:
         print(f"--start-at has passed, so only the last {len(remaining)} runs remain.", flush=True)
     # Unwinding kills the child process and deletes its data.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    is_success = execute_schedule(
+    runner = Runner(
         bundle,
         hosts.hosts[arguments.host_index],
-        remaining,
         arguments.data_directory,
         arguments.output_directory,
-        max_result_bytes=arguments.output_limit_kib * 1024 // len(plan.runs),
+        max_result_bytes=arguments.output_limit_kib * 1024 // len(numbers),
+        clock_port=arguments.clock_port,
+        sets_clock=arguments.set_clock,
     )
-    return is_success and len(remaining) == len(schedule)
+    return runner.execute_schedule(remaining) and len(remaining) == len(schedule)
 
 
 def write_report(arguments: argparse.Namespace) -> bool:
@@ -123,7 +124,18 @@ def create_parser() -> argparse.ArgumentParser:
         "--output-limit-kib",
         type=int,
         default=280,
-        help="a validator's results of the whole plan are cut to this size (default: %(default)s)",
+        help="a validator's results of all runs are cut to this size (default: %(default)s)",
+    )
+    run.add_argument(
+        "--clock-port",
+        type=int,
+        default=6500,
+        help="host I gives its time on this UDP port plus I (default: %(default)s)",
+    )
+    run.add_argument(
+        "--set-clock",
+        action="store_true",
+        help="set this host's clock to the first generator's between runs, which needs root",
     )
     report.add_argument("directories", type=Path, nargs="+", help="searched recursively")
     report.add_argument(

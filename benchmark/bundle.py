@@ -5,6 +5,7 @@ that a failed host left running.
 """
 
 import hashlib
+import shlex
 import shutil
 import tarfile
 import tempfile
@@ -33,7 +34,7 @@ class Bundle:
         """The name covers the input of `morrow init`, so an outdated archive is never used."""
         run = self.plan.runs[number - 1]
         names = [host.name for host in self.hosts.validators]
-        key = repr((names, run.binary, run.block_interval_ms, run.delay_bound_ms))
+        key = repr((names, run.binary, run.block_interval_ms, run.delay_bound_ms, run.init_flags))
         digest = hashlib.sha256(key.encode()).hexdigest()[:8]
         return self.directory / f"{self.plan.path.stem}-{number}-{digest}.tar.gz"
 
@@ -85,6 +86,7 @@ class Bundle:
                     *("--validators", len(self.hosts.validators), "--base-port", base_port),
                     *("--block-interval-ms", run.block_interval_ms),
                     *("--delay-bound-ms", run.delay_bound_ms),
+                    *shlex.split(run.init_flags),
                 ]
             )
             with tarfile.open(self.get_archive_path(number), "w:gz") as archive:

@@ -2,13 +2,16 @@
 
 from collections import Counter
 
-from .results import Result
+from .results import Fingerprint, Result
 
 FINGERPRINT_MODULUS = 1 << 64
+# The share of `partition_seconds` that each validator must have been cut off for.
+MIN_OUTAGE_FRACTION = 0.9
 
 
 def find_problems(results: list[Result]) -> list[str]:
-    return [*check_hosts(results), *check_transfers(results), *check_digests(results)]
+    checks = (check_hosts, check_statuses, check_histories, check_digests, check_partition)
+    return [problem for check in checks for problem in check(results)]
 
 
 def check_hosts(results: list[Result]) -> list[str]:
@@ -31,25 +34,64 @@ def count_statuses(results: list[Result]) -> Counter[str]:
     return sum(counts, Counter())
 
 
-def check_transfers(results: list[Result]) -> list[str]:
+def check_statuses(results: list[Result]) -> list[str]:
     run, statuses = results[0]["run"], count_statuses(results)
     expected_count = run["rate"] * (run["warmup_seconds"] + run["duration_seconds"])
     if statuses != Counter(acknowledged=expected_count):
-        # A transfer without a receipt may be in the log, so the fingerprints can differ.
         return [f"expected {expected_count} acknowledged transfers, got {dict(statuses)}"]
-    checks = [result["check"] for result in results if "check" in result]
-    if len(checks) != results[0]["host_counts"]["generator"]:
-        return ["not every history was checked"]
-    history, log = (
-        [
-            sum(check[side][key] for check in checks) % FINGERPRINT_MODULUS
-            for key in ("transfer_count", "sum")
-        ]
-        for side in ("history", "log")
-    )
-    if history != log or history[0] != expected_count:
-        return [f"the count and fingerprint of the histories are {history}, of the log {log}"]
     return []
+
+
+def merge_histories(results: list[Result]) -> dict[int, Fingerprint]:
+    blocks: dict[int, Fingerprint] = {}
+    for load in (result["load"] for result in results if "load" in result):
+        for height, part in load["blocks"].items():
+            total = blocks.setdefault(int(height), Fingerprint(transfer_count=0, sum=0))
+            total["transfer_count"] += part["transfer_count"]
+            total["sum"] = (total["sum"] + part["sum"]) % FINGERPRINT_MODULUS
+    return blocks
+
+
+def check_histories(results: list[Result]) -> list[str]:
+    """Each block must hold exactly the transfers whose receipts name it.
+
+    A transfer without an outcome may be in the log too. Its block can be compared only by count.
+    """
+    history, statuses = merge_histories(results), count_statuses(results)
+    problems, surplus_counts = [], {}
+    for result in results:
+        for height, block in result.get("blocks", {}).items():
+            expected = history.get(int(height), Fingerprint(transfer_count=0, sum=0))
+            surplus_count = block["transfer_count"] - expected["transfer_count"]
+            surplus_counts[int(height)] = max(surplus_count, 0)
+            if block != expected and not 0 < surplus_count <= count_unresolved(statuses):
+                problems.append(
+                    f"the fingerprint of block {height} at validator {result['index']} is {block}, "
+                    f"and that of its receipts {expected}"
+                )
+    if (total := sum(surplus_counts.values())) > count_unresolved(statuses):
+        problems.append(f"the log has {total} transfers without a receipt")
+    unread = sorted(set(range(1, max(history, default=0) + 1)) - surplus_counts.keys())
+    if unread:
+        problems.append(f"{len(unread)} blocks were not read, from height {unread[0]}")
+    if sum(block["transfer_count"] for block in history.values()) != statuses["acknowledged"]:
+        problems.append("not every history was checked")
+    return problems
+
+
+def count_unresolved(statuses: Counter[str]) -> int:
+    return statuses["unknown"] + statuses["unfinished"]
+
+
+def check_partition(results: list[Result]) -> list[str]:
+    expected = results[0]["run"].get("partition_seconds", 0)
+    return [
+        f"validator {result['index']} was cut off for {times[1] - times[0]:.1f} s, "
+        f"expected {expected}"
+        for result in results
+        if (times := result.get("outage_times"))
+        and times[1] - times[0] < MIN_OUTAGE_FRACTION * expected
+    ]
 
 
 def check_digests(results: list[Result]) -> list[str]:
@@ -62,10 +104,7 @@ def check_digests(results: list[Result]) -> list[str]:
         for height in map(str, sorted(heights))
         if len({chain[height] for chain in digests.values() if height in chain}) > 1
     ]
-    receipt_heights = [
-        result["check"]["last_receipt_height"] for result in results if "check" in result
-    ]
-    last_height = max(receipt_heights, default=0)
+    last_height = max(merge_histories(results), default=0)
     candidates = [height for height in heights if height >= last_height]
     common_height = max(candidates, key=heights.__getitem__, default=last_height)
     honest = sorted(roles["steady"] + roles["restarted"])

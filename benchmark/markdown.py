@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
-from .metrics import CPU, MEMORY, MODE, TRAFFIC
+from .metrics import CPU, DISK, HEIGHT, MEMORY, MODE, SEGMENTS, TRAFFIC
 from .plan import Run
+from .stages import STAGE_NAMES
 from .summary import Summary
 
 MAX_LISTED_PROBLEMS = 10
-Column = Callable[[Summary], float | None]
+Column = Callable[[Summary], float | str | None]
 
 
 def select_median(name: str) -> Column:
@@ -16,6 +17,27 @@ def select_median(name: str) -> Column:
 
 def select_highest(name: str) -> Column:
     return lambda summary: summary.figures[name].highest if name in summary.figures else None
+
+
+def select_stage(name: str) -> Column:
+    def format_stage(summary: Summary) -> str | None:
+        times = summary.stages_ms[name]
+        return None if None in times else " / ".join(map(format_number, times))
+
+    return format_stage
+
+
+def compute_goodput(summary: Summary) -> float:
+    run = summary.run
+    return (
+        sum(summary.receipts_by_second[run.warmup_seconds : run.load_seconds])
+        / run.duration_seconds
+    )
+
+
+def compute_height_lag(summary: Summary) -> float | None:
+    heights = summary.figures.get(HEIGHT)
+    return heights.highest - heights.lowest if heights else None
 
 
 def get_catch_up_seconds(summary: Summary) -> float | None:
@@ -37,8 +59,15 @@ TABLES: dict[str, dict[str, Column]] = {
         "p99.9": lambda summary: summary.latency_ms["p99.9"],
         "Slowest": lambda summary: summary.latency_ms["max"],
         "Worst bank's p99": lambda summary: summary.worst_bank_p99_ms,
+        "Clocks apart": lambda summary: summary.clock_spread_ms,
+    },
+    "Stages in milliseconds, p50 / p99": {name: select_stage(name) for name in STAGE_NAMES},
+    "Throughput and refusals": {
+        "Receipts/s": compute_goodput,
+        "Most blocks behind at the end": compute_height_lag,
         "Resends": lambda summary: summary.client.get("resend_count", 0),
         "`busy` answers": lambda summary: summary.client.get("busy_count", 0),
+        "Their p99, ms": lambda summary: summary.refusal_p99_ms,
     },
     "Resources per honest validator": {
         "Median cores": select_median(CPU),
@@ -47,11 +76,19 @@ TABLES: dict[str, dict[str, Column]] = {
         "Highest peak MiB": select_highest(MEMORY),
         "Median MB/s received": select_median(TRAFFIC["received"]),
         "Highest MB/s sent": select_highest(TRAFFIC["sent"]),
+        "Median segments/s sent": select_median(SEGMENTS),
+        "Highest disk MiB": select_highest(DISK),
     },
     "Views and modes at the median validator": {
         **{name: select_median(name) for name in ("Views", "Nullified views", "Guarded views")},
         "Short interval, s": select_median(f"{MODE}: short-interval"),
         "Overloaded, s": select_median(f"{MODE}: overloaded"),
+    },
+    "The healed partition": {
+        "Seconds cut off": lambda summary: summary.partition.get("duration"),
+        "Seconds from healing to the last waiting receipt": lambda summary: summary.partition.get(
+            "recovery"
+        ),
     },
     "Catch-up of the slowest restarted validator": {
         "Seconds until ready and whole": get_catch_up_seconds,
@@ -60,9 +97,9 @@ TABLES: dict[str, dict[str, Column]] = {
 }
 
 
-def format_number(value: float | None) -> str:
-    if value is None:
-        return "n/a"
+def format_number(value: float | str | None) -> str:
+    if value is None or isinstance(value, str):
+        return value or "n/a"
     return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
 
@@ -81,6 +118,11 @@ def format_tables(summaries: list[Summary]) -> str:
     for summary in summaries:
         groups.setdefault(summary.run, []).append(summary)
     parts = ["Each cell lists every run in order. The figures of a failed run are not valid."]
+    parts += [
+        f"**Run {summary.number} ({summary.run.name}) failed:** {summary.problems[0]}"
+        for summary in summaries
+        if summary.problems
+    ]
     for title, columns in TABLES.items():
         rows = []
         for run, group in groups.items():
@@ -116,6 +158,8 @@ def format_details(summary: Summary) -> str:
         f"Highest of any generator: {format_pairs(summary.generator)}",
         f"Frequent warnings of honest validators: {format_pairs(summary.warning_counts)}",
         "p99 by second: " + " ".join(map(format_number, summary.p99_ms_by_second)),
+        "Receipts by second: " + " ".join(map(format_number, summary.receipts_by_second)),
+        f"Partition, s: {format_pairs(summary.partition)}",
     ]
     rows = [
         [name, *map(format_number, (figure.median, figure.highest, figure.highest_validator))]

@@ -28,14 +28,18 @@ class Run:
     memo_bytes: int = 13
     block_interval_ms: int = 1000
     delay_bound_ms: int = 100
+    init_flags: str = ""
     faults: str = ""
     faulty_count: int = 0
+    attack_after_warmup: bool = True
     faulty_banks_send: bool = False
     failover: bool = True
     kill_busiest_at_seconds: int = 0
     restart_count: int = 0
     stop_at_seconds: int = 0
     restart_at_seconds: int = 0
+    partition_at_seconds: int = 0
+    partition_seconds: int = 0
 
     @property
     def load_seconds(self) -> int:
@@ -108,6 +112,10 @@ def create_run(settings: dict[str, Any]) -> Run:
     if run.restart_count and not run.stop_at_seconds < run.restart_at_seconds < run.load_seconds:
         raise BenchmarkError(
             f"{prefix}: expected stop_at_seconds < restart_at_seconds < {run.load_seconds}"
+        )
+    if run.partition_at_seconds + run.partition_seconds >= run.load_seconds:
+        raise BenchmarkError(
+            f"{prefix}: expected partition_at_seconds + partition_seconds < {run.load_seconds}"
         )
     if run.faulty_count and not run.faults:
         raise BenchmarkError(f"{prefix}: faulty_count requires faults")

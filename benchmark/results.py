@@ -3,13 +3,20 @@
 import json
 import lzma
 from pathlib import Path
-from typing import Any, NotRequired, TypedDict
+from typing import Any, NotRequired, TypedDict, cast
 
 from .errors import BenchmarkError
-from .histogram import Histogram
+from .histogram import Histogram, create_histogram
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 SUFFIX = ".json.xz"
+
+
+class Fingerprint(TypedDict):
+    """A hash of a set of ordered transfers, which adds up over disjoint sets."""
+
+    transfer_count: int
+    sum: int
 
 
 class LoadSummary(TypedDict):
@@ -22,6 +29,12 @@ class LoadSummary(TypedDict):
     bank_latencies: dict[str, Histogram]
     second_latencies: dict[str, Histogram]
     slowest: list[dict[str, Any]]
+    refusal_latency: Histogram
+    # By the second of the receipt, and by the second of the scheduled send.
+    receipt_counts: dict[str, int]
+    last_receipts_ms: dict[str, int]
+    # Of the acknowledged transfers, by height.
+    blocks: dict[str, Fingerprint]
 
 
 class Result(TypedDict):
@@ -35,10 +48,15 @@ class Result(TypedDict):
     role: str
     index: int
     error: NotRequired[str]
-    # Of a generator. `check` is the output of `morrow bench check`.
+    # How far this host's clock was ahead of the first generator's at the end of the run.
+    clock_offset_ms: NotRequired[float]
+    # Of a generator.
     load: NotRequired[LoadSummary]
-    check: NotRequired[dict[str, Any]]
-    # Of a validator. `digests` holds its last blocks, by height.
+    # Of a validator. By height, `blocks` holds its shard of the log, and `digests` its last blocks.
+    blocks: NotRequired[dict[str, Fingerprint]]
+    stages: NotRequired[dict[str, list[tuple[int, int]]]]
+    # The Unix times between which it could not reach the other half of the validators.
+    outage_times: NotRequired[list[float]]
     figures: NotRequired[dict[str, float]]
     digests: NotRequired[dict[str, str]]
     catch_up_seconds: NotRequired[float]
@@ -61,6 +79,14 @@ def write_result(result: Result, output_directory: Path) -> None:
     temporary_path.rename(output_directory / f"{name}{SUFFIX}")
 
 
+def upgrade_result(result: dict[str, Any]) -> None:
+    """Version 1 has no fingerprints by height, so its figures are reported as unchecked."""
+    result["run"]["attack_after_warmup"] = False
+    if "load" in result:
+        result["load"] |= {"refusal_latency": create_histogram([])}
+        result["load"] |= {key: {} for key in ("receipt_counts", "last_receipts_ms", "blocks")}
+
+
 def read_results(directories: list[Path]) -> list[list[Result]]:
     """Returns the results of each run, in order of time. A file may occur in several copies."""
     runs: dict[int, dict[tuple[str, int], Result]] = {}
@@ -70,9 +96,11 @@ def read_results(directories: list[Path]) -> list[list[Result]]:
                 result: Result = json.loads(lzma.decompress(path.read_bytes()))
             except (lzma.LZMAError, ValueError) as error:
                 raise BenchmarkError(f"{path} is not a result file: {error}") from error
-            if (version := result.get("format_version")) != FORMAT_VERSION:
+            if (version := result.get("format_version")) == 1:
+                upgrade_result(cast(dict[str, Any], result))
+            elif version != FORMAT_VERSION:
                 raise BenchmarkError(
-                    f"{path}: format_version is {version}, expected {FORMAT_VERSION}"
+                    f"{path}: format_version is {version}, expected 1 to {FORMAT_VERSION}"
                 )
             runs.setdefault(result["load_start_time"], {})[result["role"], result["index"]] = result
     if not runs:

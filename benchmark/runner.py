@@ -1,13 +1,16 @@
-"""Follows the schedule on one host, by the wall clock. It never contacts another host's runner."""
+"""Follows the schedule on one host, by the wall clock. It asks other hosts only for the time."""
 
 import tempfile
 import time
-from dataclasses import asdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass
 from pathlib import Path
+from threading import Thread
 
 from harness.fault_harness.network import Network
 
-from . import generator
+from . import clock, generator
 from .bundle import Bundle
 from .errors import BenchmarkError
 from .histogram import compute_quantile_ms
@@ -16,53 +19,108 @@ from .results import FORMAT_VERSION, Result, write_result
 from .schedule import ScheduledRun, sleep_until
 from .validator import Validator
 
-
-def execute_schedule(
-    bundle: Bundle,
-    host: Host,
-    schedule: list[ScheduledRun],
-    data_directory: Path,
-    output_directory: Path,
-    max_result_bytes: int,
-) -> bool:
-    """Returns whether every step on this host succeeded. Only `report` can judge the runs."""
-    for directory in (data_directory, output_directory):
-        directory.mkdir(parents=True, exist_ok=True)
-    error_count = 0
-    for scheduled in schedule:
-        result = create_result(bundle, host, scheduled)
-        try:
-            if time.time() > scheduled.load_start_time:
-                raise BenchmarkError("the host reached this run after its load had started")
-            with tempfile.TemporaryDirectory(prefix="run-", dir=data_directory) as name:
-                bundle.extract_network(scheduled.number, host, Path(name))
-                network = Network(bundle.get_binary_path(), Path(name))
-                sleep_until(scheduled.start_time)
-                if host.role == "validator":
-                    Validator(bundle, scheduled, network, result).execute_run(max_result_bytes)
-                else:
-                    generator.execute_run(bundle.hosts, host, scheduled, network, result)
-        # Whatever fails, the other hosts need this one in the next run.
-        except Exception as error:
-            result["error"] = str(error) if isinstance(error, BenchmarkError) else repr(error)
-        write_result(result, output_directory)
-        error_count += "error" in result
-        print(f"run {scheduled.number}: {describe_result(result)}", flush=True)
-    return error_count == 0
+# At the start, the reference host's runner may not be listening yet.
+FIRST_OFFSET_ATTEMPT_COUNT = 10
 
 
-def create_result(bundle: Bundle, host: Host, scheduled: ScheduledRun) -> Result:
-    hosts = bundle.hosts
-    return Result(
-        format_version=FORMAT_VERSION,
-        number=scheduled.number,
-        load_start_time=scheduled.load_start_time,
-        run=asdict(scheduled.run),
-        roles=asdict(scheduled.roles),
-        host_counts={"validator": len(hosts.validators), "generator": len(hosts.generators)},
-        role=host.role,
-        index=host.index,
-    )
+@dataclass(frozen=True)
+class Runner:
+    bundle: Bundle
+    host: Host
+    data_directory: Path
+    output_directory: Path
+    max_result_bytes: int
+    clock_port: int
+    sets_clock: bool
+
+    def execute_schedule(self, schedule: list[ScheduledRun]) -> bool:
+        """Returns whether every step on this host succeeded. Only `report` can judge the runs."""
+        for directory in (self.data_directory, self.output_directory):
+            directory.mkdir(parents=True, exist_ok=True)
+        clock.start_time_server(self._get_clock_address(self.host))
+        if self.sets_clock:
+            clock.correct_clock(self._measure_offset(FIRST_OFFSET_ATTEMPT_COUNT))
+        error_count = 0
+        for scheduled in schedule:
+            result = self._create_result(scheduled)
+            # A copy of its own lets this thread encode `result` at any time.
+            observations = result.copy()
+            monitor = Thread(target=self._monitor_run, args=(scheduled, observations), daemon=True)
+            monitor.start()
+            with record_error(result):
+                self._execute_run(scheduled, result)
+            monitor.join()
+            result = observations | result
+            if self.sets_clock:
+                clock.correct_clock(result.get("clock_offset_ms", 0) / 1000)
+            write_result(result, self.output_directory)
+            error_count += "error" in result
+            spare_time = f"{scheduled.end_time - time.time():.1f} s before the next run"
+            print(f"run {scheduled.number}, {spare_time}: {describe_result(result)}", flush=True)
+            # Other hosts may ask for the time until then.
+            sleep_until(scheduled.check_start_time + 1)
+        return error_count == 0
+
+    def _execute_run(self, scheduled: ScheduledRun, result: Result) -> None:
+        bundle, host = self.bundle, self.host
+        if (delay := time.time() - scheduled.load_start_time) > 0:
+            # A late validator still starts, because a quorum may need it.
+            result["error"] = f"the host reached this run {delay:.1f} s after its load had started"
+        with tempfile.TemporaryDirectory(prefix="run-", dir=self.data_directory) as name:
+            bundle.extract_network(scheduled.number, host, Path(name))
+            network = Network(bundle.get_binary_path(), Path(name))
+            sleep_until(scheduled.start_time)
+            if host.role == "validator":
+                Validator(bundle, scheduled, network, result).execute_run(self.max_result_bytes)
+            else:
+                result["load"] = generator.send_load(bundle.hosts, host, scheduled, network)
+
+    def _monitor_run(self, scheduled: ScheduledRun, result: Result) -> None:
+        with record_error(result):
+            validators = self.bundle.hosts.validators
+            half_count = len(validators) // 2
+            if scheduled.run.partition_seconds and self.host in validators[:half_count]:
+                address = self._get_clock_address(validators[self.host.index + half_count])
+                times = (scheduled.load_start_time, scheduled.load_end_time)
+                result["outage_times"] = clock.find_longest_outage(address, *times)
+            # The links are idle by then, and the clock has drifted for the whole run.
+            sleep_until(scheduled.check_start_time - 1)
+            result["clock_offset_ms"] = round(1000 * self._measure_offset(attempt_count=2), 1)
+
+    def _measure_offset(self, attempt_count: int) -> float:
+        reference = self.bundle.hosts.generators[0]
+        if self.host == reference:
+            return 0
+        address = self._get_clock_address(reference)
+        for _ in range(attempt_count):
+            if (offset := clock.measure_offset(address)) is not None:
+                return offset
+        raise BenchmarkError(f"no time from UDP port {address[1]} of {reference.name}")
+
+    def _get_clock_address(self, host: Host) -> clock.Address:
+        return host.name, self.clock_port + self.bundle.hosts.hosts.index(host)
+
+    def _create_result(self, scheduled: ScheduledRun) -> Result:
+        hosts = self.bundle.hosts
+        return Result(
+            format_version=FORMAT_VERSION,
+            number=scheduled.number,
+            load_start_time=scheduled.load_start_time,
+            run=asdict(scheduled.run),
+            roles=asdict(scheduled.roles),
+            host_counts={"validator": len(hosts.validators), "generator": len(hosts.generators)},
+            role=self.host.role,
+            index=self.host.index,
+        )
+
+
+@contextmanager
+def record_error(result: Result) -> Iterator[None]:
+    try:
+        yield
+    # Whatever fails, the other hosts need this one in the next run.
+    except Exception as error:
+        result["error"] = str(error) if isinstance(error, BenchmarkError) else repr(error)
 
 
 def describe_result(result: Result) -> str:

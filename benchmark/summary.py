@@ -11,10 +11,11 @@ from pathlib import Path
 from .checks import count_statuses, find_problems
 from .commands import run_command
 from .generator import SLOWEST_COUNT
-from .histogram import Histogram, compute_quantile_ms
+from .histogram import Histogram, compute_quantile_ms, create_histogram
 from .plan import Run
 from .results import Result
 from .schedule import Roles
+from .stages import STAGE_NAMES
 
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
 
@@ -23,6 +24,7 @@ QUANTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
 class Figure:
     """One figure over the steady validators."""
 
+    lowest: float
     median: float
     highest: float
     highest_validator: int
@@ -41,6 +43,14 @@ class Summary:
     worst_bank: int | None
     worst_bank_p99_ms: int | None
     p99_ms_by_second: list[int | None]
+    receipts_by_second: list[int]
+    refusal_p99_ms: int | None
+    # The p50 and p99 of each stage, over the transfers of the steady validators' lanes.
+    stages_ms: dict[str, list[int | None]]
+    # Between the two hosts whose clocks were furthest apart.
+    clock_spread_ms: float | None
+    # As the validators observed it, in seconds. It is empty for a run without a partition.
+    partition: dict[str, float]
     client: dict[str, int]
     # The highest value of any generator.
     generator: dict[str, float]
@@ -63,6 +73,8 @@ def summarize_run(results: list[Result], binary: Path) -> Summary:
     banks = merge_p99s(load["bank_latencies"] for load in loads)
     worst_bank = max(banks.keys() - set(roles.faulty), key=banks.__getitem__, default=None)
     seconds = merge_p99s(load["second_latencies"] for load in loads)
+    receipt_counts = add_counts(load["receipt_counts"] for load in loads)
+    offsets = [result["clock_offset_ms"] for result in results if "clock_offset_ms" in result]
     return Summary(
         number=first["number"],
         load_start_time=first["load_start_time"],
@@ -76,6 +88,14 @@ def summarize_run(results: list[Result], binary: Path) -> Summary:
         worst_bank=worst_bank,
         worst_bank_p99_ms=None if worst_bank is None else banks[worst_bank],
         p99_ms_by_second=[seconds.get(second) for second in range(run.load_seconds)],
+        receipts_by_second=[
+            receipt_counts.get(str(second), 0)
+            for second in range(run.load_seconds + run.drain_seconds)
+        ],
+        refusal_p99_ms=compute_quantile_ms([load["refusal_latency"] for load in loads], 0.99),
+        stages_ms={name: merge_stage(steady, name) for name in STAGE_NAMES},
+        clock_spread_ms=max(offsets) - min(offsets) if offsets else None,
+        partition=measure_partition(results),
         client=add_counts(load["client"] for load in loads),
         generator={
             "cpu_fraction": max((load["cpu_fraction"] for load in loads), default=0),
@@ -110,12 +130,44 @@ def merge_p99s(tables: Iterable[dict[str, Histogram]]) -> dict[int, int]:
     }
 
 
+def merge_stage(results: list[Result], name: str) -> list[int | None]:
+    pairs = (pair for result in results for pair in result.get("stages", {}).get(name, []))
+    histogram = create_histogram(pairs)
+    # Stage times are whole milliseconds, which the histogram rounds up to the next one.
+    times = (compute_quantile_ms([histogram], quantile) for quantile in (0.5, 0.99))
+    return [None if time_ms is None else time_ms - 1 for time_ms in times]
+
+
+def measure_partition(results: list[Result]) -> dict[str, float]:
+    """The recovery also waits for the transfers of the second in which the partition healed."""
+    if not (outages := [result["outage_times"] for result in results if "outage_times" in result]):
+        return {}
+    origin = results[0]["load_start_time"]
+    starts, ends = ([outage[side] - origin for outage in outages] for side in (0, 1))
+    start, end = statistics.median(starts), statistics.median(ends)
+    receipt_times = [
+        time_ms / 1000
+        for result in results
+        if "load" in result
+        for second, time_ms in result["load"]["last_receipts_ms"].items()
+        if int(second) < end
+    ]
+    return {
+        "start": start,
+        "duration": end - start,
+        "healing_spread": max(ends) - min(ends),
+        "recovery": max(receipt_times, default=end) - end,
+    }
+
+
 def merge_figures(results: list[Result]) -> dict[str, Figure]:
     tables = {result["index"]: result["figures"] for result in results if "figures" in result}
     figures = {}
     for name in sorted({name for table in tables.values() for name in table}):
         values = [(table.get(name, 0.0), index) for index, table in tables.items()]
-        figures[name] = Figure(statistics.median(value for value, _ in values), *max(values))
+        figures[name] = Figure(
+            min(values)[0], statistics.median(value for value, _ in values), *max(values)
+        )
     return figures
 
 

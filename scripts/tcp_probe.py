@@ -1,7 +1,7 @@
 """Times TCP options between two hosts, with the traffic patterns of validators.
 
 Run `tcp_probe.py MODE PORT` on one host, and `tcp_probe.py MODE PORT HOST` on the other. MODE
-`bursts` sends one burst a second. MODE `votes` sends four small messages a second in each direction.
+`bursts` sends one burst a second. MODE `votes` sends four small messages a second each way.
 """
 
 import selectors
@@ -51,7 +51,9 @@ def open_connections(options: list[Options]) -> list[socket.socket]:
             connection = listener.accept()[0]
             connections[int.from_bytes(connection.recv(2, socket.MSG_WAITALL))] = connection
     else:
-        run_threads([threading.Thread(target=dial_connection, args=[i]) for i in range(len(options))])
+        run_threads(
+            [threading.Thread(target=dial_connection, args=[i]) for i in range(len(options))]
+        )
     for index, connection in connections.items():
         for name, value in (options[index] | {socket.TCP_NODELAY: 1}).items():
             connection.setsockopt(socket.IPPROTO_TCP, name, value)
@@ -67,7 +69,9 @@ def run_threads(threads: list[threading.Thread]) -> None:
 
 def format_quantiles(seconds: list[float], quantiles: list[float]) -> str:
     ordered = sorted(seconds)
-    return " ".join(f"p{100 * q:g}={1000 * ordered[int(q * (len(ordered) - 1))]:.0f}" for q in quantiles)
+    return " ".join(
+        f"p{100 * q:g}={1000 * ordered[int(q * (len(ordered) - 1))]:.0f}" for q in quantiles
+    )
 
 
 def measure_bursts() -> None:

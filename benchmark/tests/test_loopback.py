@@ -11,11 +11,12 @@ from pathlib import Path
 import pytest
 from harness.fault_harness.processes import find_base_port
 
-from benchmark.checks import find_problems
+from benchmark.checks import check_histories, find_problems
 from benchmark.commands import run_command
 from benchmark.markdown import format_details, format_tables
 from benchmark.metrics import CPU, TRAFFIC
-from benchmark.results import Result, read_results
+from benchmark.results import Fingerprint, Result, read_results
+from benchmark.stages import TOTAL
 from benchmark.summary import summarize_run
 
 BINARY = Path(os.environ.get("MORROW_BINARY", "target/debug/morrow"))
@@ -52,12 +53,13 @@ def runs(tmp_path_factory: pytest.TempPathFactory) -> list[list[Result]]:
     (directory / "plan").write_text(PLAN)
     runner = [sys.executable, "-m", "benchmark"]
     flags = [f"--{name}={directory / name}" for name in ("hosts", "plan", "bundle")]
+    base_port = find_base_port(4)
     run_command(
-        [*runner, "prepare", *flags, f"--binary=current={BINARY}", "--base-port", find_base_port(4)]
+        [*runner, "prepare", *flags, f"--binary=current={BINARY}", "--base-port", base_port]
     )
     next(directory.glob("bundle/plan-1-*")).write_text("damaged")
     flags += [f"--{name}-directory={directory / name}" for name in ("data", "output")]
-    flags.append(f"--start-at={int(time.time()) + 3}")
+    flags += [f"--start-at={int(time.time()) + 3}", f"--clock-port={base_port}"]
     processes = [
         subprocess.Popen([*runner, "run", *flags, f"--host-index={index}"])
         for index in range(len(HOSTS))
@@ -75,9 +77,35 @@ def test_failed_run_does_not_affect_the_next(runs: list[list[Result]]) -> None:
     assert list(passed.catch_up_seconds) == passed.roles.restarted
     assert all(passed.p99_ms_by_second)
     assert all(passed.figures[name].median > 0 for name in (CPU, TRAFFIC["sent"]))
+    assert sum(passed.receipts_by_second) == 1000
+    assert all(passed.stages_ms[TOTAL])
+    assert passed.clock_spread_ms is not None
     assert "    queue " in format_details(passed)
     assert "| **failed** |" in format_tables([failed])
     assert "| Restart | 200 | 4 |" in format_tables([passed])
+
+
+def get_first_block(results: list[Result]) -> Fingerprint:
+    return next(iter(results[0]["load"]["blocks"].values()))
+
+
+def test_unfinished_transfer_may_be_in_the_log(runs: list[list[Result]]) -> None:
+    results = copy.deepcopy(runs[1])
+    get_first_block(results)["transfer_count"] -= 1
+    statuses = results[0]["load"]["status_counts"]
+    statuses["acknowledged"] -= 1
+    assert check_histories(results)
+    statuses["unfinished"] = 1
+    assert check_histories(results) == []
+
+
+def test_partition_is_timed_from_the_observed_outage(runs: list[list[Result]]) -> None:
+    results = copy.deepcopy(runs[1])
+    results[2]["outage_times"] = [results[2]["load_start_time"] + offset for offset in (1, 2.5)]
+    results[0]["load"]["last_receipts_ms"] |= {"2": 50_000, "3": 60_000}
+    assert summarize_run(results, BINARY).partition["recovery"] == 47.5
+    results[0]["run"]["partition_seconds"] = 2
+    assert "cut off for 1.5 s, expected 2" in find_problems(results)[-1]
 
 
 # The two generators come first in a run's results.
@@ -85,9 +113,17 @@ def test_failed_run_does_not_affect_the_next(runs: list[list[Result]]) -> None:
     ("alter", "expected"),
     [
         (lambda results: results.pop(), "no result from validators [3]"),
-        (lambda results: results[0].pop("check"), "not every history was checked"),
-        (lambda results: results[0]["check"]["log"].update(sum=1), "fingerprint"),
-        (lambda results: results[0]["check"].update(last_receipt_height=9999), "height 9999"),
+        (lambda results: results[0]["load"]["blocks"].clear(), "not every history was checked"),
+        (lambda results: get_first_block(results).update({"sum": 1}), "fingerprint"),
+        (
+            lambda results: get_first_block(results).update({"transfer_count": 0}),
+            "without a receipt",
+        ),
+        (lambda results: [result.pop("blocks", None) for result in results], "were not read"),
+        (
+            lambda results: results[0]["load"]["blocks"].update({"9999": get_first_block(results)}),
+            "height 9999",
+        ),
         (lambda results: results[0]["load"]["status_counts"].update(expired=1), "'expired': 1"),
         (lambda results: results[2].pop("digests"), "from validators [0]"),
         (

@@ -8,7 +8,7 @@ import pytest
 from benchmark.errors import BenchmarkError
 from benchmark.hosts import HostList, read_hosts
 from benchmark.plan import Run, read_plan, select_runs
-from benchmark.schedule import assign_roles, build_schedule
+from benchmark.schedule import assign_roles, build_schedule, estimate_log_bytes
 
 PLAN_DIRECTORY = Path(__file__).parent.parent / "plans"
 
@@ -43,6 +43,7 @@ def test_invalid_host_list_names_the_cause(tmp_path: Path, text: str, expected: 
         "repeats = 'x'",
         "faulty_count = 1",
         "kill_busiest_at_seconds = 15",
+        "partition_seconds = 15",
     ],
 )
 def test_invalid_plan_names_the_key(tmp_path: Path, line: str) -> None:
@@ -53,17 +54,18 @@ def test_invalid_plan_names_the_key(tmp_path: Path, line: str) -> None:
 
 def test_binaries_alternate_and_runs_can_be_selected() -> None:
     plan = read_plan(PLAN_DIRECTORY / "comparison.toml")
-    assert [run.binary for run in plan.runs[:6]] == ["previous", "current"] * 3
+    assert [run.binary for run in plan.runs[:9]] == ["0.1.0", "0.2.0", "current"] * 3
     assert select_runs(plan, "2-4,1") == [2, 3, 4, 1]
     with pytest.raises(BenchmarkError, match="--runs"):
         select_runs(plan, "0-2")
 
 
 @pytest.mark.parametrize("path", sorted(PLAN_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
-def test_committed_plan_keeps_a_quorum(hosts: HostList, path: Path) -> None:
+def test_committed_plan_keeps_a_quorum_and_fits_the_disk(hosts: HostList, path: Path) -> None:
     plan = read_plan(path)
     for scheduled in build_schedule(hosts, plan, select_runs(plan, None), 0):
         assert len(scheduled.roles.steady) >= 101
+        assert estimate_log_bytes(scheduled.run) < 5 << 30
 
 
 def test_faulty_validators_are_spread_over_sites_and_depend_on_the_seed(hosts: HostList) -> None:

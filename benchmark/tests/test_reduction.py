@@ -3,6 +3,7 @@
 import random
 
 from benchmark.histogram import compute_quantile_ms, create_histogram
+from benchmark.stages import measure_stages
 from benchmark.timeline import Record, select_records
 
 
@@ -34,3 +35,17 @@ def test_excerpt_keeps_the_slowest_blocks_after_the_warmup() -> None:
         ]
     excerpt = select_records(timeline, 2000, lambda records: len(records) <= 9)
     assert excerpt == [timeline[0], *timeline[9:13], *timeline[17:]]
+
+
+def test_stages_add_up_despite_a_missing_step_and_a_late_proposal() -> None:
+    steps = {100: "created", 150: "available", 300: "proposed", 340: "notarized", 350: "proposed"}
+    steps |= {400: "sequenced", 429: "durable", 430: "ordered"}
+    fields = {"view": 3, "height": 2}
+    batch = {"batch": 7, "queue_ms": 20, "count": 5}
+    records: list[Record] = [
+        {"unix_ms": time_ms, "step": step} | fields | (batch if time_ms in (100, 150, 430) else {})
+        for time_ms, step in steps.items()
+    ]
+    expected = [[(1000 * time_ms, 5)] for time_ms in (20, 50, 150, 40, 60, 0, 29, 330)]
+    assert list(measure_stages(records, 100).values()) == expected
+    assert not any(measure_stages(records, 101).values())

@@ -2,14 +2,14 @@
 
 #![no_main]
 
-use morrow_fuzz::frame::FrameDecoder;
+use morrow_fuzz::frame::{Frame, FrameDecoder};
 use morrow_types::{Channel, Message, encode};
 
 /// Returns the payloads before the first oversized frame, and whether there is one.
-fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
+fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<String>, bool) {
     let mut decoder = FrameDecoder::new(Channel::Bulk.get_max_message_bytes());
     let mut payloads = Vec::new();
-    let mut deliver = |payload: &[u8]| payloads.push(payload.to_vec());
+    let mut deliver = |frame: Frame<'_>| payloads.push(format!("{frame:x?}"));
     let mut reads = stream.chunks(read_bytes);
     let is_refused = reads.any(|input| decoder.decode(input, &mut deliver).is_err());
     (payloads, is_refused)
