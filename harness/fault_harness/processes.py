@@ -17,8 +17,9 @@ from .records import HarnessError
 
 TERMINATION_TIMEOUT_SECONDS = 60
 PORTS_PER_VALIDATOR = 3
-# Below the ephemeral range, so that no outgoing connection takes a stopped validator's port.
-PORT_RANGE = (10_000, 32_000)
+# Below the ephemeral range, so that no outgoing connection takes a stopped validator's port,
+# and below the ports of the Rust tests, which may run at the same time.
+PORT_RANGE = (10_000, 20_000)
 
 
 def find_base_port(validator_count: int) -> int:

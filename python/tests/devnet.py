@@ -29,9 +29,9 @@ def wait_until(description: str, condition: Callable[[], bool]) -> None:
 
 
 def find_base_port() -> int:
-    """Stays below the ephemeral ports, which outgoing connections could take."""
+    """Stays below the ports of the Rust tests and those that outgoing connections could take."""
     while True:
-        base_port = random.randrange(10_000, 32_000)
+        base_port = random.randrange(10_000, 20_000)
         try:
             with ExitStack() as stack:
                 for port in range(base_port, base_port + PORT_COUNT):
