@@ -1,0 +1,226 @@
+//! The skip list that all validators agree on: the f most recent effective accusations.
+//!
+//! 1. A validator accuses the proposer of a failed turn after `ACCUSATION_DELAY`.
+//! 2. It does not if the turn is *covered*: it holds an earlier accusation of that proposer for which
+//!    some honest validator may have skipped the turn. Otherwise a listing would renew itself.
+//! 3. It adopts supported accusations, and broadcasts all that it holds. See `accusations`.
+//! 4. An effective accusation lists its proposer until one term after the accused view, or until f
+//!    more recent ones evict it.
+//!
+//! At most f honest proposers are listed, so f hostile ones remain a minority of the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use morrow_types::{Accusation, Network, ValidatorIndex, View};
+
+use super::accusations::{AccusationTable, NO_VIEW, iter_accusations};
+use super::skip_list::{SkipOutput, SkipPolicy};
+use crate::io::DeltaPercent;
+use crate::policy::delays::{
+    ACCUSATION_DELAY, ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, EVICTION_SPREAD,
+};
+
+/// A turn is judged within this many views, at this validator and at its peers.
+const MAX_TURN_AGE_VIEWS: u64 = 32;
+/// How many of a peer's messages may arrive together, as they do after a stalled connection.
+const MESSAGE_BURST_COUNT: u32 = 8;
+
+pub(super) struct AgreedList {
+    network: Network,
+    index: ValidatorIndex,
+    /// The number of views from an accused view to the expiry of its accusation.
+    term: u64,
+    view: View,
+    /// This validator's own entries are those that it has broadcast.
+    table: AccusationTable,
+    /// By proposer, the highest view that this validator has accused or adopted.
+    held_views: Vec<View>,
+    /// The failed turns that wait for `ACCUSATION_DELAY`, each with the end of its wait.
+    failures: VecDeque<(Duration, Accusation)>,
+    /// A recent cutoff of the table, and the time at which it was read.
+    sampled_cutoff: (Accusation, Duration),
+    /// By recent view, a cutoff that every honest validator had reached when the view opened.
+    common_cutoffs: BTreeMap<View, Accusation>,
+    /// By peer, the time at which its token bucket is full again.
+    refilled_at: Vec<Duration>,
+    has_unsent_views: bool,
+    broadcast_allowed_at: Duration,
+    resend_at: Duration,
+    outputs: VecDeque<SkipOutput>,
+}
+
+impl AgreedList {
+    pub fn new(network: Network, index: ValidatorIndex, term: u64) -> Self {
+        Self {
+            network,
+            index,
+            term,
+            view: NO_VIEW,
+            table: AccusationTable::new(network.validator_count),
+            held_views: vec![NO_VIEW; network.validator_count],
+            failures: VecDeque::new(),
+            sampled_cutoff: Default::default(),
+            common_cutoffs: BTreeMap::new(),
+            refilled_at: vec![Duration::ZERO; network.validator_count],
+            has_unsent_views: false,
+            broadcast_allowed_at: Duration::ZERO,
+            resend_at: Duration::ZERO,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    fn get_delay(&self, delay: DeltaPercent) -> Duration {
+        self.network.get_delay(delay.0)
+    }
+
+    fn is_unexpired(&self, accused_view: View, view: View) -> bool {
+        accused_view != NO_VIEW && view < accused_view.plus(self.term)
+    }
+
+    /// An accusation that has just expired still covers turns that a peer has yet to judge.
+    fn is_relevant(&self, accused_view: View) -> bool {
+        self.is_unexpired(accused_view, self.view.minus(MAX_TURN_AGE_VIEWS))
+    }
+
+    fn is_covered(&self, turn: Accusation) -> bool {
+        let held = Accusation {
+            view: self.held_views[turn.proposer.as_usize()],
+            ..turn
+        };
+        let cutoff = self.common_cutoffs.get(&turn.view);
+        self.is_unexpired(held.view, turn.view) && Some(&held) > cutoff
+    }
+
+    /// Returns whether `accusation` is higher than the one that was held.
+    fn hold_accusation(&mut self, accusation: Accusation) -> bool {
+        let held_view = &mut self.held_views[accusation.proposer.as_usize()];
+        let is_higher = accusation.view > *held_view;
+        *held_view = accusation.view.max(*held_view);
+        self.has_unsent_views |= is_higher;
+        is_higher
+    }
+
+    fn accuse_proposers(&mut self, now: Duration) {
+        while let Some((_, turn)) = self.failures.pop_front_if(|(time, _)| *time <= now) {
+            if self.is_unexpired(turn.view, self.view)
+                && !self.is_covered(turn)
+                && self.hold_accusation(turn)
+            {
+                self.outputs.push_back(SkipOutput::Accused(turn));
+            }
+        }
+    }
+
+    /// Returns whether this validator has adopted an accusation, or an effective one has changed.
+    fn update_table(&mut self, sender: ValidatorIndex, accusations: &[Accusation]) -> bool {
+        let update = self.table.replace_accusations(sender, accusations);
+        let mut has_changed = !update.effective.is_empty();
+        for accusation in update.supported {
+            has_changed |= self.is_relevant(accusation.view) && self.hold_accusation(accusation);
+        }
+        for accusation in update.effective {
+            if self.is_listed(accusation.proposer) {
+                let end = accusation.view.plus(self.term);
+                self.outputs.push_back(SkipOutput::Listed(accusation, end));
+            }
+        }
+        has_changed
+    }
+
+    /// Hostile validators can raise a supported view in thousands of small steps. The gap between
+    /// broadcasts keeps that from multiplying this validator's traffic.
+    fn get_broadcast_time(&self) -> Duration {
+        match self.has_unsent_views {
+            true => self.broadcast_allowed_at,
+            false => self.resend_at,
+        }
+    }
+
+    fn broadcast_accusations(&mut self, now: Duration) {
+        self.has_unsent_views = false;
+        self.resend_at = now + self.get_delay(ACCUSATION_RESEND_PERIOD);
+        let held = iter_accusations(self.held_views.iter().copied());
+        let held = Vec::from_iter(held.filter(|accusation| self.is_relevant(accusation.view)));
+        // An empty message withdraws the accusations of an earlier run. Those matter only to a peer
+        // that has adopted them, and such a peer sends accusations itself.
+        if held.is_empty() && !self.is_relevant(self.table.get_highest_view()) {
+            return;
+        }
+        self.broadcast_allowed_at = now + self.get_delay(ACCUSATION_GAP);
+        self.update_table(self.index, &held);
+        self.outputs.push_back(SkipOutput::Broadcast(held));
+    }
+
+    /// Allows `peer` twice the highest message rate of an honest validator.
+    fn charge_message(&mut self, now: Duration, peer: ValidatorIndex) -> bool {
+        let cost = self.get_delay(ACCUSATION_GAP) / 2;
+        let refilled_at = &mut self.refilled_at[peer.as_usize()];
+        let is_allowed = *refilled_at < now + cost * MESSAGE_BURST_COUNT;
+        if is_allowed {
+            *refilled_at = now.max(*refilled_at) + cost;
+        }
+        is_allowed
+    }
+}
+
+impl SkipPolicy for AgreedList {
+    fn enter_view(&mut self, now: Duration, view: View) {
+        self.view = view;
+        let mut common_cutoff = self
+            .common_cutoffs
+            .values()
+            .next_back()
+            .copied()
+            .unwrap_or_default();
+        let (cutoff, sampled_at) = self.sampled_cutoff;
+        if now >= sampled_at + self.get_delay(EVICTION_SPREAD) {
+            (common_cutoff, self.sampled_cutoff) = (cutoff, (self.table.get_cutoff(), now));
+        }
+        self.common_cutoffs = self
+            .common_cutoffs
+            .split_off(&view.minus(MAX_TURN_AGE_VIEWS));
+        self.common_cutoffs.insert(view, common_cutoff);
+    }
+
+    fn is_listed(&self, proposer: ValidatorIndex) -> bool {
+        let effective = self.table.get_effective(proposer);
+        self.is_unexpired(effective.view, self.view) && effective > self.table.get_cutoff()
+    }
+
+    fn record_failure(&mut self, now: Duration, turn: Accusation) {
+        self.failures
+            .push_back((now + self.get_delay(ACCUSATION_DELAY), turn));
+    }
+
+    fn receive_accusations(
+        &mut self,
+        now: Duration,
+        from: ValidatorIndex,
+        accusations: &[Accusation],
+    ) -> bool {
+        self.charge_message(now, from) && self.update_table(from, accusations)
+    }
+
+    fn list_sent_accusations(&self) -> Vec<Accusation> {
+        let sent = self.table.iter_sent(self.index);
+        sent.filter(|accusation| self.is_relevant(accusation.view))
+            .collect()
+    }
+
+    fn poll_output(&mut self, now: Duration) -> Option<SkipOutput> {
+        self.accuse_proposers(now);
+        if now >= self.get_broadcast_time() {
+            self.broadcast_accusations(now);
+        }
+        self.outputs.pop_front()
+    }
+
+    fn get_deadline(&self) -> Duration {
+        let accuse_at = self
+            .failures
+            .front()
+            .map_or(Duration::MAX, |(time, _)| *time);
+        accuse_at.min(self.get_broadcast_time())
+    }
+}
