@@ -228,3 +228,39 @@ fn batch_with_a_transfer_from_the_zero_key_is_refused() {
         );
     }
 }
+
+/// Returns the number of jobs of a run in which validators 5 and 6 may vote for random digests.
+fn count_jobs_with_invented_subjects(is_attacked: bool) -> usize {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (0..5).for_each(|index| cluster.start(index));
+    cluster.run_for(3500);
+    let first_view = cluster.get_status(0).view;
+    for (signer, view) in
+        (0..8).flat_map(|offset| [5, 6].map(|signer| (signer, first_view.plus(offset))))
+    {
+        let proposal = morrow_crypto::Digest([signer as u8; 32]);
+        let endorsements = (0..3).map(|rank| Subject::Endorse {
+            view,
+            rank,
+            proposal,
+        });
+        for subject in endorsements
+            .chain([Subject::Finalize { view, proposal }])
+            .filter(|_| is_attacked)
+        {
+            cluster.inject(signer, 0, Message::Vote(cluster.sign_vote(signer, subject)));
+        }
+        // Validator 0 finds the signer active in both runs.
+        cluster.inject(signer, 0, Message::Ready(View(0)));
+    }
+    cluster.run_for(20_000);
+    cluster.job_count
+}
+
+#[test]
+fn votes_for_invented_subjects_start_no_job() {
+    assert_eq!(
+        count_jobs_with_invented_subjects(true),
+        count_jobs_with_invented_subjects(false)
+    );
+}
