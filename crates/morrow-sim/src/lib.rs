@@ -16,6 +16,7 @@ mod ceremonies;
 mod check;
 mod html;
 mod keys;
+mod local_skip_list;
 mod random;
 mod replay;
 mod report;

@@ -57,10 +57,13 @@ pub enum Check {
     TooFewHolders,
     WrongSeed,
     DifferentLeaders,
+    HostileLeadership,
     PredictableLaneOrder,
     FiveViews,
     HonestLeaderFailed,
     HonestProposerListed,
+    DifferentSkipLists,
+    SkipListTooLong,
     Stall,
     PaymentsNotResumed,
     UnansweredTransfer,
@@ -107,10 +110,15 @@ impl Check {
             | Self::FalseWhole
             | Self::FalseSafeToStop
             | Self::TooFewHolders => Promise::P2,
-            Self::WrongSeed | Self::DifferentLeaders | Self::PredictableLaneOrder => Promise::P3,
+            Self::WrongSeed
+            | Self::DifferentLeaders
+            | Self::HostileLeadership
+            | Self::PredictableLaneOrder => Promise::P3,
             Self::FiveViews
             | Self::HonestLeaderFailed
             | Self::HonestProposerListed
+            | Self::DifferentSkipLists
+            | Self::SkipListTooLong
             | Self::Stall
             | Self::PaymentsNotResumed
             | Self::UnansweredTransfer

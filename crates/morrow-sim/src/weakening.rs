@@ -1,8 +1,10 @@
 //! Naive designs that replace one defence each, to show that its attack is real.
 
-use morrow_core::{BoundaryRules, LaneLimits};
+use morrow_core::{BoundaryRules, Config, LaneLimits, Timing, Validator};
 use morrow_types::{Network, ValidatorIndex};
 use serde::{Deserialize, Serialize};
+
+use crate::local_skip_list::LocalSkipList;
 
 /// A naive design.
 #[derive(
@@ -36,6 +38,8 @@ pub enum Weakening {
     Quorum2fPlus1,
     /// Every view has one leader, however many views have failed
     NoGuard,
+    /// Each validator keeps its own skip list of up to n / 2 proposers
+    LocalSkipList,
     /// The vote log is reported as synced, and written back a second later
     VoteBeforeSync,
     /// The data log is reported as synced, and written back a second later
@@ -61,6 +65,19 @@ pub enum Weakening {
 }
 
 impl Weakening {
+    /// Replaces the part of `validator`'s consensus that is this weakening's seam, if there is one.
+    pub(crate) fn weaken_consensus(
+        self,
+        validator: &mut Validator,
+        config: &Config,
+        timing: &Timing,
+    ) {
+        if self == Self::LocalSkipList {
+            let list = LocalSkipList::new(config.network, config.index, timing.skip_views);
+            validator.replace_skip_list(Box::new(list));
+        }
+    }
+
     /// Returns the boundary rules, which differ from Morrow's if they are this weakening's seam.
     pub(crate) fn to_boundary_rules(self) -> BoundaryRules {
         let mut rules = BoundaryRules::default();

@@ -1,59 +1,90 @@
-//! The skip list entries that may fail an honest leader's view: those that it earned while the
-//! network was unstable, or while it was not allowed to vote.
+//! Checks that the honest validators hold one skip list of at most f proposers (P4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use morrow_types::{ValidatorIndex, View};
+use morrow_types::get_fault_count;
 
-pub(super) struct ExcusedListings {
-    /// By proposer and observer, the first view that the entry does not cover.
-    ends: Vec<BTreeMap<ValidatorIndex, View>>,
-    /// By observer, its current view and that view's leader.
-    current_turns: Vec<(View, ValidatorIndex)>,
+use super::{Observation, Violations};
+use crate::time::Micros;
+use crate::violation::Check;
+
+/// A change reaches every list within 5Δ, and a lost message is repeated within 20Δ.
+const MAX_DISAGREEMENT_DELAY_BOUNDS: u64 = 30;
+
+/// The validators that have been on one side of a disagreement in every sample since it began.
+struct Disagreement {
+    since: Micros,
+    listers: BTreeSet<u16>,
+    others: BTreeSet<u16>,
 }
 
-impl ExcusedListings {
-    pub fn new(validator_count: usize) -> Self {
+pub(crate) struct ListChecker {
+    max_disagreement: Micros,
+    /// By epoch and proposer.
+    disagreements: BTreeMap<(u64, usize), Disagreement>,
+}
+
+impl ListChecker {
+    pub fn new(delay_bound: Micros) -> Self {
         Self {
-            ends: vec![BTreeMap::new(); validator_count],
-            current_turns: vec![(View(0), ValidatorIndex(0)); validator_count],
+            max_disagreement: MAX_DISAGREEMENT_DELAY_BOUNDS * delay_bound,
+            disagreements: BTreeMap::new(),
         }
     }
 
-    pub fn insert_listing(
+    /// Call with each sample of the running honest validators.
+    pub fn check_sample(
         &mut self,
-        observer: ValidatorIndex,
-        proposer: ValidatorIndex,
-        end: View,
+        now: Micros,
+        is_stable: bool,
+        sample: &[Observation],
+        violations: &mut Violations,
     ) {
-        self.ends[proposer.as_usize()].insert(observer, end);
-    }
-
-    pub fn is_listed(&self, proposer: ValidatorIndex, view: View) -> bool {
-        self.ends[proposer.as_usize()]
-            .values()
-            .any(|end| view < *end)
-    }
-
-    pub fn observe_entry(&mut self, observer: ValidatorIndex, view: View, leader: ValidatorIndex) {
-        self.current_turns[observer.as_usize()] = (view, leader);
-    }
-
-    /// The notarization of its current, unguarded view ends the observer's entry for that leader.
-    /// The entry still covers that view, in which the observer has already voted nullify.
-    pub fn observe_notarization(&mut self, observer: ValidatorIndex, view: View) {
-        let (current_view, leader) = self.current_turns[observer.as_usize()];
-        if view == current_view
-            && let Some(end) = self.ends[leader.as_usize()].get_mut(&observer)
-        {
-            *end = (*end).min(view.plus(1));
+        let mut members: BTreeMap<u64, BTreeSet<u16>> = BTreeMap::new();
+        let mut listers: BTreeMap<(u64, usize), BTreeSet<u16>> = BTreeMap::new();
+        for Observation { status, .. } in sample {
+            let validator = status.index.0;
+            members.entry(status.epoch).or_default().insert(validator);
+            let listed = Vec::from_iter(
+                (0..status.peers.len()).filter(|index| status.peers[*index].is_skipped),
+            );
+            if listed.len() > get_fault_count(status.members.len()) {
+                let message = format!(
+                    "validator {validator} lists {} of {} proposers",
+                    listed.len(),
+                    status.members.len()
+                );
+                violations.add(now, Check::SkipListTooLong, message);
+            }
+            for proposer in listed.into_iter().filter(|_| is_stable) {
+                listers
+                    .entry((status.epoch, proposer))
+                    .or_default()
+                    .insert(validator);
+            }
         }
-    }
-
-    /// A skip list does not survive a restart.
-    pub fn observe_stop(&mut self, observer: ValidatorIndex) {
-        for ends in &mut self.ends {
-            ends.remove(&observer);
+        let mut previous = std::mem::take(&mut self.disagreements);
+        for ((epoch, proposer), listers) in listers {
+            let mut current = Disagreement {
+                since: now,
+                others: &members[&epoch] - &listers,
+                listers,
+            };
+            if let Some(earlier) = previous.remove(&(epoch, proposer)) {
+                current.since = earlier.since;
+                current.listers = &current.listers & &earlier.listers;
+                current.others = &current.others & &earlier.others;
+            }
+            let Some((lister, other)) = current.listers.first().zip(current.others.first()) else {
+                continue;
+            };
+            if now - current.since > self.max_disagreement {
+                let message = format!(
+                    "validator {lister} has listed proposer {proposer} for over {MAX_DISAGREEMENT_DELAY_BOUNDS} delay bounds, and validator {other} has not"
+                );
+                violations.add(now, Check::DifferentSkipLists, message);
+            }
+            self.disagreements.insert((epoch, proposer), current);
         }
     }
 }

@@ -66,7 +66,11 @@ impl World<'_, '_> {
             let limits = weakening.map_or(LaneLimits::new(&config.network), |weakening| {
                 weakening.to_lane_limits(&config.network, config.index)
             });
-            let validator = Validator::with_rules(config, signer, restored, now, timing, limits);
+            let mut validator =
+                Validator::with_rules(config, signer, restored, now, timing, limits);
+            if let Some(weakening) = weakening {
+                weakening.weaken_consensus(&mut validator, &config, &timing);
+            }
             match role {
                 Role::Twin => Box::new(Twin(validator)),
                 _ => Box::new(validator),

@@ -10,6 +10,8 @@ impl World<'_, '_> {
     pub(super) fn sample_validators(&mut self, interval: Micros) {
         let honest_count = self.list_honest_members().len();
         let (observations, checkers) = (self.observe_validators(), &mut self.checkers);
+        let is_stable = checkers.views.first_stable_view.is_some();
+        (checkers.lists).check_sample(self.now, is_stable, &observations, &mut checkers.violations);
         checkers.signals.check_sample(
             self.now,
             self.epochs.get_latest(),

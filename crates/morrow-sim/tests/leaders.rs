@@ -1,0 +1,37 @@
+//! Hostile validators can neither win the leadership nor overload the others with votes.
+
+mod common;
+
+use common::{generate, has_failed_check, run_without_violation};
+use morrow_sim::{Weakening, run};
+
+#[test]
+fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
+    let mut scenario = generate("exclude-leaders-then-withhold", 1, 16, 30);
+    scenario.duration_seconds = 600;
+    let agreed = run_without_violation(&scenario);
+    scenario.weaken = Some(Weakening::LocalSkipList);
+    // Rare packet loss must not turn any of the checks off.
+    scenario.network.packet_loss_ppm = 5;
+    let local = run(&scenario).unwrap();
+    assert!(local.counters.retransmitted_messages > 0);
+    for check in [
+        "different-skip-lists",
+        "honest-leader-failed",
+        "honest-proposer-listed",
+        "hostile-leadership",
+        "skip-list-too-long",
+    ] {
+        assert!(has_failed_check(&local, check), "{check}");
+    }
+    assert!(local.hostile_block_percent > agreed.hostile_block_percent + 15.0);
+}
+
+#[test]
+fn votes_for_invented_blocks_cost_no_job_time() {
+    let [control_ms, attacked_ms] = ["withhold-votes", "flood-votes"].map(|name| {
+        let report = run_without_violation(&generate(name, 1, 16, 60));
+        report.resources.job_cpu_ms / report.views as f64
+    });
+    assert!(attacked_ms < 1.2 * control_ms, "{attacked_ms} {control_ms}");
+}
