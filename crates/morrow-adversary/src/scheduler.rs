@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use morrow_core::Event;
-use morrow_types::{DurableBlock, Message, ValidatorIndex, ValidatorSet, View};
+use morrow_core::{Event, Ticket};
+use morrow_types::{DurableBlock, Message, Transfer, ValidatorIndex, ValidatorSet, View};
 
 use crate::Behavior;
 use crate::behaviors::Attack;
@@ -113,6 +113,16 @@ impl Attack for Scheduler {
 
     fn takes_submissions(&self) -> bool {
         self.iter_active().all(Attack::takes_submissions)
+    }
+
+    fn intercept_submissions(
+        &mut self,
+        member: &mut Member,
+        submissions: &mut Vec<(Ticket, Transfer)>,
+    ) {
+        for attack in self.iter_active_mut() {
+            attack.intercept_submissions(member, submissions);
+        }
     }
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
