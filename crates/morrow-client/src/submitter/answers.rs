@@ -72,10 +72,8 @@ impl<C> Submitter<C> {
             Answer::Expired => self.handle_expired(now, from, tag, is_awaited),
             Answer::Busy(BusyReason::Overloaded) if !is_awaited && from == pending.preferred => {
                 self.statistics.busy_count += 1;
-                let base = self.get_delay_bound();
-                let link = &mut self.links[from.as_usize()];
-                link.record_refusal(now, base);
-                link.queued_copies.insert(tag);
+                self.record_refusal(now, from, now);
+                self.links[from.as_usize()].queued_copies.insert(tag);
             }
             _ if !is_awaited => {}
             Answer::Invalid(_)
@@ -159,13 +157,21 @@ impl<C> Submitter<C> {
         {
             self.suspend(now, from, attempt.sent_at, false);
         }
+        let sent_at = self.pending[&tag]
+            .in_flight
+            .map_or(now, |attempt| attempt.sent_at);
         self.retry(now, tag, UnknownCause::Busy(reason));
         // An id from the future is a property of that transfer, which must not hold up the others.
         let horizon = now + Duration::from_millis(self.network.parameters.transfer_lifetime_ms);
         if reason != BusyReason::TooEarly || self.pending[&tag].expires_at <= horizon {
-            let base = self.get_delay_bound();
-            self.links[from.as_usize()].record_refusal(now, base);
+            self.record_refusal(now, from, sent_at);
         }
+    }
+
+    fn record_refusal(&mut self, now: Duration, from: ValidatorIndex, sent_at: Duration) {
+        let link = &mut self.links[from.as_usize()];
+        let is_delivering = link.has_delivered_within(now, self.config.attempt_timeout);
+        link.pacer.record_refusal(now, sent_at, is_delivering);
     }
 
     /// Handles an answer that no honest validator gives. Only a false proof is costly enough to

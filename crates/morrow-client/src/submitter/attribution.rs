@@ -37,11 +37,23 @@ impl<C> Submitter<C> {
         }
         let pending = self.pending.get_mut(&tag);
         let other_holders = pending.map_or(Vec::new(), |it| std::mem::take(&mut it.other_holders));
-        self.links[from.as_usize()].widen_window(now, 2 * self.config.attempt_timeout);
+        if self.is_stalled(now) {
+            self.links
+                .iter_mut()
+                .for_each(|link| link.pacer.forget_outage());
+        }
+        self.progress_at = now;
+        self.links[from.as_usize()].pacer.forget_outage();
         match awaited {
             None => self.record_needless_resend(now, from),
             Some(attempt) if height <= attempt.known_height => {}
             Some(attempt) if other_holders.is_empty() => {
+                let lag = self
+                    .block_history
+                    .record_receipt(now, height, attempt.sent_at);
+                self.links[from.as_usize()]
+                    .peak_lag
+                    .record_lag(now, lag.min(timeout));
                 if self.credit_attempt(now, attempt) {
                     self.frontier.record_delivery(now, attempt.sent_at);
                 }
@@ -93,9 +105,6 @@ impl<C> Submitter<C> {
         let is_on_time = received_at <= attempt.sent_at + self.config.attempt_timeout;
         let link = &mut self.links[attempt.validator.as_usize()];
         link.record_delivery(received_at, attempt.sent_at, is_on_time);
-        link.proven_until = link
-            .proven_until
-            .max(received_at + self.config.attempt_timeout);
         self.lateness.record_receipt(is_on_time);
         is_on_time
     }

@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 const MICROTOKENS_PER_TOKEN: u64 = 1_000_000;
-/// Each bucket allows one duplicate for this many submissions.
-const SUBMISSIONS_PER_TOKEN: u64 = 20;
 
 /// A token bucket that time and submissions fill. One token pays for one duplicate.
 #[derive(Debug)]
@@ -12,12 +10,14 @@ pub struct RetryBudget {
     microtokens: u64,
     capacity: u64,
     tokens_per_second: u64,
+    submissions_per_token: u64,
 }
 
 /// The budgets of one client.
 #[derive(Debug)]
 pub struct RetryBudgets {
-    /// For resends without evidence that another validator would be faster.
+    /// For resends without evidence that another validator would be faster. They are probes, whose
+    /// receipts provide that evidence. The capacity lets one transfer pass 99 hostile validators.
     pub speculative: RetryBudget,
     /// For the backlog of an overtaken validator, and for copies to the preferred one. The
     /// capacity holds 2.5 s of a bank that sends 10,000 transfers a second.
@@ -25,17 +25,22 @@ pub struct RetryBudgets {
 }
 
 impl RetryBudget {
-    fn new(capacity: u64, tokens_per_second: u64) -> Self {
+    fn new(capacity: u64, tokens_per_second: u64, submissions_per_token: u64) -> Self {
         Self {
             microtokens: capacity * MICROTOKENS_PER_TOKEN,
             capacity,
             tokens_per_second,
+            submissions_per_token,
         }
     }
 
     fn add_microtokens(&mut self, amount: u64) {
         let sum = self.microtokens.saturating_add(amount);
         self.microtokens = sum.min(self.capacity * MICROTOKENS_PER_TOKEN);
+    }
+
+    pub fn has_token(&self) -> bool {
+        self.microtokens >= MICROTOKENS_PER_TOKEN
     }
 
     pub fn take_token(&mut self) -> bool {
@@ -47,14 +52,14 @@ impl RetryBudget {
 impl RetryBudgets {
     pub fn new() -> Self {
         Self {
-            speculative: RetryBudget::new(1024, 50),
-            bulk: RetryBudget::new(25_000, 2500),
+            speculative: RetryBudget::new(128, 5, 200),
+            bulk: RetryBudget::new(25_000, 2500, 20),
         }
     }
 
     pub fn add_submission(&mut self) {
         for budget in [&mut self.speculative, &mut self.bulk] {
-            budget.add_microtokens(MICROTOKENS_PER_TOKEN / SUBMISSIONS_PER_TOKEN);
+            budget.add_microtokens(MICROTOKENS_PER_TOKEN / budget.submissions_per_token);
         }
     }
 

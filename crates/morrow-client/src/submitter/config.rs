@@ -20,6 +20,9 @@ pub struct SubmitterConfig {
     /// The time without any message after which a validator is unresponsive. A driver that
     /// delivers no heartbeats sets `Duration::MAX`.
     pub silence_timeout: Duration,
+    /// Whether a lasting overload ends the excess submissions at once as `Unknown`. Otherwise they
+    /// wait for up to `timeout`, which suits a batch that is submitted all at once.
+    pub sheds_overload: bool,
     /// Checks a claim of `invalid`. Only a simulation with model signatures replaces it.
     pub is_validly_signed: fn(TransferRef<'_>, &Network) -> bool,
 }
@@ -37,6 +40,7 @@ impl SubmitterConfig {
             timeout: Duration::from_secs(60).max(10 * attempt_timeout),
             attempt_timeout,
             silence_timeout: 3 * HEARTBEAT_INTERVAL + 2 * delay_bound,
+            sheds_overload: false,
             is_validly_signed: |transfer, network| transfer.verify(network).is_ok(),
         }
     }

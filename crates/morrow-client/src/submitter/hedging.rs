@@ -18,12 +18,12 @@ impl<C> Submitter<C> {
     /// Adds copies to the attempt of `tag` that went to `to`, which is not its preferred validator.
     pub(super) fn hedge_attempt(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
         let pending = &self.pending[&tag];
-        if now < self.overloaded_until.max(self.congested_until) {
+        if self.is_overloaded(now) || now < self.congested_until {
             return;
         }
         let is_delayed = pending.failover_duration >= FAN_OUT_DELAY * self.get_delay_bound();
         if pending.can_return_to_preferred
-            && (is_delayed || !self.links[to.as_usize()].is_proven(now))
+            && (is_delayed || !self.links[to.as_usize()].is_proven)
             && let Some(link) = self.links.get_mut(pending.preferred.as_usize())
             && link.is_responsive(now, self.config.silence_timeout)
             && (is_delayed || !link.is_failing(now, STALE_FACTOR * self.config.attempt_timeout))
@@ -36,7 +36,9 @@ impl<C> Submitter<C> {
             let width = FAN_OUT_FACTOR.saturating_pow(pending.failover_failure_count);
             for _ in 1..width.min(self.network.get_honest_threshold()) {
                 match self.find_copy_recipient(now, tag) {
-                    Some(to) if self.budgets.speculative.take_token() => self.send_copy(tag, to),
+                    Some(to) if self.budgets.speculative.take_token() => {
+                        self.send_copy(now, tag, to)
+                    }
                     _ => return,
                 }
             }
@@ -52,11 +54,11 @@ impl<C> Submitter<C> {
                 .is_some_and(|it| it.can_return_to_preferred)
             {
                 let link = &self.links[to.as_usize()];
-                let is_open = self.is_usable(now, link) && link.is_ready && !link.is_paused(now);
-                if !is_open || now < self.overloaded_until || !self.budgets.bulk.take_token() {
+                let is_open = self.is_usable(now, link) && link.is_ready && link.has_capacity(now);
+                if !is_open || self.is_overloaded(now) || !self.budgets.bulk.take_token() {
                     return;
                 }
-                self.send_copy(tag, to);
+                self.send_copy(now, tag, to);
             }
             self.links[to.as_usize()].queued_copies.pop_first();
         }
@@ -68,7 +70,7 @@ impl<C> Submitter<C> {
             let Some(to) = self.find_copy_recipient(now, tag) else {
                 return;
             };
-            self.send_copy(tag, to);
+            self.send_copy(now, tag, to);
         }
     }
 
@@ -79,7 +81,7 @@ impl<C> Submitter<C> {
         })
     }
 
-    fn send_copy(&mut self, tag: u64, to: ValidatorIndex) {
+    fn send_copy(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
         let Some(pending) = self.pending.get_mut(&tag) else {
             return;
         };
@@ -88,6 +90,7 @@ impl<C> Submitter<C> {
         } else {
             self.cursor = self.links[to.as_usize()].position + 1;
         }
+        self.links[to.as_usize()].pacer.record_send(now);
         pending.tried.insert(to);
         pending.add_other_holder(to);
         self.statistics.resend_count += 1;

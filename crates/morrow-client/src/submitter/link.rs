@@ -3,16 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// The fewest transfers that may be in flight to a validator that said `busy`.
-const MIN_WINDOW: usize = 64;
-/// Soon after a refusal, each receipt widens the window by this much, to keep refusals rare.
-const SLOW_WINDOW_GROWTH: f64 = 0.125;
-/// Later, each receipt widens it by this much, so it quadruples with every block.
-const FAST_WINDOW_GROWTH: f64 = 3.0;
+use super::lag::PeakLag;
+use super::pacer::{Pacer, QueueState};
+
 /// A suspension doubles with each repetition, up to 2 to this power.
 const MAX_SUSPENSION_EXPONENT: u32 = 8;
-/// A pause doubles with each refusal that no receipt follows, up to 2 to this power.
-const MAX_PAUSE_EXPONENT: u32 = 5;
 /// After this many base suspensions of good service, earlier suspensions are forgotten.
 const SUSPENSION_MEMORY: u32 = 32;
 
@@ -58,8 +53,9 @@ pub struct Link {
     pub bypass_count: u32,
     bypassed_at: Duration,
     contested_at: Duration,
-    /// Until this time, a receipt that no other validator can have caused shows that it orders.
-    pub proven_until: Duration,
+    /// A receipt that no other validator can have caused has shown that it orders, and it has not
+    /// lagged since.
+    pub is_proven: bool,
     /// The time of the latest receipt for a newly ordered transfer.
     delivered_at: Option<Duration>,
     /// The latest send time among those transfers.
@@ -69,9 +65,8 @@ pub struct Link {
     /// When transfers of its backlog were last resent, to compare it with other validators.
     compared_at: Duration,
     compared_count: u32,
-    window: f64,
-    paused_until: Duration,
-    pause_count: u32,
+    pub pacer: Pacer,
+    pub peak_lag: PeakLag,
     suspension: Option<Suspension>,
     suspension_count: u32,
     first_suspended_at: Duration,
@@ -79,7 +74,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(now: Duration, delay_bound: Duration) -> Self {
         Self {
             position: 0,
             heard_at: None,
@@ -91,15 +86,14 @@ impl Link {
             bypass_count: 0,
             bypassed_at: Duration::ZERO,
             contested_at: Duration::ZERO,
-            proven_until: Duration::ZERO,
+            is_proven: false,
             delivered_at: None,
             delivered_sent_at: Duration::ZERO,
             on_time_sent_at: Duration::ZERO,
             compared_at: Duration::ZERO,
             compared_count: 0,
-            window: f64::INFINITY,
-            paused_until: Duration::ZERO,
-            pause_count: 0,
+            pacer: Pacer::new(delay_bound),
+            peak_lag: PeakLag::default(),
             suspension: None,
             suspension_count: 0,
             first_suspended_at: now,
@@ -130,15 +124,7 @@ impl Link {
     }
 
     pub fn has_capacity(&self, now: Duration) -> bool {
-        (self.in_flight_count as f64) < self.window && !self.is_paused(now)
-    }
-
-    pub fn is_paused(&self, now: Duration) -> bool {
-        now < self.paused_until
-    }
-
-    pub fn is_proven(&self, now: Duration) -> bool {
-        now < self.proven_until
+        self.pacer.get_queue_state(now) != QueueState::Full
     }
 
     pub fn has_delivered_within(&self, now: Duration, period: Duration) -> bool {
@@ -205,6 +191,10 @@ impl Link {
         if self.suspension.is_none() {
             self.first_suspended_at = now;
         }
+        // A probe can end a suspension, but a validator that fails repeatedly stays a last choice.
+        if self.suspension_count > 0 {
+            self.peak_lag.record_lag(now, base / 2);
+        }
         let until = now + base * (1 << self.suspension_count.min(MAX_SUSPENSION_EXPONENT));
         self.suspension = Some(Suspension {
             since: now,
@@ -215,26 +205,6 @@ impl Link {
         true
     }
 
-    /// Limits the transfers in flight to those that it has admitted, and pauses new ones.
-    pub fn record_refusal(&mut self, now: Duration, base: Duration) {
-        self.window = self.in_flight_count.max(MIN_WINDOW) as f64;
-        if now >= self.paused_until {
-            self.paused_until = now + base * (1 << self.pause_count.min(MAX_PAUSE_EXPONENT));
-            self.pause_count = self.pause_count.saturating_add(1);
-        }
-    }
-
-    /// Records any receipt. Growth is slow for `slow_period` after a pause.
-    pub fn widen_window(&mut self, now: Duration, slow_period: Duration) {
-        let is_slow = now < self.paused_until + slow_period;
-        self.window += if is_slow {
-            SLOW_WINDOW_GROWTH
-        } else {
-            FAST_WINDOW_GROWTH
-        };
-        self.pause_count = 0;
-    }
-
     /// Records the receipt of a newly ordered transfer.
     pub fn record_delivery(&mut self, now: Duration, sent_at: Duration, is_on_time: bool) {
         self.delivered_at = self.delivered_at.max(Some(now));
@@ -243,7 +213,7 @@ impl Link {
         if !is_on_time {
             return;
         }
-        self.bypass_count = 0;
+        (self.bypass_count, self.is_proven) = (0, true);
         self.on_time_sent_at = self.on_time_sent_at.max(sent_at);
         if self
             .suspension

@@ -9,7 +9,10 @@ mod attribution;
 mod budget;
 mod config;
 mod hedging;
+mod lag;
 mod link;
+mod overload;
+mod pacer;
 mod routing;
 mod timers;
 
@@ -20,6 +23,7 @@ use std::time::Duration;
 use attribution::ContestedReceipt;
 use budget::RetryBudgets;
 pub use config::SubmitterConfig;
+use lag::BlockHistory;
 use link::Link;
 use morrow_api::{Answer, Inclusion};
 use morrow_crypto::CertificateVerifier;
@@ -27,6 +31,7 @@ use morrow_types::{
     CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
     ValidatorSet,
 };
+use overload::Saturation;
 use timers::{Frontier, LatenessCounts};
 
 use crate::expiry::ExpiryRule;
@@ -161,7 +166,12 @@ pub struct Submitter<C> {
     cursor: usize,
     /// The number of healthy, proven validators at the latest tick.
     proven_count: usize,
-    /// The first tag that may probe a suspended validator other than its preferred one.
+    /// The lag that counts as none, at the latest tick.
+    lag_tolerance: Duration,
+    block_history: BlockHistory,
+    /// The time of the latest receipt, or of the submission that ended an idle period.
+    progress_at: Duration,
+    /// The first tag that may probe a validator other than its preferred one.
     next_probe_tag: u64,
     /// By tag.
     contested: BTreeMap<u64, ContestedReceipt>,
@@ -171,8 +181,7 @@ pub struct Submitter<C> {
     frontier: Frontier,
     budgets: RetryBudgets,
     lateness: LatenessCounts,
-    /// Transfers recently had to wait because every healthy validator was full.
-    overloaded_until: Duration,
+    saturation: Saturation,
     /// Most receipts were late recently, and some were stale. Copies would only add load.
     congested_until: Duration,
     ticked_at: Duration,
@@ -231,7 +240,10 @@ impl<C> Submitter<C> {
             .iter()
             .map(|index| index.as_usize() + 1)
             .fold(network.validator_count, usize::max);
-        let mut links: Vec<_> = (0..link_count).map(|_| Link::new(now)).collect();
+        let delay_bound = Duration::from_millis(network.parameters.delay_bound_ms);
+        let mut links: Vec<_> = (0..link_count)
+            .map(|_| Link::new(now, delay_bound))
+            .collect();
         for (position, index) in config.validators.iter().enumerate() {
             // It counts as connected, so that the first transfers wait for their own validator.
             let link = &mut links[index.as_usize()];
@@ -258,7 +270,10 @@ impl<C> Submitter<C> {
             frontier: Frontier::default(),
             budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
-            overloaded_until: now,
+            saturation: None,
+            lag_tolerance: Duration::ZERO,
+            block_history: BlockHistory::default(),
+            progress_at: now,
             congested_until: now,
             ticked_at: now,
             statistics: Statistics::default(),
@@ -276,7 +291,7 @@ impl<C> Submitter<C> {
     ) {
         if self.pending.is_empty() {
             self.budgets.add_time(now.saturating_sub(self.ticked_at));
-            self.ticked_at = now;
+            (self.ticked_at, self.progress_at) = (now, now);
         }
         let id_range = self
             .network
@@ -313,6 +328,9 @@ impl<C> Submitter<C> {
                 if !self.configured.contains(from) => {}
             Input::Heartbeat { from, is_ready } => {
                 let link = &mut self.links[from.as_usize()];
+                if is_ready && !link.is_ready {
+                    link.pacer.forget_outage();
+                }
                 (link.heard_at, link.is_ready) = (Some(now), is_ready);
             }
             Input::Disconnected(validator) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use super::link::{Attempt, Link};
+use super::pacer::QueueState;
 use super::{InFlight, Output, Pending, Submitter};
 use crate::UnknownCause;
 
@@ -15,16 +16,54 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Proven validators are preferred only if there are this many, or the first to deliver would get
 /// all further transfers.
 const MIN_PROVEN_COUNT: usize = 4;
-/// At most one of this many transfers probes a suspended validator other than its preferred one.
+/// At most one of this many transfers probes a suspended or unproven validator other than its
+/// preferred one.
 const PROBE_INTERVAL: u64 = 512;
 
+/// In units of Δ, the expected delay in a filling queue. The preferred validator's costs less,
+/// because a bank has more reason to trust it than one that has delivered nothing.
+const PREFERRED_QUEUE_COST: u32 = 1;
+const UNPROVEN_COST: u32 = 2;
+const QUEUE_COST: u32 = 3;
+
 impl<C> Submitter<C> {
-    /// Returns the number of validators that are responsive, ready and not suspended.
-    pub(super) fn count_healthy_validators(&self, now: Duration) -> usize {
-        self.links
-            .iter()
-            .filter(|link| self.is_healthy(now, link))
-            .count()
+    /// Counts the proven validators, and derives the tolerance from their median lag, which a
+    /// hostile minority cannot raise above that of an honest validator.
+    pub(super) fn compare_validators(&mut self, now: Duration) {
+        let proven =
+            (self.links.iter()).filter(|link| link.is_proven && self.is_healthy(now, link));
+        let mut lags: Vec<_> = proven.map(|link| link.peak_lag.get_lag(now)).collect();
+        lags.sort_unstable();
+        self.proven_count = lags.len();
+        let median = lags.get(lags.len() / 2).copied().unwrap_or_default();
+        self.lag_tolerance = median + self.get_delay_bound();
+        for link in &mut self.links {
+            link.is_proven &= link.peak_lag.get_lag(now) <= self.lag_tolerance;
+        }
+    }
+
+    /// Returns whether the validator may be sent a transfer that prefers another. In a stall every
+    /// validator refuses, so asking one again draws on the budget for probes.
+    fn is_open(&self, now: Duration, link: &Link) -> bool {
+        self.is_usable(now, link)
+            && link.has_capacity(now)
+            && (!self.is_stall_probe(now, link) || self.budgets.speculative.has_token())
+    }
+
+    fn is_stall_probe(&self, now: Duration, link: &Link) -> bool {
+        link.pacer.is_refusing() && self.is_stalled(now)
+    }
+
+    /// Returns the delay that a transfer risks at a validator other than its preferred one.
+    fn estimate_cost(&self, now: Duration, link: &Link) -> Duration {
+        let is_unproven = !link.is_proven || self.proven_count < MIN_PROVEN_COUNT;
+        let is_filling = link.pacer.get_queue_state(now) != QueueState::Empty;
+        let cost = UNPROVEN_COST * u32::from(is_unproven) + QUEUE_COST * u32::from(is_filling);
+        cost * self.get_delay_bound()
+            + link
+                .peak_lag
+                .get_lag(now)
+                .saturating_sub(self.lag_tolerance)
     }
 
     pub(super) fn is_usable(&self, now: Duration, link: &Link) -> bool {
@@ -47,7 +86,7 @@ impl<C> Submitter<C> {
                 .find_validator(now, pending.preferred, &ValidatorSet::default())
                 .is_none()
             {
-                return;
+                return self.record_saturation(now, tag);
             }
             // Only this transfer is blocked: every available validator has said that it expired.
             self.waiting.pop_first();
@@ -82,27 +121,21 @@ impl<C> Submitter<C> {
         }
         let untried = self.find_validator(now, preferred, &pending.tried);
         if let Some(other) = untried.filter(|index| is_new && *index != preferred) {
-            // A full window costs one round trip at worst, and a hostile validator a timeout.
-            if !self.links[other.as_usize()].is_proven(now)
-                && preferred_link
-                    .is_some_and(|link| self.is_healthy(now, link) && !link.is_paused(now))
-            {
-                return Some(preferred);
-            }
-            // Unproven validators get one transfer at a time, so that the proven set can grow.
-            return self.find_next(|index, link| {
-                let is_idle = link.in_flight_count == 0 && link.has_capacity(now);
-                index == other
-                    || (is_idle && self.is_healthy(now, link))
-                    || (tag >= self.next_probe_tag && is_probe_due(link))
-            });
+            let needs_probe = |_, link: &Link| {
+                let is_unknown = !link.is_proven
+                    && link.in_flight_count == 0
+                    && link.peak_lag.get_lag(now) <= self.lag_tolerance;
+                is_probe_due(link)
+                    || (is_unknown && self.is_healthy(now, link) && self.is_open(now, link))
+            };
+            let probed = (tag >= self.next_probe_tag).then(|| self.find_next(needs_probe));
+            return probed.flatten().or(Some(other));
         }
         let find_open = |is_tried: bool| {
             self.find_next(|index, link| {
                 !pending.expired_by.contains(index)
                     && pending.tried.contains(index) == is_tried
-                    && self.is_usable(now, link)
-                    && link.has_capacity(now)
+                    && self.is_open(now, link)
             })
         };
         // Validators that always refuse stay healthy. After a few attempts, a suspended one goes
@@ -113,7 +146,7 @@ impl<C> Submitter<C> {
             .or_else(|| find_open(true))
     }
 
-    /// In order: `preferred`, a proven validator, any healthy one. Suspended and
+    /// Returns the healthy validator with the lowest cost, `preferred` first among equals. Suspended and
     /// unready ones serve only if no other is healthy, not when the healthy ones are merely full.
     fn find_validator(
         &self,
@@ -121,19 +154,29 @@ impl<C> Submitter<C> {
         preferred: ValidatorIndex,
         excluded: &ValidatorSet,
     ) -> Option<ValidatorIndex> {
-        let is_open = |index, link: &Link| {
-            !excluded.contains(index) && link.has_capacity(now) && self.is_usable(now, link)
-        };
-        let is_good = |index, link: &Link| is_open(index, link) && self.is_healthy(now, link);
-        let preferred_link = self.links.get(preferred.as_usize());
-        if preferred_link.is_some_and(|link| is_good(preferred, link)) {
-            return Some(preferred);
+        let is_open = |index, link: &Link| !excluded.contains(index) && self.is_open(now, link);
+        let preferred_link = self.links.get(preferred.as_usize()).filter(|link| {
+            !excluded.contains(preferred) && self.is_usable(now, link) && link.has_capacity(now)
+        });
+        let (mut best, mut best_cost) = (None, Duration::MAX);
+        if let Some(link) = preferred_link.filter(|link| self.is_healthy(now, link)) {
+            let is_filling = link.pacer.get_queue_state(now) != QueueState::Empty;
+            best = Some(preferred);
+            best_cost = PREFERRED_QUEUE_COST * u32::from(is_filling) * self.get_delay_bound();
         }
-        let proven = (self.proven_count >= MIN_PROVEN_COUNT)
-            .then(|| self.find_next(|index, link| link.is_proven(now) && is_good(index, link)))
-            .flatten();
-        if let Some(index) = proven.or_else(|| self.find_next(is_good)) {
-            return Some(index);
+        for (index, link) in self.iter_round_robin() {
+            if best_cost.is_zero() {
+                break;
+            }
+            if self.is_healthy(now, link) && is_open(index, link) {
+                let cost = self.estimate_cost(now, link);
+                if cost < best_cost {
+                    (best, best_cost) = (Some(index), cost);
+                }
+            }
+        }
+        if best.is_some() {
+            return best;
         }
         if self
             .find_next(|index, link| !excluded.contains(index) && self.is_healthy(now, link))
@@ -141,23 +184,30 @@ impl<C> Submitter<C> {
         {
             return None;
         }
-        if preferred_link.is_some_and(|link| is_open(preferred, link)) {
+        if preferred_link.is_some() {
             return Some(preferred);
         }
         self.find_next(is_open)
     }
 
-    /// Searches round-robin, so that a failed validator's load spreads over the others.
+    /// Starts after the latest recipient, so that load spreads evenly over equal validators.
+    fn iter_round_robin(&self) -> impl Iterator<Item = (ValidatorIndex, &Link)> {
+        let (before, after) = self.config.validators.split_at(self.cursor);
+        (after.iter().chain(before)).map(|index| (*index, &self.links[index.as_usize()]))
+    }
+
     pub(super) fn find_next(
         &self,
         predicate: impl Fn(ValidatorIndex, &Link) -> bool,
     ) -> Option<ValidatorIndex> {
-        let (before, after) = self.config.validators.split_at(self.cursor);
-        let mut order = after.iter().chain(before).copied();
-        order.find(|index| predicate(*index, &self.links[index.as_usize()]))
+        let found = self
+            .iter_round_robin()
+            .find(|(index, link)| predicate(*index, link));
+        found.map(|(index, _)| index)
     }
 
     fn send(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
+        let is_stall_probe = self.is_stall_probe(now, &self.links[to.as_usize()]);
         let Some(pending) = self.pending.get_mut(&tag) else {
             return;
         };
@@ -166,7 +216,10 @@ impl<C> Submitter<C> {
             pending.can_return_to_preferred = false;
         } else {
             self.cursor = self.links[to.as_usize()].position + 1;
-            if self.links[to.as_usize()].is_suspended() {
+            if is_stall_probe {
+                self.budgets.speculative.take_token();
+            }
+            if self.links[to.as_usize()].is_suspended() || !self.links[to.as_usize()].is_proven {
                 self.next_probe_tag = self.next_tag + PROBE_INTERVAL;
             }
             if pending.attempt_count == 0
@@ -193,6 +246,7 @@ impl<C> Submitter<C> {
         });
         let link = &mut self.links[to.as_usize()];
         link.in_flight_count += 1;
+        link.pacer.record_send(now);
         link.attempts.push_back(Attempt {
             tag,
             number: pending.attempt_count,
@@ -222,7 +276,8 @@ impl<C> Submitter<C> {
             }
             // A timeout at a validator that delivers is a backlog, which copies would only worsen.
             let is_backlog = cause == UnknownCause::NoAnswer
-                && self.links[attempt.validator.as_usize()].is_proven(now);
+                && self.links[attempt.validator.as_usize()]
+                    .has_delivered_within(now, self.config.attempt_timeout);
             if attempt.validator != pending.preferred && !is_backlog {
                 pending.failover_failure_count += 1;
                 pending.failover_duration += now.saturating_sub(attempt.sent_at);

@@ -133,24 +133,16 @@ impl<C> Submitter<C> {
         let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound());
         self.frontier.settle(cutoff);
         self.settle_contested_receipts(cutoff);
-        let is_proven = |link: &&Link| link.is_proven(now) && self.is_healthy(now, link);
-        self.proven_count = self.links.iter().filter(is_proven).count();
+        self.compare_validators(now);
         self.finish_timed_out(now);
-        let is_waiting = |tag| now > self.pending[tag].submitted_at + self.get_tick_interval();
-        let has_healthy = self.count_healthy_validators(now) > 0;
-        let is_open = |link: &Link| link.has_capacity(now) && self.is_healthy(now, link);
-        if has_healthy
-            && self.waiting.first().is_some_and(is_waiting)
-            && !self.links.iter().any(is_open)
-        {
-            self.overloaded_until = now + 2 * self.config.attempt_timeout;
-        }
+        let has_healthy = self.links.iter().any(|link| self.is_healthy(now, link));
         while let Some(&(_, tag)) = self.delayed.first().filter(|(due_at, _)| *due_at <= now) {
             self.delayed.pop_first();
             if self.pending.contains_key(&tag) {
                 self.waiting.insert(tag);
             }
         }
+        self.shed_excess(now);
         // The start rotates, so that no validator's transfers always get the last of the budget.
         for offset in 0..self.links.len() {
             let index = (self.cursor + offset) % self.links.len();
@@ -222,7 +214,7 @@ impl<C> Submitter<C> {
         let is_omitted = !is_backlog
             && self.lateness.has_spare_capacity()
             && self.frontier.settled_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
-        if (now < sent_at + timeout && !is_omitted) || (is_backlog && now < self.overloaded_until) {
+        if (now < sent_at + timeout && !is_omitted) || (is_backlog && self.is_overloaded(now)) {
             return RetryAction::Wait;
         }
         let margin = if is_backlog { BACKLOG_MARGIN } else { 1 };

@@ -8,5 +8,6 @@ mod failover;
 mod grpc;
 mod receipt_file;
 mod routing;
+mod spreading;
 mod support;
 mod wire;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use morrow_client::{
     Answer, BusyReason, Input, Outcome, Output, Statistics, Submitter, SubmitterConfig,
+    UnknownCause,
 };
 use morrow_crypto::Signature;
 use morrow_types::{Parameters, Transfer, ValidatorIndex};
@@ -18,6 +19,8 @@ const ROUND_TRIP_MS: u64 = 40;
 pub const COMMIT_MS: u64 = 240;
 const DELAY_MS: u64 = 4000;
 const SLOW_LANE_MS: u64 = 600;
+/// A lane answers `busy` once its rate has left this much queue.
+const MAX_QUEUE_MS: u64 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -32,6 +35,12 @@ pub enum Behavior {
     Delaying,
     /// It is honest, and its lane closes for a block 600 ms before the others.
     SlowLane,
+    /// It holds each submission for this many milliseconds, and never says `busy`.
+    Lagging(u64),
+    /// It drops the submissions of the last 2 s of every 12 s.
+    IntermittentCensor,
+    /// It drops one submission in ten.
+    SelectiveCensor,
     /// It says `busy` to each submission after 1.5 s.
     LateBusy,
     /// It says `busy` after 350 ms, just too soon to be suspended for it.
@@ -69,6 +78,8 @@ pub struct Model {
     pub block_capacity: usize,
     /// The queue length above which a lane answers `busy`.
     pub lane_capacity: usize,
+    /// The transfers per second that an honest lane takes from its queue.
+    pub lane_rate: u64,
     pub commit_ms: u64,
     /// No block is cut in these milliseconds.
     pub stall_ms: Range<u64>,
@@ -77,12 +88,18 @@ pub struct Model {
     pub log: TestLog,
     /// The submission time and the latency of each acknowledged transfer.
     pub latencies_ms: Vec<(u64, u64)>,
+    /// The same for each transfer that the client gave up because of overload.
+    pub refusals_ms: Vec<(u64, u64)>,
     pub submitted_count: u64,
+    /// The copies that took capacity in a block.
+    pub duplicate_count: usize,
     /// Transmissions by validator.
     pub send_counts: Vec<usize>,
     submitter: Submitter<u64>,
     /// The time from which a submission can be ordered, its tag and its transfer.
     lanes: Vec<VecDeque<(u64, u64, Transfer)>>,
+    /// When each lane has taken its queue.
+    lane_free_us: Vec<u64>,
     /// The relaying validators that hold each tag.
     relays: BTreeMap<u64, Vec<ValidatorIndex>>,
     inputs: BTreeMap<u64, Vec<Input>>,
@@ -91,16 +108,25 @@ pub struct Model {
 
 impl Model {
     pub fn new(validator_count: usize) -> Self {
+        Self::with_shedding(validator_count, false)
+    }
+
+    pub fn with_shedding(validator_count: usize, sheds_overload: bool) -> Self {
         let log = TestLog::new(validator_count, Parameters::default());
         // Signing would dominate the run time, so the transfers carry no signature.
         let config = SubmitterConfig {
             is_validly_signed: |_, _| true,
+            sheds_overload,
             ..SubmitterConfig::new(&log.network)
         };
         Self {
             behaviors: vec![Behavior::Honest; validator_count],
             block_capacity: usize::MAX,
             lane_capacity: usize::MAX,
+            lane_rate: u64::MAX,
+            lane_free_us: vec![0; validator_count],
+            refusals_ms: Vec::new(),
+            duplicate_count: 0,
             commit_ms: COMMIT_MS,
             relays: BTreeMap::new(),
             stall_ms: 0..0,
@@ -138,19 +164,22 @@ impl Model {
         }
     }
 
-    /// Runs until every transfer is acknowledged, and checks that each was ordered once.
+    /// Runs until every transfer has an outcome, and checks that each acknowledged one was ordered once.
     pub fn finish(&mut self) -> Statistics {
         while self.submitter.get_pending_count() > 0 {
             self.step();
         }
-        assert_eq!(self.latencies_ms.len() as u64, self.submitted_count);
-        assert_eq!(self.log.count_transfers() as u64, self.submitted_count);
+        let acknowledged_count = self.submitted_count as usize - self.refusals_ms.len();
+        assert_eq!(self.latencies_ms.len(), acknowledged_count);
+        assert_eq!(self.log.count_transfers(), acknowledged_count);
         let statistics = self.submitter.get_statistics();
         let behavior = self.behaviors[0];
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| self.get_latency_ms(0, quantile));
         println!(
-            "{behavior:?}: {} transfers, p50 {p50} p99 {p99} max {max} ms, {statistics:?}",
-            self.submitted_count
+            "{behavior:?}: {} transfers, p50 {p50} p99 {p99} max {max} ms, {} duplicates, {} refused, {statistics:?}",
+            self.submitted_count,
+            self.duplicate_count,
+            self.refusals_ms.len()
         );
         statistics
     }
@@ -209,6 +238,10 @@ impl Model {
                     context,
                     outcome: Outcome::Acknowledged(_),
                 } => self.latencies_ms.push((context, self.now_ms - context)),
+                Output::Done {
+                    context,
+                    outcome: Outcome::Unknown(UnknownCause::Busy(_)),
+                } => self.refusals_ms.push((context, self.now_ms - context)),
                 Output::Done { outcome, .. } => panic!("unexpected {outcome:?} at {now:?}"),
             }
         }
@@ -246,6 +279,9 @@ impl Model {
         self.send_counts[from.as_usize()] += 1;
         let lane = &mut self.lanes[from.as_usize()];
         let mut due_ms = self.now_ms + ROUND_TRIP_MS;
+        let free_us = &mut self.lane_free_us[from.as_usize()];
+        let has_capacity =
+            lane.len() < self.lane_capacity && *free_us < (self.now_ms + MAX_QUEUE_MS) * 1000;
         let answer = match self.behaviors[from.as_usize()] {
             Behavior::Crashed | Behavior::Frozen | Behavior::Censor | Behavior::Flapping => return,
             Behavior::LateBusy => {
@@ -264,8 +300,20 @@ impl Model {
                 return lane.push_back((self.now_ms + SLOW_LANE_MS, tag, transfer));
             }
             Behavior::Delaying => return lane.push_back((self.now_ms + DELAY_MS, tag, transfer)),
-            Behavior::Honest if lane.len() < self.lane_capacity => {
+            Behavior::Lagging(lag_ms) => {
+                return lane.push_back((self.now_ms + lag_ms, tag, transfer));
+            }
+            Behavior::IntermittentCensor if self.now_ms % 12_000 >= 10_000 => return,
+            Behavior::SelectiveCensor if self.send_counts[from.as_usize()].is_multiple_of(10) => {
+                return;
+            }
+            Behavior::IntermittentCensor | Behavior::SelectiveCensor => {
                 return lane.push_back((self.now_ms, tag, transfer));
+            }
+            Behavior::Honest if has_capacity => {
+                *free_us = (*free_us).max(self.now_ms * 1000);
+                lane.push_back((*free_us / 1000, tag, transfer));
+                return *free_us += 1_000_000 / self.lane_rate;
             }
             Behavior::Honest | Behavior::AlwaysBusy | Behavior::BusyCensor => {
                 Answer::Busy(BusyReason::Overloaded)
@@ -296,8 +344,10 @@ impl Model {
                 break;
             }
         }
+        let expected_count = self.log.count_transfers() + transfers.len();
         self.log
             .append_block(START_UNIX_MS + self.now_ms, &transfers);
+        self.duplicate_count += expected_count - self.log.count_transfers();
         for ((from, tag), transfer) in submissions.into_iter().zip(transfers) {
             let answer = Answer::Receipt(
                 self.log

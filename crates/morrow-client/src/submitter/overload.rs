@@ -1,0 +1,68 @@
+//! Tells a lasting overload from a burst or a stall, and then gives up the excess.
+//!
+//! The backlog of a burst or a stall drains by itself. That of an overload only grows, until every
+//! transfer waits for the whole timeout.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use morrow_api::BusyReason;
+
+use super::Submitter;
+use crate::{Outcome, UnknownCause};
+
+/// In attempt timeouts. An overload lasts once transfers have found every validator full for this
+/// long. No copies are sent for as long afterwards.
+const OVERLOAD_FACTOR: u32 = 2;
+/// In units of Δ, how long a transfer may wait for capacity in a lasting overload.
+const MAX_OVERLOAD_WAIT: u32 = 2;
+
+/// The latest period in which transfers waited because every healthy validator was full.
+pub type Saturation = Option<Range<Duration>>;
+
+impl<C> Submitter<C> {
+    pub(super) fn is_overloaded(&self, now: Duration) -> bool {
+        let period = OVERLOAD_FACTOR * self.config.attempt_timeout;
+        (self.saturation.as_ref()).is_some_and(|saturation| now < saturation.end + period)
+    }
+
+    /// Returns whether no receipt has arrived for an attempt timeout.
+    pub(super) fn is_stalled(&self, now: Duration) -> bool {
+        now > self.progress_at + self.config.attempt_timeout
+    }
+
+    /// Records that no validator can take the waiting transfer `tag`.
+    pub(super) fn record_saturation(&mut self, now: Duration, tag: u64) {
+        if now <= self.pending[&tag].submitted_at + self.get_tick_interval()
+            || !self.links.iter().any(|link| self.is_healthy(now, link))
+        {
+            return;
+        }
+        let max_gap = self.config.attempt_timeout / 2;
+        let continued = (self.saturation.take())
+            .filter(|saturation| now < saturation.end + max_gap && !self.is_stalled(now));
+        self.saturation = Some(continued.map_or(now, |saturation| saturation.start)..now);
+    }
+
+    /// In a lasting overload, ends the submissions that no validator holds or can take.
+    pub(super) fn shed_excess(&mut self, now: Duration) {
+        let period = OVERLOAD_FACTOR * self.config.attempt_timeout;
+        let max_wait = MAX_OVERLOAD_WAIT * self.get_delay_bound();
+        let is_lasting = |saturation: &Range<Duration>| {
+            now < saturation.end + max_wait && now >= saturation.start + period
+        };
+        if !self.config.sheds_overload || !self.saturation.as_ref().is_some_and(is_lasting) {
+            return;
+        }
+        let excess: Vec<u64> = (self.waiting.iter().copied())
+            .take_while(|tag| now >= self.pending[tag].submitted_at + max_wait)
+            .filter(|tag| self.pending[tag].other_holders.is_empty())
+            .collect();
+        for tag in excess {
+            self.finish(
+                tag,
+                Outcome::Unknown(UnknownCause::Busy(BusyReason::Overloaded)),
+            );
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! One bank that sends 40 times what a lane takes, in virtual time. Its own validator has index 0.
+
+use crate::support::model::{Behavior, COMMIT_MS, Model};
+
+const LANE_RATE: u64 = 100;
+const BANK_RATE: u64 = 40 * LANE_RATE;
+const FAULT_FREE_MS: u64 = 1000 + COMMIT_MS;
+
+fn create_model(validator_count: usize) -> Model {
+    let mut model = Model::with_shedding(validator_count, true);
+    model.lane_rate = LANE_RATE;
+    model
+}
+
+#[test]
+fn excess_moves_to_other_lanes_without_added_latency() {
+    for behavior in [Behavior::Honest, Behavior::Crashed] {
+        let mut model = create_model(150);
+        model.run_load(5, BANK_RATE, |_| 0);
+        model.behaviors[0] = behavior;
+        model.run_load(15, BANK_RATE, |_| 0);
+        assert!(model.finish().resend_count < model.submitted_count / 100);
+        assert!(
+            model.get_latency_ms(0, 0.99) <= FAULT_FREE_MS,
+            "{behavior:?}"
+        );
+    }
+}
+
+/// A client that fills its own lane until each `busy` would keep that queue full.
+#[test]
+fn small_excess_leaves_no_standing_queue_at_the_own_validator() {
+    let mut model = create_model(150);
+    model.lane_rate = 1500;
+    model.run_load(40, 2000, |_| 0);
+    model.finish();
+    assert!(model.get_latency_ms(0, 0.99) <= FAULT_FREE_MS + 100);
+    assert!(model.send_counts[0] > 40 * model.lane_rate as usize / 2);
+}
+
+#[test]
+fn validators_that_delay_or_drop_transfers_do_not_hold_the_p99() {
+    for behavior in [
+        Behavior::Censor,
+        Behavior::Delaying,
+        Behavior::Lagging(250),
+        Behavior::Lagging(550),
+        Behavior::IntermittentCensor,
+        Behavior::SelectiveCensor,
+    ] {
+        for rate in [100, BANK_RATE / 2] {
+            let mut model = create_model(150);
+            model.behaviors[0] = Behavior::Crashed;
+            (1..148)
+                .step_by(3)
+                .for_each(|index| model.behaviors[index] = behavior);
+            model.run_load(200, rate, |_| 0);
+            print!("{behavior:?} ");
+            model.finish();
+            assert!(
+                model.get_latency_ms(0, 0.99) <= FAULT_FREE_MS + 50,
+                "{behavior:?} at {rate}/s"
+            );
+        }
+    }
+}
+
+#[test]
+fn stall_adds_few_duplicates() {
+    for lane_rate in [LANE_RATE, 100 * LANE_RATE] {
+        let mut model = create_model(150);
+        (model.lane_rate, model.stall_ms) = (lane_rate, 5000..17_000);
+        model.run_load(20, 200, |_| 0);
+        assert_eq!(model.finish().suspension_count, 0);
+        assert!(model.duplicate_count < 12 * 200 / 6);
+    }
+}
+
+#[test]
+fn lasting_overload_fills_the_lanes_and_refuses_the_rest_at_once() {
+    let mut model = create_model(16);
+    model.lane_rate = 250;
+    model.run_load(30, 6000, |_| 0);
+    let statistics = model.finish();
+    let acknowledged = model
+        .latencies_ms
+        .iter()
+        .filter(|(at_ms, _)| *at_ms >= 10_000);
+    assert!(acknowledged.count() >= 20 * 4000 * 95 / 100);
+    assert!(statistics.resend_count < model.submitted_count / 10);
+    assert!(model.get_latency_ms(10, 0.99) <= 2000);
+    let mut refusals = model
+        .refusals_ms
+        .iter()
+        .filter(|(at_ms, _)| *at_ms >= 10_000);
+    assert!(refusals.all(|(_, delay_ms)| *delay_ms <= 400));
+}
