@@ -29,6 +29,10 @@ pub struct ClientConfig {
     /// The most submissions without an outcome. Further ones wait. Each takes about 600 bytes
     /// besides its memo.
     pub max_pending_count: usize,
+    /// Whether a lasting overload ends the excess submissions at once as `Unknown`. Set it for
+    /// live traffic, whose latency then stays bounded (journal/client-spreading.md). It is off
+    /// because a batch that is submitted all at once looks like an overload, and should wait.
+    pub sheds_overload: bool,
 }
 
 impl Default for ClientConfig {
@@ -38,6 +42,7 @@ impl Default for ClientConfig {
             is_preferred_trusted: false,
             timeout: None,
             max_pending_count: 1_000_000,
+            sheds_overload: false,
         }
     }
 }

@@ -116,6 +116,7 @@ impl Arguments {
 
     async fn connect_client(&self) -> Result<Client> {
         let config = ClientConfig {
+            sheds_overload: true,
             timeout: self.get_timeout(),
             // The transfers of cancelled requests stay in the client until their timeout.
             max_pending_count: 2 * self.max_pending as usize,

@@ -67,6 +67,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     }
     let to_duration = |seconds: u32| Duration::from_secs(seconds.into());
     let config = ClientConfig {
+        sheds_overload: true,
         timeout: arguments.timeout.map(to_duration),
         ..ClientConfig::default()
     };
