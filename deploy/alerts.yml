@@ -141,7 +141,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A quorum's clocks are ahead of block time. Unless the network was down that long, correct them within the hour.
+          summary: A quorum's clocks stepped ahead of block time. If they are wrong, correct them within the hour, before any restart.
       - alert: MorrowBlockTimeAhead
         expr: morrow_block_time_lag_seconds < 0
         for: 1m

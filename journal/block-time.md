@@ -1,5 +1,7 @@
 # Block time under wrong clocks
 
+[Block time after an outage](outage-time.md) replaces what this entry says about restarts.
+
 ## Problem
 
 Block time was the proposal's timestamp, checked only against the voters' wall clocks. Banks share time sources, so

@@ -62,7 +62,7 @@ def check_clients(
 ) -> None:
     genesis, samples, faults, headers = observations
     block_times = list_block_times(merge_samples(samples), len(headers))
-    clock_bounds = bound_network_clocks(block_times, faults, genesis)
+    clock_bounds = bound_network_clocks(block_times, faults)
     check_history(records, clock_bounds, bool(options.byzantine), report)
     check_loads(records, options.allows_unacknowledged, report)
     paths = records.glob("history-probe*.jsonl")

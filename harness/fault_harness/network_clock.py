@@ -2,10 +2,8 @@
 
 from bisect import bisect_right
 
-from .records import RESUMPTION_LIMIT_SECONDS, Fault, Genesis, Sample
+from .records import RESUMPTION_LIMIT_SECONDS, Fault, Sample
 
-# An outage of at most this length uses none of the step budget, so it causes no lag.
-MAX_FREE_STEP_SECONDS = 10
 # The network clock is set back after 32 proposals that are this far behind it.
 CONTRADICTION_SECONDS = 30
 # Those 32 proposals, and up to 4 that were in flight at the correction.
@@ -20,9 +18,7 @@ def list_block_times(timeline: list[Sample], block_count: int) -> list[float]:
     return times + [timeline[-1]["time"] + RESUMPTION_LIMIT_SECONDS] * (block_count - len(times))
 
 
-def bound_network_clocks(
-    block_times: list[float], faults: list[Fault], genesis: Genesis
-) -> dict[int, int]:
+def bound_network_clocks(block_times: list[float], faults: list[Fault]) -> dict[int, int]:
     """Returns the highest possible network clock, in ms, for each height at which there can be lag.
 
     At every other height, the network clock is at most the block's timestamp.
@@ -31,8 +27,7 @@ def bound_network_clocks(
     for fault in faults:
         start, end = fault["start"], fault["end"]
         offset = fault.get("clock_offset_seconds", 0)
-        is_outage = len(fault["validators"]) > genesis.max_faulty
-        if not offset and not (is_outage and end - start > MAX_FREE_STEP_SECONDS):
+        if not offset:
             continue
         correction_index = bisect_right(block_times, end) + CORRECTION_BLOCK_COUNT
         for index in range(bisect_right(block_times, start), len(block_times)):

@@ -62,14 +62,14 @@ class ClockTest(FaultTest):
                 self.add_payment(height, created_seconds)
                 self.assert_violations(*([] if is_in_range else ["out-of-range"]))
 
-    def test_accepts_lag_only_after_outage(self) -> None:
+    def test_refuses_lag_even_after_outage(self) -> None:
         for block in self.record.blocks[3:]:
             block["timestamp_ms"] = START_MS + 3000 + block["height"]
         self.add_payment(50, 80)
         fault = self.add_fault("kill", [0])
         self.assert_violations("out-of-range")
         fault["validators"] = [0, 1]
-        self.assert_violations()
+        self.assert_violations("out-of-range")
 
     def test_detects_expiry_before_half_of_lifetime(self) -> None:
         self.append_result(create_id(START_MS), "expired")
