@@ -148,7 +148,9 @@ def check_history(
     report.figures["results"] = dict(statuses)
 
 
-def check_loads(records: Path, allows_unacknowledged: bool, report: Report) -> None:
+def check_loads(
+    records: Path, allows_unacknowledged: bool, allows_expiry: bool, report: Report
+) -> None:
     """Checks each `load-NAME.json` from `bench load` against the length of its history."""
     for path in sorted(records.glob("load-*.json")):
         load = json.loads(path.read_text())
@@ -159,5 +161,6 @@ def check_loads(records: Path, allows_unacknowledged: bool, report: Report) -> N
         if line_count != load["submitted"]:
             detail = f"{path.name} has {load['submitted']} transfers, its history {line_count}"
             report.add_violation("incomplete-record", detail)
-        if load["acknowledged"] != load["submitted"] and not allows_unacknowledged:
+        answered_count = load["acknowledged"] + (load["expired"] if allows_expiry else 0)
+        if answered_count != load["submitted"] and not allows_unacknowledged:
             report.add_violation("unacknowledged", f"{path.name} has {load['statuses']}")

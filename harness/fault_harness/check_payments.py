@@ -49,19 +49,20 @@ def check_payments(results: list[Result], faults: list[Fault], report: Report) -
     report.figures["payment_resumptions"] = resumptions
 
 
+def get_restart_offset(faults: list[Fault], time: float) -> int:
+    """Returns the most seconds by which a restart before `time` looked like an outage."""
+    restarts = (fault for fault in faults if fault["name"].startswith("restart-ahead"))
+    return max((f["clock_offset_seconds"] for f in restarts if f["start"] < time), default=0)
+
+
 def check_expiry(
     results: list[Result], faults: list[Fault], genesis: Genesis, report: Report
 ) -> None:
-    """Block time is at most one step budget ahead of the true time, whatever the clocks read.
-
-    A restart under clocks that are ahead looks like an outage, and adds its offset.
-    """
-    restarts = [fault for fault in faults if fault["name"].startswith("restart-ahead")]
-    min_age_seconds = (genesis.transfer_lifetime_ms - genesis.step_budget_ms) / 1000
+    """Block time is at most one step budget ahead of the true time and a restart's offset."""
     for result in results:
         if result["status"] != "expired":
             continue
-        offsets = (f["clock_offset_seconds"] for f in restarts if f["start"] < result["time"])
-        age_seconds = result["time"] + max(offsets, default=0) - get_creation_seconds(result["id"])
+        latest_time = result["time"] + get_restart_offset(faults, result["time"])
+        age_seconds = latest_time - get_creation_seconds(result["id"])
         if age_seconds < min_age_seconds:
             report.add_violation("early-expiry", f"{result} is {age_seconds:.1f} s old")

@@ -195,6 +195,7 @@ async fn zeroed_first_sector_destroys_no_other_block_of_an_observer_or_a_validat
     });
 
     network.start_observer("");
+    network.wait_for_log(OBSERVER, "salvaged the intact blocks");
     assert!(read_block(&network, OBSERVER) == expected);
     network.start_validators(0..VALIDATOR_COUNT);
     assert!(read_block(&network, 0) == expected);

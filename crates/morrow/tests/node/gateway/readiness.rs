@@ -1,15 +1,18 @@
 //! `/readyz` and the deadline of a payment, while the network or the gateway's own output is slow.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use super::*;
+use crate::peer_connections::proxy::Proxies;
 
 #[test]
 fn readiness_uses_the_block_interval_of_the_current_epoch() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
-    network.read_output("reconfigure propose --directory . --channel c --block-interval-ms 6000");
+    network.read_output("reconfigure propose --directory . --channel c --block-interval-ms 10000");
     network.approve_change(0..4, "c");
     network.run_members(0..4, "ready --channel c");
     network.read_output("reconfigure submit --directory . --channel c --wait 60");
@@ -22,6 +25,46 @@ fn readiness_uses_the_block_interval_of_the_current_epoch() {
         );
         sleep(Duration::from_millis(200));
     }
+}
+
+#[test]
+fn gateway_on_slow_links_is_ready_only_if_current_and_answers_within_its_timeout() {
+    let network = TestNetwork::start(&[]);
+    let (proxies, mut nodes) = (Arc::new(Proxies::default()), network.read_nodes());
+    for (index, node) in nodes.nodes.iter_mut().enumerate() {
+        node.url = format!(
+            "http://{}",
+            proxies.clone().start_proxy(network.get_address(index, 1))
+        );
+    }
+    network.write_file("slow.json", json!(nodes).to_string());
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--nodes slow.json --timeout 5");
+    let client = &gateway.client;
+    // Each block crosses a link within a second, and all of them take 30 s.
+    proxies.bytes_per_second.store(40_000, Ordering::Relaxed);
+    network.read_output("bench load --directory . --rate 60 --memo-bytes 4000 --duration 5");
+    let height = network.get_metric(0, "morrow_durable_height");
+    sleep(Duration::from_secs(8));
+
+    let is_ready = client.try_request("GET /readyz", "").unwrap().0 == 200;
+    let metrics = client.try_request("GET /metrics", "").unwrap().1;
+    let followed = metrics
+        .lines()
+        .find_map(|line| line.strip_prefix("morrow_gateway_height "));
+    let followed_height: f64 = followed.unwrap().parse().unwrap();
+    assert!(
+        !is_ready || followed_height >= height,
+        "ready at height {followed_height}, expected {height}"
+    );
+    proxies.bytes_per_second.store(10, Ordering::Relaxed);
+    client.wait_for_status("GET /readyz", 503);
+    client.assert_error(
+        "PUT /v1/payments/r1",
+        &format_payment(1),
+        504,
+        "unknown_result",
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod addresses;
-mod proxy;
+pub mod proxy;
 
 use std::io::Write;
 use std::net::TcpStream;

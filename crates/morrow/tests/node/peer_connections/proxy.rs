@@ -53,7 +53,7 @@ impl Proxies {
         connections.iter().filter_map(Weak::upgrade).collect()
     }
 
-    fn start_proxy(self: Arc<Self>, target: String) -> String {
+    pub fn start_proxy(self: Arc<Self>, target: String) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         thread::spawn(move || {
