@@ -49,10 +49,11 @@ def start_network(
     pages: list[Page],
     names: list[str],
     byzantine: frozenset[int] = frozenset(),
+    behavior: str = "invalid-shares",
 ) -> Iterator[Processes]:
     with (
         create_network(binary, directory, len(names), "--block-interval-ms", "250") as network,
-        Processes(network, directory, byzantine=byzantine, behavior="invalid-shares") as processes,
+        Processes(network, directory, byzantine=byzantine, behavior=behavior) as processes,
         install_proxy_in_thread(processes),
     ):
         path = network.directory / "genesis.json"
@@ -195,3 +196,34 @@ def test_stall_counts_no_invalid_vote_and_names_the_offender_as_text(
         for page in pages:
             expect(page.locator("#advice")).to_contain_text("3 of 5 required votes")
             expect(page.locator("#calls").get_by_text(offense)).to_be_in_viewport(ratio=1)
+
+
+def test_equivocators_use_up_the_margin(binary: Path, tmp_path: Path, pages: list[Page]) -> None:
+    with start_network(binary, tmp_path, pages, NAMES, frozenset({5, 6}), "equivocate"):
+        headline = "The network tolerates no further fault"
+        expect_state(pages, "equivocators", headline, "At other banks", NAMES[5:])
+        expect(pages[0].locator("#banner")).to_have_class("bad")
+
+
+def test_joiner_and_departed_member_blame_no_network(
+    processes: Processes, pages: list[Page]
+) -> None:
+    network = processes.network
+    flags = ["--directory", str(network.directory), "--remove", "0"]
+    subprocess.run([str(network.binary), "reconfigure", "rehearse", *flags], check=True)
+    expect_state(pages, "departed", "This validator has left the network", "None", [])
+    expect(find_figure(pages[0], "View")).to_have_text(re.compile(r"^\d{1,3}$"))
+    expect(find_figure(pages[0], "Skipped proposers")).to_have_text("0")
+
+    # Every follower's report has this shape, and differs in the reason.
+    report = pages[0].evaluate("fetch('status.json').then((response) => response.json())")
+    for page in pages:
+        page.route("**/status.json", lambda route: route.fulfill(json=report))
+    for participation, headline, scope in [
+        ("joiner", "This validator is waiting to join", "None"),
+        ("missing-share", "This validator lacks its share", "Local"),
+        ("unsupported-protocol", "This validator needs an upgrade", "Local"),
+        ("below-min-epoch", "This validator is waiting for a later epoch", "None"),
+    ]:
+        report["status"]["participation"] = participation
+        expect_state(pages, participation, headline, scope, [])

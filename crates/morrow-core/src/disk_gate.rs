@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::io::{Input, Now, Output, Refusal, Ticket};
+use crate::io::{Input, MemberInput, MemberOutput, Now, Output, Refusal, Ticket};
 use crate::machine::Machine;
 use crate::status::Status;
 
@@ -72,7 +72,7 @@ impl DiskGate {
 
 impl Machine for DiskGate {
     #[inline]
-    fn handle(&mut self, now: Now, input: Input) {
+    fn handle(&mut self, now: Now, input: MemberInput) {
         let previous_input_at = std::mem::replace(&mut self.input_at, now.monotonic);
         if self.has_pending_writes() {
             self.busy_time += (now.monotonic.saturating_sub(previous_input_at)).min(MAX_INPUT_GAP);
@@ -94,7 +94,7 @@ impl Machine for DiskGate {
     }
 
     #[inline]
-    fn poll_output(&mut self) -> Option<Output> {
+    fn poll_output(&mut self) -> Option<MemberOutput> {
         if let Some(ticket) = self.refused_tickets.pop_front() {
             let refusal = Refusal::Behind;
             return Some(Output::Refuse { ticket, refusal });

@@ -28,7 +28,7 @@ pub enum VotingState {
     },
     /// Waiting for the network to pass `floor`, up to which an earlier run may have voted.
     Abstaining { floor: View },
-    /// Following the log without a share of the current epoch, or without its protocol version.
+    /// Following the log. [`crate::Participation`] gives the reason.
     Following,
     /// Voting.
     Voting,
@@ -62,7 +62,7 @@ pub(crate) struct Restart {
 }
 
 impl Restart {
-    pub fn new(io: &mut Io, voter: &mut Voter, is_forced: bool) -> Self {
+    pub fn new(io: &mut Io, voter: &mut Voter) -> Self {
         let count = io.network.validator_count;
         let mut restart = Self {
             nonce: io.draw_bytes(),
@@ -73,7 +73,7 @@ impl Restart {
             accepts_lost_votes: false,
             query_at: io.now,
         };
-        if is_forced || voter.get_vote_floor().is_none() {
+        if voter.get_vote_floor().is_none() {
             restart.begin_recovery(io, voter);
         }
         restart

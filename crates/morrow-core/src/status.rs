@@ -1,7 +1,7 @@
 //! A snapshot of a validator for operators.
 
 use morrow_crypto::Digest;
-use morrow_types::{Height, MemberId, Offense, ValidatorIndex, View};
+use morrow_types::{Height, MemberId, Offense, View, get_fault_count};
 use serde::Serialize;
 
 use crate::io::Timer;
@@ -32,34 +32,98 @@ pub struct PeerStatus {
     pub lane_pending_bytes: usize,
 }
 
-/// A package that could end the current epoch.
+/// Whether a validator takes part in the current epoch. In every other case it follows the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Participation {
+    /// It is a member with its share.
+    Member,
+    /// No epoch up to the current one lists it.
+    Joiner,
+    /// A change has removed it.
+    Departed,
+    /// It is a member, and no key file holds its share.
+    MissingShare,
+    /// It is a member, and its build lacks the epoch's protocol version.
+    UnsupportedProtocol,
+    /// Its operator has said that the epoch is over.
+    BelowMinEpoch,
+}
+
+/// Whether a validator could vote in the next epoch at once, and serve every retained block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Preparation {
+    /// It could.
+    Prepared,
+    /// Its build lacks the next protocol version.
+    UnsupportedProtocol,
+    /// It has not loaded its next share.
+    MissingShare,
+    /// Its next share would not load after a restart, or the current one cannot be erased.
+    UnusableKeyFiles,
+    /// It has lost its vote log, and would have to recover before it votes.
+    LostVotes,
+    /// It is behind, or lacks a block that a peer retains.
+    MissingBlocks,
+}
+
+/// A change that could end the current epoch. If it has several packages, this describes the one
+/// that waits for the fewest members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct PackageStatus {
     /// The digest of its configuration.
     pub digest: Digest,
+    /// The digests of its synced packages.
+    pub package_digests: Vec<Digest>,
     /// The earliest time of the handover.
     pub activation_ms: u64,
-    /// The next members that lack their share, the history or the protocol version, or are silent.
+    /// The next members, ascending.
+    pub members: Vec<MemberId>,
+    /// This validator's own state, or `None` if it is not one of them.
+    pub preparation: Option<Preparation>,
+    /// The next members that the handover waits for, because they are silent or not prepared.
     pub unprepared: Vec<MemberId>,
-    /// The current members that would vote for the handover.
+    /// The next members that are silent or not prepared, and that a quorum has signed to skip.
+    pub skipped: Vec<MemberId>,
+    /// The current members that report the handover as due.
     pub reported: Vec<MemberId>,
 }
 
-/// A snapshot of a validator. From an [`crate::EpochManager`], every index in it is a member id.
+impl PackageStatus {
+    /// Iterates over the next members without which the handover could happen: the skipped ones,
+    /// and those that count as prepared although `is_lost` holds. It waits for all others.
+    pub fn iter_absent_members(
+        &self,
+        is_lost: impl Fn(MemberId) -> bool,
+    ) -> impl Iterator<Item = MemberId> {
+        let is_absent = move |id: &MemberId| {
+            self.skipped.contains(id) || (is_lost(*id) && !self.unprepared.contains(id))
+        };
+        self.members.iter().copied().filter(is_absent)
+    }
+}
+
+/// A snapshot of a validator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Status {
     /// This validator.
-    pub index: ValidatorIndex,
+    pub index: MemberId,
+    /// Whether it takes part in the current epoch.
+    pub participation: Participation,
     /// The current epoch.
     pub epoch: u64,
     /// Its members, ascending.
     pub members: Vec<MemberId>,
-    /// The pending packages.
+    /// The members that have sent no message of the current epoch in this run. Each may still vote
+    /// in an earlier one. It is empty in epoch 0 and at a follower.
+    pub unconfirmed_members: Vec<MemberId>,
+    /// The pending changes.
     pub packages: Vec<PackageStatus>,
-    /// The current view.
+    /// The current view. A follower gives that of its latest block.
     pub view: View,
-    /// The leader of the current view.
-    pub leader: ValidatorIndex,
+    /// The leader of the current view. A follower does not know it.
+    pub leader: Option<MemberId>,
     /// Whether the current view is guarded.
     pub is_guarded: bool,
     /// How often the validator expects a block.
@@ -110,15 +174,22 @@ pub struct Status {
     /// The number of keys in the duplicate window.
     pub window_key_count: usize,
     /// Validators with at least one offense, ascending.
-    pub offenders: Vec<ValidatorIndex>,
-    /// Every validator, by index.
+    pub offenders: Vec<MemberId>,
+    /// By member id. An id outside the current epoch has the default.
     pub peers: Vec<PeerStatus>,
 }
 
 impl Status {
-    /// Returns whether `quorum` voting and whole validators remain if any one validator stops.
+    /// Returns whether `quorum` voting and whole validators remain if any one validator stops, and a
+    /// quorum also remains after any pending change.
     pub fn is_safe_to_stop(&self, quorum: usize) -> bool {
-        self.is_whole && self.voting == VotingState::Voting && self.healthy_peer_count >= quorum
+        let has_spare_member = |change: &PackageStatus| {
+            change.iter_absent_members(|_| false).count() < get_fault_count(change.members.len())
+        };
+        self.is_whole
+            && self.voting == VotingState::Voting
+            && self.healthy_peer_count >= quorum
+            && self.packages.iter().all(has_spare_member)
     }
 
     /// Returns whether no reachable peer can supply a block that storage lacks, so that a client

@@ -10,7 +10,7 @@ use crate::descriptors::reserve_descriptors;
 /// key file loads and can be erased. It binds no port and does not open the data directory, so the
 /// validator may be running.
 pub fn check_setup(setup: &Setup) -> Result<()> {
-    reserve_descriptors(setup.network.validator_count)?;
+    reserve_descriptors(setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;
     let report = Authenticator::new(setup)?.check_certificates();
     report.log_warnings();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Configuration, EpochRecord, Handover, MemberId, PROTOCOL_VERSIONS};
+use morrow_types::{Configuration, EpochRecord, Handover};
 
 #[derive(Clone)]
 pub struct Membership {
@@ -33,24 +33,5 @@ impl Membership {
     /// Returns the age up to which a block or a vote is recent.
     pub fn get_max_recent_age(&self) -> Duration {
         morrow_service::health::get_max_recent_age(self.configuration.change.parameters)
-    }
-
-    pub fn is_version_supported(&self) -> bool {
-        PROTOCOL_VERSIONS.contains(&self.configuration.change.protocol_version)
-    }
-
-    /// Says why `member` follows the log without voting.
-    pub fn describe_following(&self, member: MemberId) -> String {
-        let change = &self.configuration.change;
-        let (epoch, version) = (change.epoch, change.protocol_version);
-        if member >= change.next_member_id {
-            format!("member {member} has not joined by epoch {epoch}")
-        } else if change.find_index(member).is_none() {
-            format!("member {member} has left the network")
-        } else if !self.is_version_supported() {
-            format!("epoch {epoch} uses protocol version {version}, which this build lacks")
-        } else {
-            format!("no key file holds the share of epoch {epoch}")
-        }
     }
 }

@@ -8,11 +8,11 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use morrow_core::{DiskGate, Machine, Now, PeerTable};
+use morrow_core::{DiskGate, EpochManager, Machine, ManagerSetup, PeerTable};
 use morrow_service::signals::ReloadSignal;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::Opened;
-use morrow_types::{Channel, KeyOrigin, MAX_MEMBER_IDS, Restored};
+use morrow_types::{Channel, KeyOrigin, MAX_MEMBER_IDS};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
@@ -43,17 +43,17 @@ const MAX_API_THREADS: usize = 2;
 /// How long a stop waits for queued writes. Abandoning them is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Runs the machine that `create_machine` returns until `stop_signal` completes or a failure
+/// Runs the member that `manager_setup` describes until `stop_signal` completes or a failure
 /// occurs. Call it inside a current-thread runtime, and exit the process when it returns: only the
 /// threads that write to disk are joined.
 pub async fn run_node(
     setup: &Arc<Setup>,
-    create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
+    manager_setup: ManagerSetup,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<()> {
     let reload_signal = ReloadSignal::install_handler()?;
     let mut stop_signal = pin!(stop_signal);
-    reserve_descriptors(setup.network.validator_count)?;
+    reserve_descriptors(setup.keyring.roster.count_validators())?;
     let authenticator = Authenticator::new(setup)?;
     let opening_setup = setup.clone();
     let opening = spawn_blocking(move || open_resources(&opening_setup));
@@ -73,13 +73,7 @@ pub async fn run_node(
         supervisor,
         metrics: Arc::new(Metrics::new()?),
     };
-    let node = starter.start(
-        api_runtime,
-        listeners,
-        authenticator,
-        opened,
-        create_machine,
-    )?;
+    let node = starter.start(api_runtime, listeners, authenticator, opened, manager_setup)?;
     let reloader = node.reloader.clone();
     tokio::spawn(reload_signal.handle_reloads(move || reloader.reload_config()));
     tokio::select! {
@@ -151,7 +145,7 @@ impl Starter<'_> {
         listeners: Listeners,
         authenticator: Authenticator,
         opened: Opened,
-        create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
+        manager_setup: ManagerSetup,
     ) -> Result<RunningNode> {
         let (setup, supervisor, metrics) = (self.setup, &self.supervisor, &self.metrics);
         let clock = Clock::start();
@@ -160,7 +154,8 @@ impl Starter<'_> {
             &opened.restored.epochs,
         ));
         let now = clock.get_now();
-        let machine = DiskGate::new(create_machine(opened.restored, now), now);
+        let manager = EpochManager::new(manager_setup, opened.restored, now);
+        let machine = DiskGate::new(Box::new(manager), now);
         let status = machine.get_status(clock.get_now());
 
         // Set before the listener starts, so that no departed member is admitted.
@@ -254,11 +249,12 @@ impl Starter<'_> {
         let network = &self.setup.network;
         let registry = Arc::new(Registry::new(MAX_MEMBER_IDS));
 
+        let roster = self.setup.keyring.roster.clone();
         let connector = Connector {
-            handshaker: Handshaker::new(network.id, self.setup.keyring.roster.clone()),
+            handshaker: Handshaker::new(network.id, roster.clone()),
             registry: registry.clone(),
             meshes,
-            delay_bound: Duration::from_millis(network.parameters.delay_bound_ms),
+            get_delay_bound: Box::new(move || roster.get_delay_bound()),
         };
         let metrics = self.metrics.get_listener_metrics("peer");
         let addresses = connector.spawn(listener, &self.setup.config.peer.addresses, metrics);

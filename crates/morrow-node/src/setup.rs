@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use morrow_core::{BoundaryRules, MachineFactory, ManagerSetup};
 use morrow_crypto::{Bls, KeySet};
-use morrow_types::{Genesis, Network, ValidatorIndex};
+use morrow_types::{Genesis, MemberId, Network};
 
 use crate::{Config, FileKeyring};
 
@@ -20,7 +21,7 @@ pub struct Setup {
     /// The values derived from `genesis`.
     pub network: Network,
     /// The member id.
-    pub index: ValidatorIndex,
+    pub index: MemberId,
     /// The secret keys.
     pub keyring: Arc<FileKeyring>,
     /// Verifies with the keys of `genesis`.
@@ -42,20 +43,25 @@ impl Setup {
             config_path: config_path.to_owned(),
             config,
             genesis,
-            index: keyring.member.to_address(),
+            index: keyring.member,
             keyring,
             verifier,
         })
     }
 
     /// Returns the settings of the state machine, with a fresh secret seed.
-    pub fn create_core_config(&self, recover: bool) -> morrow_core::Config {
-        morrow_core::Config {
+    pub fn create_manager_setup(&self, create_machine: MachineFactory) -> ManagerSetup {
+        ManagerSetup {
             network: self.network,
-            index: self.index,
+            genesis: self.keyring.get_genesis().clone(),
+            member: self.index,
             seed: rand::random(),
-            recover,
+            recover: false,
+            min_epoch: 0,
             retention_ms: self.config.get_retention_ms(),
+            keyring: self.keyring.clone(),
+            create_machine,
+            rules: BoundaryRules::default(),
         }
     }
 }

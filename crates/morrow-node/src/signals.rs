@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use morrow_core::{PeerStatus, VotingState};
-use morrow_types::{MemberId, Offense, ValidatorIndex};
+use morrow_core::{PackageStatus, Participation, PeerStatus, Status, VotingState};
+use morrow_types::{MemberId, Offense, get_fault_count};
 
 use crate::snapshot::Snapshot;
 
@@ -22,6 +22,28 @@ const THREAD_STALL: &str = "the consensus thread is unresponsive";
 /// Returns the first reason whose condition holds.
 fn find_reason<const N: usize>(checks: [(bool, &'static str); N]) -> Option<&'static str> {
     (checks.into_iter()).find_map(|(holds, reason)| holds.then_some(reason))
+}
+
+/// Returns whether `offense` shows that a validator's votes cannot be relied on.
+fn is_vote_offense(offense: &Offense) -> bool {
+    matches!(
+        offense,
+        Offense::InvalidShare | Offense::InvalidIdentity | Offense::ConflictingVotes
+    )
+}
+
+fn describe_participation(status: &Status) -> String {
+    let (member, epoch) = (status.index, status.epoch);
+    match status.participation {
+        Participation::Member => format!("member {member} is entering epoch {epoch}"),
+        Participation::Joiner => format!("member {member} has not joined by epoch {epoch}"),
+        Participation::Departed => format!("member {member} has left the network"),
+        Participation::MissingShare => format!("no key file holds the share of epoch {epoch}"),
+        Participation::UnsupportedProtocol => {
+            format!("epoch {epoch} uses a protocol version that this build lacks")
+        }
+        Participation::BelowMinEpoch => format!("epoch {epoch} is below --min-epoch"),
+    }
 }
 
 impl Snapshot {
@@ -78,9 +100,7 @@ impl Snapshot {
             } => format!(
                 "the vote log was lost, and {answer_count} of {required_count} required peers with an intact one have answered"
             ),
-            VotingState::Following => self
-                .membership
-                .describe_following(MemberId::from_address(self.status.index)),
+            VotingState::Following => describe_participation(&self.status),
             VotingState::Abstaining { floor } => format!(
                 "an earlier run may have voted up to view {floor}, which the network has yet to pass"
             ),
@@ -109,11 +129,12 @@ impl Snapshot {
     }
 
     /// Safe to stop means that this validator is in service, and that a quorum stays in service
-    /// without any one validator. In service means ready, voting and whole. This is
-    /// [`morrow_core::Status::is_safe_to_stop`], narrowed by what only the process can measure.
+    /// without any one validator, also after a pending change. In service means ready, voting and
+    /// whole. This is [`morrow_core::Status::is_safe_to_stop`], narrowed by what only the process
+    /// can measure.
     pub fn get_unsafe_reason(&self) -> Option<String> {
         let required_count = self.quorum + 1;
-        self.get_out_of_service_reason().or_else(|| {
+        let current_reason = self.get_out_of_service_reason().or_else(|| {
             let count = self.count_validators_in_service();
             let is_absent = |peer: &_| *peer != self.status.index && !self.is_in_service(*peer);
             let absent = self.iter_validators().filter(is_absent).map(|peer| peer.0);
@@ -121,6 +142,20 @@ impl Snapshot {
                 let absent: Vec<u16> = absent.collect();
                 format!("{count} of {required_count} required validators are in service; out of service: {absent:?}")
             })
+        });
+        let mut changes = self.status.packages.iter();
+        current_reason.or_else(|| changes.find_map(|change| self.get_next_epoch_reason(change)))
+    }
+
+    /// A member's claim to be prepared outlasts its connection, so a closed one counts against it.
+    fn get_next_epoch_reason(&self, change: &PackageStatus) -> Option<String> {
+        let is_lost = |id: MemberId| match self.status.members.contains(&id) {
+            true => !self.is_in_service(id),
+            false => !self.registry.is_connected(id),
+        };
+        let absent = Vec::from_iter(change.iter_absent_members(is_lost).map(|id| id.0));
+        (absent.len() >= get_fault_count(change.members.len())).then(|| {
+            format!("a pending change can start an epoch that needs all of its other members; absent from it: {absent:?}")
         })
     }
 
@@ -156,7 +191,7 @@ impl Snapshot {
 
     /// A peer's own claim may be false, so it counts only together with a recent vote. Both must
     /// have arrived on the current connection, because older ones may be from before a wipe.
-    pub fn is_in_service(&self, index: ValidatorIndex) -> bool {
+    pub fn is_in_service(&self, index: MemberId) -> bool {
         if index == self.status.index {
             return self.get_out_of_service_reason().is_none();
         }
@@ -169,13 +204,11 @@ impl Snapshot {
             .flatten();
         let claimed_at =
             (peer.claim_age_ms).map(|age| self.created_at - Duration::from_millis(age));
-        let is_invalid_vote =
-            |offense: &_| matches!(offense, Offense::InvalidShare | Offense::InvalidIdentity);
         peer.is_healthy
             && self.is_recent(voted_at)
             && (self.registry.get_connected_at(index))
                 .is_some_and(|time| Some(time) <= voted_at.min(claimed_at))
-            && !peer.offenses.iter().any(is_invalid_vote)
+            && !peer.offenses.iter().any(is_vote_offense)
     }
 
     /// Says which round lacks votes, and whose.
@@ -189,7 +222,7 @@ impl Snapshot {
                 peer.has_voted
             }
         };
-        let members = self.iter_validators().map(ValidatorIndex::as_usize);
+        let members = self.iter_validators().map(MemberId::as_usize);
         let missing: Vec<usize> = members.filter(|id| !has_vote(&status.peers[*id])).collect();
         let round = match is_storing {
             true => format!("block {}", status.durable_height.plus(1)),
@@ -216,7 +249,7 @@ impl Snapshot {
         time.is_some_and(|time| time.elapsed() <= self.max_recent_age)
     }
 
-    fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.status.members.iter().map(|id| id.to_address())
+    fn iter_validators(&self) -> impl Iterator<Item = MemberId> {
+        self.status.members.iter().copied()
     }
 }

@@ -70,7 +70,8 @@ impl Adversary {
     ) -> MachineFactory {
         let (coalition, timing) = (self.coalition.clone(), self.timing);
         let (byzantine, sign_message) = (scenario.byzantine.clone(), keys.sign_message);
-        Box::new(move |config, _, restored, now| {
+        Box::new(move |start| {
+            let config = start.config;
             let origin = config.network.origin;
             let secrets = ceremonies.get_secrets(|other| {
                 origin.is_none_or(|origin| origin.configuration == other.compute_digest())
@@ -88,7 +89,7 @@ impl Adversary {
                 timing,
                 sign_message,
             };
-            create_adversary(setup, restored, now)
+            create_adversary(setup, start)
         })
     }
 

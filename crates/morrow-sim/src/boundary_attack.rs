@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{EpochManager, Input, Machine, Now, Output, Status};
-use morrow_types::{Configuration, DurableBlock, EpochMessage, EpochStatus, Handover, Message};
+use morrow_core::{EpochManager, Input, Machine, MemberInput, MemberOutput, Now, Output, Status};
+use morrow_types::{Configuration, DurableBlock, Envelope, Handover, Message};
 
 /// How many recent messages are replayed into a new epoch.
 const HISTORY_LENGTH: usize = 48;
@@ -16,7 +16,7 @@ pub(crate) struct BoundaryAttacker {
     configuration: Arc<Configuration>,
     latest_block: Option<Arc<DurableBlock>>,
     history: VecDeque<Message>,
-    outputs: VecDeque<Output>,
+    outputs: VecDeque<MemberOutput>,
 }
 
 impl BoundaryAttacker {
@@ -31,20 +31,17 @@ impl BoundaryAttacker {
     }
 
     fn broadcast_in_epoch(&mut self, epoch: u64, message: Message) {
-        let message = Message::InEpoch(EpochMessage {
-            epoch: epoch as u16,
-            message: Box::new(message),
-        });
+        let message = Envelope::new(epoch, message);
         self.outputs.push_back(Output::Broadcast(message));
     }
 
-    fn observe_output(&mut self, output: &Output) {
+    fn observe_output(&mut self, output: &MemberOutput) {
         let epoch = self.configuration.change.epoch;
         match output {
             Output::Broadcast(message) | Output::Send { message, .. }
-                if !self.history.contains(message.get_payload()) =>
+                if !self.history.contains(&message.message) =>
             {
-                let payload = message.get_payload();
+                let payload = &message.message;
                 // A certificate of this epoch is also valid for a validator that is still in the last.
                 if epoch > 0 && matches!(payload, Message::Certificate(_)) {
                     self.broadcast_in_epoch(epoch - 1, payload.clone());
@@ -63,12 +60,7 @@ impl BoundaryAttacker {
             }
             Output::Durable { block, .. } => {
                 self.latest_block = Some(block.clone());
-                let status = EpochStatus {
-                    epoch: epoch + 2,
-                    packages: Vec::new(),
-                };
-                self.outputs
-                    .push_back(Output::Broadcast(Message::EpochStatus(Arc::new(status))));
+                self.broadcast_in_epoch(epoch + 2, Message::EpochStatus(Arc::default()));
             }
             Output::Peers(table) if table.configuration.change.epoch > epoch => {
                 self.configuration = table.configuration.clone();
@@ -82,12 +74,16 @@ impl BoundaryAttacker {
 }
 
 impl Machine for BoundaryAttacker {
-    fn handle(&mut self, now: Now, input: Input) {
+    fn handle(&mut self, now: Now, input: MemberInput) {
         match (input, &self.latest_block) {
             (
                 Input::Message {
                     from,
-                    message: Message::GetHandover,
+                    message:
+                        Envelope {
+                            message: Message::GetHandover,
+                            epoch,
+                        },
                 },
                 Some(block),
             ) => {
@@ -98,13 +94,16 @@ impl Machine for BoundaryAttacker {
                     lane_indexes: block.lane_indexes.clone(),
                     configuration,
                 }));
-                self.outputs.push_back(Output::Send { to: from, message });
+                self.outputs.push_back(Output::Send {
+                    to: from.member,
+                    message: Envelope { epoch, message },
+                });
             }
             (input, _) => self.manager.handle(now, input),
         }
     }
 
-    fn poll_output(&mut self) -> Option<Output> {
+    fn poll_output(&mut self) -> Option<MemberOutput> {
         self.outputs.pop_front().or_else(|| {
             self.manager
                 .poll_output()

@@ -18,6 +18,11 @@ impl View {
         Self(epoch << VIEW_BITS)
     }
 
+    /// Returns the number of the view within its epoch.
+    pub fn get_offset(self) -> u64 {
+        self.0 - Self::from_epoch(self.get_epoch()).0
+    }
+
     /// Returns the epoch that the view belongs to.
     pub fn get_epoch(self) -> u64 {
         self.0 >> VIEW_BITS

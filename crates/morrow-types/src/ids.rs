@@ -58,12 +58,17 @@ define_number! {
 }
 
 impl MemberId {
-    /// Returns the member that a driver's `address` names.
+    /// Returns the id for use with slices.
+    pub fn as_usize(self) -> usize {
+        usize::from(self.0)
+    }
+
+    /// Returns the member that `address` names. See [`Self::to_address`].
     pub fn from_address(address: ValidatorIndex) -> Self {
         Self(address.0)
     }
 
-    /// Returns the value by which drivers and data directories name the member in every epoch.
+    /// Returns the value by which the client API and data directories name the member in every epoch.
     pub fn to_address(self) -> ValidatorIndex {
         ValidatorIndex(self.0)
     }

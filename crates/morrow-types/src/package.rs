@@ -152,12 +152,7 @@ impl Package {
 
     /// Iterates over the next members that are not skipped.
     pub fn iter_required_members(&self) -> impl Iterator<Item = MemberId> {
-        let ids = self
-            .configuration
-            .change
-            .members
-            .iter()
-            .map(|member| member.id);
+        let ids = self.configuration.change.iter_member_ids();
         ids.filter(|id| !self.skip_list.members.contains(id))
     }
 

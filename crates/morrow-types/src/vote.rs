@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{CertificateVerifier, CombinedSignature, Digest, SignedShares, Statement};
+use morrow_crypto::{
+    CertificateVerifier, CombinedSignature, Digest, SignedShares, Signer, Statement,
+};
 
 use crate::{Height, Network, View, encode};
 
@@ -133,5 +135,13 @@ impl Certificate {
             &self.subject.to_certificate_statement(network),
             &self.signature,
         )
+    }
+}
+
+impl Vote {
+    /// Signs `subject` with the share and the identity key that `signer` holds.
+    pub fn sign(subject: Subject, network: &Network, signer: &dyn Signer) -> Self {
+        let shares = Arc::new(signer.sign(&subject.to_vote_statement(network)));
+        Self { subject, shares }
     }
 }

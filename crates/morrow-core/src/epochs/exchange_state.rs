@@ -4,23 +4,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{EpochStatus, MemberId, Message};
+use morrow_types::{Envelope, EpochStatus, MemberId};
+
+use crate::io::Sender;
 
 #[derive(Default)]
 pub(super) struct Exchange {
-    /// The peers that may have something new, and whether each claims a later epoch. They are
-    /// asked in turn, so false claims delay a request but cannot prevent it.
-    pub sources: BTreeMap<MemberId, bool>,
-    pub last_source: MemberId,
-    pub next_request_at: Duration,
+    /// The peers that may have something new, and whether each claims a later epoch.
+    pub sources: BTreeMap<Sender, bool>,
+    pub next_round_at: Duration,
+    /// The number of requests in the previous round.
+    round_size: usize,
+    asked_at: BTreeMap<Sender, Duration>,
     /// The peers whose next answer is verified.
-    pub asked: BTreeSet<MemberId>,
+    pub asked: BTreeSet<Sender>,
     /// By peer and message kind.
     pub next_answer_at: BTreeMap<(MemberId, &'static str), Duration>,
-    pub announced: Arc<EpochStatus>,
+    pub announced: Option<Arc<EpochStatus>>,
     pub announced_at: Duration,
-    pub early_messages: Vec<(MemberId, u64, Message)>,
-    pub early_bytes: BTreeMap<MemberId, usize>,
+    pub early_messages: Vec<(Sender, Envelope)>,
+    pub early_bytes: BTreeMap<Sender, usize>,
 }
 
 impl Exchange {
@@ -28,12 +31,57 @@ impl Exchange {
         !self.sources.is_empty()
     }
 
-    pub fn pop_source(&mut self) -> Option<(MemberId, bool)> {
-        let mut sources = self
-            .sources
-            .range(self.last_source.plus(1)..)
-            .chain(&self.sources);
-        self.last_source = *sources.next()?.0;
-        self.sources.remove_entry(&self.last_source)
+    /// Removes and returns the sources to ask now, least recently asked first.
+    ///
+    /// One honest source is enough, so the first round asks one. Each further round asks twice as
+    /// many, so k false sources delay an honest one by log2(k) rounds. No peer is asked twice within
+    /// `peer_interval`, which bounds the work of verifying false answers.
+    pub fn take_round(&mut self, now: Duration, peer_interval: Duration) -> Vec<(Sender, bool)> {
+        let mut round = Vec::from_iter(
+            self.sources
+                .iter()
+                .map(|(source, is_ahead)| (*source, *is_ahead)),
+        );
+        round.retain(|(source, _)| {
+            self.asked_at
+                .get(source)
+                .is_none_or(|time| now >= *time + peer_interval)
+        });
+        round.sort_by_key(|(source, _)| self.asked_at.get(source).copied());
+        round.truncate((2 * self.round_size).max(1));
+        for (source, _) in &round {
+            self.sources.remove(source);
+            self.asked_at.insert(*source, now);
+        }
+        self.round_size = if self.has_sources() { round.len() } else { 0 };
+        round
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn every_source_is_asked_within_logarithmic_rounds_and_at_a_bounded_rate() {
+        let (mut exchange, interval) = (Exchange::default(), Duration::from_secs(1));
+        let create_source = |id| {
+            (
+                Sender {
+                    member: MemberId(id),
+                    identity: PublicKey([0; 32]),
+                },
+                true,
+            )
+        };
+        let round_sizes = [0, 25, 50, 75, 100, 125, 150, 175].map(|time_ms| {
+            exchange.sources.extend((0..99).map(create_source));
+            exchange
+                .take_round(Duration::from_millis(time_ms), interval)
+                .len()
+        });
+        assert_eq!(round_sizes, [1, 2, 4, 8, 16, 32, 36, 0]);
     }
 }

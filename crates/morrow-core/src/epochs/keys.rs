@@ -1,34 +1,19 @@
-//! The driver's access to the keys of each epoch.
+//! The keys of one configuration, and when to ask the keyring again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_crypto::{Signer, Verifier};
-use morrow_types::Configuration;
+use morrow_crypto::Signer;
 
-/// The keys of one configuration.
-#[derive(Clone)]
-pub struct EpochKeys {
-    /// Verifies the votes of the configuration's epoch.
-    pub verifier: Arc<dyn Verifier>,
-    /// `None` if this member has no share of it.
-    pub signer: Option<Arc<dyn Signer>>,
-}
+use crate::keyring::EpochKeys;
 
-/// Holds a member's secrets. After the start it is called only from jobs, so it may block.
-pub trait Keyring: Send + Sync {
-    /// Returns `None` if the public keys are invalid. It is called again while a share is missing.
-    fn load_keys(&self, configuration: &Configuration) -> Option<EpochKeys>;
-    /// Erases the shares that neither `current` nor a later configuration uses.
-    fn erase_retired_keys(&self, current: &Configuration);
-}
-
-/// The keys of one configuration, and when to load them again.
 #[derive(Clone, Default)]
 pub(super) struct KeySlot {
     pub keys: Option<EpochKeys>,
     pub is_loaded: bool,
-    /// `Duration::MAX` while a job runs, and once nothing is missing.
+    /// The latest result of [`crate::Keyring::is_prepared`].
+    pub is_prepared: bool,
+    /// `Duration::MAX` while a job runs, and once there is nothing more to ask.
     load_at: Duration,
 }
 
@@ -46,13 +31,15 @@ impl KeySlot {
         is_due
     }
 
-    /// `retry_at` is given if the configuration has a share for this member.
-    pub fn complete_load(&mut self, keys: Option<EpochKeys>, retry_at: Option<Duration>) {
+    /// A signer that was loaded once stays.
+    pub fn complete_load(&mut self, keys: Option<EpochKeys>) {
         if self.get_signer().is_none() {
-            (self.keys, self.is_loaded) = (keys, true);
+            self.keys = keys;
         }
-        self.load_at = retry_at
-            .filter(|_| self.get_signer().is_none())
-            .unwrap_or(Duration::MAX);
+        (self.is_loaded, self.load_at) = (true, Duration::MAX);
+    }
+
+    pub fn schedule_load(&mut self, time: Duration) {
+        self.load_at = time;
     }
 }

@@ -1,19 +1,22 @@
 //! Runs one machine per epoch, and replaces it at each handover. See `docs/epochs.md`.
 //!
+//! - `routing` authorizes each peer by its identity, and translates between ids and indexes.
 //! - `exchange` distributes packages and handovers, and `packages` decides when to support one.
-//! - `routing` translates between member ids and the validator indexes of the current epoch.
-//! - `transition` lets the old machine finish its jobs and writes, and passes its log to the new one.
-//! - `follower` stands in for the validator in an epoch in which the member cannot vote.
+//! - `preparation` loads the next keys, claims to be prepared, and erases the retired keys.
+//! - `transition` lets the old machine finish its jobs and writes, and passes the log to the new one.
+//! - `follower` holds the log in an epoch in which the member cannot vote.
 
+mod epoch;
 mod exchange;
 mod exchange_state;
 mod follower;
 mod keys;
 mod manager;
 mod packages;
+mod preparation;
 mod records;
+mod role;
 mod routing;
 mod transition;
 
-pub use self::keys::{EpochKeys, Keyring};
 pub use self::manager::{EpochManager, MachineFactory, ManagerSetup};

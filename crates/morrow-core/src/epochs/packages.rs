@@ -1,184 +1,204 @@
-//! The packages that could end the current epoch, and when this validator supports each.
+//! The changes that could end the current epoch, and when this validator supports each.
 //!
-//! A next member is *prepared* once it could vote at once. A current member *reports* a package
-//! from its activation time on, once the next members are prepared, or once f + 1 others report it.
+//! A next member is *prepared* while it could vote at once. A current member *reports* a change from
+//! its activation time on, while every next member is prepared or on one package's skip list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Change, EpochStatus, MemberId, Network, PROTOCOL_VERSIONS, Package, PackageClaim, get_quorum,
+    Change, Configuration, EpochMember, EpochStatus, MemberId, Network, Package, PackageClaim,
 };
 
 use super::keys::KeySlot;
 use crate::consensus::NextEpoch;
-use crate::io::Now;
-use crate::policy::delays::{PREPARATION_TIMEOUT, get_inactivity_timeout};
-use crate::status::PackageStatus;
+use crate::io::{Now, Sender};
+use crate::policy::delays::{HANDOVER_GRACE_PERIOD, get_inactivity_timeout};
+use crate::status::{PackageStatus, Preparation};
 
-/// The limit on the claims in one message. The packages need no limit: each has a quorum's approval.
+/// The limits on the changes in one message, and on the packages of each. Storing them needs no
+/// limit, because each has a quorum's signatures.
 const MAX_CLAIM_COUNT: usize = 64;
+const MAX_PACKAGES_PER_CLAIM: usize = 16;
 
-pub(super) struct PendingPackage {
-    pub package: Arc<Package>,
+pub(super) struct PendingChange {
+    pub configuration: Arc<Configuration>,
     pub keys: KeySlot,
-    /// The data log count at which the package is synced.
-    write_count: u64,
-    /// Since when the activation time has passed and a quorum of the next members is prepared.
-    viable_since: Option<Duration>,
-    /// Both stay true for the rest of the run, so that a briefly late member delays nothing.
-    is_prepared: bool,
-    is_reported: bool,
+    /// As of the latest [`Packages::update_support`].
+    pub status: PackageStatus,
+    /// In the order of their digests in `status`, oldest first. They differ in their skip lists.
+    packages: Vec<Arc<Package>>,
+    /// Until when this validator votes for the handover.
+    accepted_until: Option<Duration>,
 }
 
-/// What the validator's own claims depend on.
-pub(super) struct LocalState<'a> {
-    pub member: MemberId,
-    pub network: &'a Network,
-    pub current: &'a Change,
-    pub now: Now,
-    pub synced_count: u64,
-    /// Without it, a few changes in a row could remove every copy of an old block.
-    pub has_history: bool,
-}
-
-#[derive(Default)]
-struct Claims(BTreeMap<MemberId, (Duration, Arc<EpochStatus>)>);
-
-impl Claims {
-    fn find_claim(&self, member: MemberId, digest: &Digest) -> Option<&PackageClaim> {
-        let (_, status) = self.0.get(&member)?;
-        status.packages.iter().find(|claim| claim.digest == *digest)
+impl PendingChange {
+    fn new(digest: Digest, configuration: &Arc<Configuration>) -> Self {
+        let members = Vec::from_iter(configuration.change.iter_member_ids());
+        Self {
+            configuration: Arc::clone(configuration),
+            keys: KeySlot::default(),
+            status: PackageStatus {
+                digest,
+                package_digests: Vec::new(),
+                activation_ms: configuration.change.activation_ms,
+                unprepared: members.clone(),
+                members,
+                preparation: None,
+                skipped: Vec::new(),
+                reported: Vec::new(),
+            },
+            packages: Vec::new(),
+            accepted_until: None,
+        }
     }
 
-    fn summarize(&self, digest: Digest, current: &Change, next: &Change) -> PackageStatus {
-        let select = |change: &Change, is_selected: fn(Option<&PackageClaim>) -> bool| {
-            let ids = change.members.iter().map(|member| member.id);
-            ids.filter(|id| is_selected(self.find_claim(*id, &digest)))
-                .collect()
-        };
-        PackageStatus {
-            digest,
-            activation_ms: next.activation_ms,
-            unprepared: select(next, |claim| claim.is_none_or(|claim| !claim.is_prepared)),
-            reported: select(current, |claim| {
-                claim.is_some_and(|claim| claim.is_reported)
-            }),
+    /// Divides the `absent` next members by the skip list that leaves the fewest to wait for.
+    fn apply_skip_lists(&mut self, absent: &[MemberId]) {
+        let divisions = self.packages.iter().map(|package| {
+            let is_skipped = |id: &MemberId| package.skip_list.members.contains(id);
+            absent.iter().copied().partition::<Vec<_>, _>(is_skipped)
+        });
+        if let Some(division) = divisions.min_by_key(|(_, unprepared)| unprepared.len()) {
+            (self.status.skipped, self.status.unprepared) = division;
         }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Packages {
-    /// By the digest of the configuration.
-    pub pending: BTreeMap<Digest, PendingPackage>,
-    /// Each member's latest status, this validator's included, with its time of arrival.
-    claims: Claims,
+    /// The changes that have a synced package, by the digest of the configuration.
+    pub pending: BTreeMap<Digest, PendingChange>,
+    /// With the data log count at which each is synced.
+    unsynced: VecDeque<(u64, Arc<Package>)>,
+    /// Each peer's latest status, with its time of arrival. A current member is under its current
+    /// identity. Rival changes can give one id to two joiners, so the id alone is no key.
+    claims: BTreeMap<Sender, (Duration, Arc<EpochStatus>)>,
 }
 
 impl Packages {
     pub fn insert_package(&mut self, package: Arc<Package>, write_count: u64) {
-        let digest = package.configuration.compute_digest();
-        let pending = PendingPackage {
-            package,
-            keys: KeySlot::default(),
-            write_count,
-            viable_since: None,
-            is_prepared: false,
-            is_reported: false,
-        };
-        self.pending.insert(digest, pending);
+        self.unsynced.push_back((write_count, package));
     }
 
-    pub fn record_status(&mut self, member: MemberId, status: Arc<EpochStatus>, now: Duration) {
-        if status.packages.len() <= MAX_CLAIM_COUNT {
-            self.claims.0.insert(member, (now, status));
+    /// Returns whether a package has become synced.
+    pub fn record_sync(&mut self, synced_count: u64) -> bool {
+        let unsynced_count = self.unsynced.len();
+        while let Some((_, package)) = self.unsynced.pop_front_if(|entry| entry.0 <= synced_count) {
+            let digest = package.configuration.compute_digest();
+            let pending = (self.pending.entry(digest))
+                .or_insert_with(|| PendingChange::new(digest, &package.configuration));
+            pending
+                .status
+                .package_digests
+                .push(package.compute_digest());
+            pending.packages.push(package);
+        }
+        self.unsynced.len() < unsynced_count
+    }
+
+    pub fn find_package(&self, digest: &Digest) -> Option<&Arc<Package>> {
+        let mut synced = self
+            .pending
+            .values()
+            .flat_map(|pending| pending.status.package_digests.iter().zip(&pending.packages));
+        let mut unsynced = self.unsynced.iter().map(|(_, package)| package);
+        (synced.find_map(|(other, package)| (other == digest).then_some(package)))
+            .or_else(|| unsynced.find(|package| package.compute_digest() == *digest))
+    }
+
+    /// Returns whether a pending change lists the id of `sender` with its identity.
+    pub fn lists_sender(&self, sender: &Sender) -> bool {
+        self.pending.values().any(|pending| {
+            let member = pending.configuration.change.find_member(sender.member);
+            member.is_some_and(|member| member.identity == sender.identity)
+        })
+    }
+
+    pub fn iter_next_members(&self) -> impl Iterator<Item = Sender> {
+        let changes = self
+            .pending
+            .values()
+            .map(|pending| &pending.configuration.change);
+        changes.flat_map(|change| &change.members).map(Sender::from)
+    }
+
+    pub fn record_status(&mut self, sender: Sender, status: Arc<EpochStatus>, now: Duration) {
+        let is_within_limit = |claim: &PackageClaim| claim.packages.len() <= MAX_PACKAGES_PER_CLAIM;
+        if status.packages.len() <= MAX_CLAIM_COUNT && status.packages.iter().all(is_within_limit) {
+            self.claims.insert(sender, (now, status));
         }
     }
 
-    /// Returns a package that `member` claims to hold and that this validator lacks.
-    pub fn find_missing(&self, member: MemberId) -> Option<Digest> {
-        let (_, status) = self.claims.0.get(&member)?;
-        let mut digests = status.packages.iter().map(|claim| claim.digest);
-        digests.find(|digest| !self.pending.contains_key(digest))
+    /// Returns a package that `sender` claims to hold and that this validator lacks.
+    pub fn find_missing(&self, sender: &Sender) -> Option<Digest> {
+        let (_, status) = self.claims.get(sender)?;
+        let mut digests = status.packages.iter().flat_map(|claim| &claim.packages);
+        digests
+            .find(|digest| self.find_package(digest).is_none())
+            .copied()
     }
 
-    /// Updates this validator's claims, and returns them.
-    pub fn update_claims(&mut self, local: &LocalState) -> Arc<EpochStatus> {
-        let (now, network) = (local.now.monotonic, local.network);
-        let timeout = get_inactivity_timeout(network);
+    /// Returns the claims of `own_id`, and the changes as consensus needs them.
+    pub fn update_support(
+        &mut self,
+        own_id: MemberId,
+        current: &Change,
+        network: &Network,
+        clocks: Now,
+    ) -> (EpochStatus, Vec<NextEpoch>) {
+        let (now, timeout) = (clocks.monotonic, get_inactivity_timeout(network));
         self.claims
-            .0
             .retain(|_, (received_at, _)| now <= *received_at + timeout);
-        let mut packages = Vec::new();
-        let synced = self
-            .pending
-            .iter_mut()
-            .filter(|(_, pending)| pending.write_count <= local.synced_count);
-        for (&digest, pending) in synced.take(MAX_CLAIM_COUNT) {
-            let next = &pending.package.configuration.change;
-            let PackageStatus {
-                unprepared,
-                reported,
-                ..
-            } = self.claims.summarize(digest, local.current, next);
-            let is_viable = local.now.unix_ms >= next.activation_ms
-                && pending.keys.keys.is_some()
-                && next.members.len() - unprepared.len() >= get_quorum(next.members.len());
-            pending.viable_since = is_viable.then(|| pending.viable_since.unwrap_or(now));
-            let is_due = |since| {
-                unprepared.is_empty() || now >= since + network.get_delay(PREPARATION_TIMEOUT.0)
+        let (mut own_status, mut next_epochs) = (EpochStatus::default(), Vec::new());
+        for (&digest, pending) in self.pending.iter_mut().take(MAX_CLAIM_COUNT) {
+            let find_claim = |member: &EpochMember| {
+                let sender = Sender::from(current.find_member(member.id).unwrap_or(member));
+                let (_, status) = self.claims.get(&sender)?;
+                status.packages.iter().find(|claim| claim.digest == digest)
             };
-            pending.is_reported |= pending.viable_since.is_some_and(is_due)
-                || reported.len() >= network.get_honest_threshold();
-            pending.is_prepared |= local.has_history
-                && pending.keys.get_signer().is_some()
-                && PROTOCOL_VERSIONS.contains(&next.protocol_version);
-            packages.push(PackageClaim {
+            let is_prepared = pending.status.preparation == Some(Preparation::Prepared);
+            let absent = select_members(&pending.configuration.change, |member| {
+                match member.id == own_id {
+                    true => !is_prepared,
+                    false => find_claim(member).is_none_or(|claim| !claim.is_prepared),
+                }
+            });
+            pending.apply_skip_lists(&absent);
+
+            let is_reported = clocks.unix_ms >= pending.status.activation_ms
+                && pending.keys.keys.is_some()
+                && pending.status.unprepared.is_empty();
+            pending.status.reported = select_members(current, |member| match member.id == own_id {
+                true => is_reported,
+                false => find_claim(member).is_some_and(|claim| claim.is_reported),
+            });
+            // One of f + 1 reports is honest. Acceptance is never announced, so it ends with them.
+            let report_count = pending.status.reported.len();
+            if is_reported || report_count >= network.get_honest_threshold() {
+                pending.accepted_until = Some(now + network.get_delay(HANDOVER_GRACE_PERIOD.0));
+            }
+            let package_digests = pending.status.package_digests.iter().rev().copied();
+            own_status.packages.push(PackageClaim {
                 digest,
-                is_prepared: pending.is_prepared,
-                is_reported: pending.is_reported,
+                packages: package_digests.take(MAX_PACKAGES_PER_CLAIM).collect(),
+                is_prepared,
+                is_reported,
+            });
+            next_epochs.push(NextEpoch {
+                digest,
+                lane_count: pending.status.members.len(),
+                is_accepted: Some(now) <= pending.accepted_until,
+                is_proposable: report_count >= network.quorum,
             });
         }
-        let status = Arc::new(EpochStatus {
-            epoch: local.current.epoch,
-            packages,
-        });
-        self.record_status(local.member, Arc::clone(&status), now);
-        status
+        (own_status, next_epochs)
     }
+}
 
-    /// Returns the packages in `own_status` as consensus needs them.
-    pub fn list_next_epochs(&self, own_status: &EpochStatus, local: &LocalState) -> Vec<NextEpoch> {
-        let describe = |claim: &PackageClaim| {
-            let next = &self.pending[&claim.digest].package.configuration.change;
-            let reported = self
-                .claims
-                .summarize(claim.digest, local.current, next)
-                .reported;
-            NextEpoch {
-                digest: claim.digest,
-                lane_count: next.members.len(),
-                is_reported: claim.is_reported,
-                is_proposable: reported.len() >= local.network.quorum,
-            }
-        };
-        own_status.packages.iter().map(describe).collect()
-    }
-
-    /// Describes the packages that are synced at `synced_count`.
-    pub fn list_statuses(&self, current: &Change, synced_count: u64) -> Vec<PackageStatus> {
-        let pending = self
-            .pending
-            .iter()
-            .filter(|(_, pending)| pending.write_count <= synced_count);
-        pending
-            .map(|(digest, pending)| {
-                self.claims
-                    .summarize(*digest, current, &pending.package.configuration.change)
-            })
-            .collect()
-    }
+fn select_members(change: &Change, is_selected: impl Fn(&EpochMember) -> bool) -> Vec<MemberId> {
+    let members = change.members.iter().filter(|member| is_selected(member));
+    members.map(|member| member.id).collect()
 }

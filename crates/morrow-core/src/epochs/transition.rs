@@ -1,26 +1,27 @@
 //! Replaces the machine: at a handover, and when a missing share arrives.
 //!
 //! The old machine gets no more messages or ticks. Once its jobs have finished and all records are
-//! synced, nothing in flight refers to it, and the next machine starts as if after a restart.
+//! synced, nothing in flight refers to it, and the next machine takes over its log.
 
 use std::sync::Arc;
 
-use morrow_crypto::hash_parts;
-use morrow_types::{DurableBlock, EpochRecord, Handover};
+use morrow_types::{DurableBlock, EpochRecord, Handover, LogRecord, Restored, Transfer, View};
 
+use super::epoch::Epoch;
 use super::follower::Follower;
-use super::manager::{Epoch, EpochManager, Transition};
-use crate::io::Input;
-use crate::log::Log;
-use crate::machine::{EpochStart, Inheritance};
-use crate::validator::Config;
+use super::manager::{EpochManager, Transition};
+use super::records::take_epoch_records;
+use super::role::Role;
+use crate::io::{Input, Ticket};
+use crate::status::Participation;
+use crate::validator::EpochStart;
 
 impl EpochManager {
     /// Begins the handover if `block` activates a pending package.
     pub(super) fn observe_block(&mut self, block: &DurableBlock) {
         let certified = block.certified;
         if let Some(pending) = self.epoch.packages.pending.get(&certified.header.proposal) {
-            let configuration = Arc::clone(&pending.package.configuration);
+            let configuration = Arc::clone(&pending.configuration);
             self.begin_handover(Arc::new(Handover {
                 certified,
                 lane_indexes: block.lane_indexes.clone(),
@@ -35,7 +36,11 @@ impl EpochManager {
             return;
         }
         self.write_epoch_record(EpochRecord::Handover(Arc::clone(&handover)));
-        let mut next = Epoch::new(&self.setup, Some(handover), &self.epoch.configuration);
+        let mut next = Epoch::new(
+            &self.setup.network,
+            Some(handover),
+            &self.epoch.configuration,
+        );
         if let Some(pending) = self.epoch.packages.pending.get(&next.digest) {
             next.keys = pending.keys.clone();
         }
@@ -46,98 +51,111 @@ impl EpochManager {
         self.step_at = self.now.monotonic;
     }
 
+    #[inline]
     pub(super) fn advance_transition(&mut self) {
-        if self.is_following && self.epoch.get_signer().is_some() {
+        if matches!(self.role, Role::Follower(_))
+            && self.get_participation() == Participation::Member
+        {
             self.transition.get_or_insert_default();
         }
-        let is_drained =
-            self.job_count == 0 && self.vote_records.is_synced() && self.data_records.is_synced();
         let is_complete = |transition: &mut Transition| {
-            is_drained
+            let log_counts = self.role.get_io().get_log_counts();
+            self.job_count == 0
+                && log_counts
+                    .iter()
+                    .all(|counts| counts.synced == counts.written)
                 && transition
                     .next
                     .as_ref()
                     .is_none_or(|next| next.keys.is_loaded)
         };
-        if let Some(transition) = self.transition.take_if(is_complete)
-            && let Some(machine) = self.machine.take()
-        {
-            self.finish_transition(transition, machine.into_inheritance());
+        if let Some(transition) = self.transition.take_if(is_complete) {
+            self.finish_transition(transition);
         }
     }
 
     #[cold]
-    fn finish_transition(&mut self, transition: Transition, inheritance: Inheritance) {
+    fn finish_transition(&mut self, transition: Transition) {
         let previous = transition
             .next
             .map(|next| std::mem::replace(&mut self.epoch, next));
-        self.vote_records.reset_machine_count();
-        self.data_records.reset_machine_count();
-        self.start_machine(Some(inheritance.log));
-        self.step();
-        let mut submissions = inheritance.submissions;
+        let mut submissions = self.replace_machine(true);
+        self.advance_change();
         submissions.extend(transition.submissions);
         self.pass_input(Input::Submit(submissions));
         self.pass_input(Input::Tick);
-        let Some(previous) = previous else {
-            return;
-        };
-        for (from, epoch, message) in previous.exchange.early_messages {
-            // Neither a replaced identity key nor one from a rival package authenticates `from`.
-            let current = self.epoch.configuration.change.find_member(from);
-            let identity = current.map(|member| member.identity);
-            let packages = previous.packages.pending.values();
-            let is_authentic = packages
-                .map(|pending| &pending.package.configuration)
-                .chain([&previous.configuration])
-                .filter_map(|configuration| configuration.change.find_member(from))
-                .all(|member| Some(member.identity) == identity);
-            if is_authentic {
-                self.receive_in_epoch(from, epoch, message);
-            }
+        for (from, envelope) in previous
+            .into_iter()
+            .flat_map(|epoch| epoch.exchange.early_messages)
+        {
+            self.receive_envelope(from, envelope);
         }
     }
 
-    /// Creates the machine of the current epoch, which continues `log` if one is given.
-    pub(super) fn start_machine(&mut self, log: Option<Log>) {
+    /// Moves the log to a new machine for the current epoch. Returns the submissions that the old
+    /// machine has not answered. `is_successor` is false at the start of a run.
+    pub(super) fn replace_machine(&mut self, is_successor: bool) -> Vec<(Ticket, Transfer)> {
         self.update_peers();
-        let (network, rules) = (self.epoch.network, self.setup.rules);
-        if let Some(record) = self.stored.create_entry_record(network.get_epoch(), &rules) {
-            self.write_vote_record(record);
-        }
-        let index = self
-            .epoch
-            .configuration
-            .change
-            .find_index(self.get_member());
-        // Each machine gets randomness that no other has used.
-        let seed = &mut self.setup.config.seed;
-        *seed = hash_parts(&[b"morrow/v1/machine-seed", seed]).0;
-        let config = Config {
-            network,
-            index: index.unwrap_or(Follower::NO_INDEX),
-            recover: false,
-            ..self.setup.config
-        };
-        let signer = self.epoch.get_signer().cloned();
-        self.is_following = signer.is_none();
-        let mut machine = match signer {
-            Some(signer) => (self.setup.create_machine)(
-                config,
-                signer,
-                self.stored.take_epoch(&network),
-                self.now,
-            ),
-            None => Box::new(Follower::new(config, self.stored.take_blocks(), self.now)),
-        };
-        machine.start_epoch(EpochStart {
-            configuration: &self.epoch.configuration,
-            handover: self.epoch.handover.as_deref(),
-            rules,
-            log,
-        });
-        machine.set_next_epochs(self.epoch.next_epochs.clone());
-        self.machine = Some(machine);
+        let (state, submissions) = self.take_role().into_state();
+        let io = self
+            .setup
+            .create_config(&self.epoch)
+            .create_io(state.log_counts, self.now);
+        let mut follower = Box::new(Follower::new(io, state.log, state.floors));
+        self.enter_epoch(&mut follower);
+        self.role = Role::Follower(follower);
         self.collect_outputs();
+        if self.get_participation() == Participation::Member {
+            self.start_validator(is_successor);
+        }
+        submissions
+    }
+
+    /// Applies the rules of the boundary to the log and the vote floor of `follower`.
+    fn enter_epoch(&self, follower: &mut Follower) {
+        let Follower {
+            io, log, floors, ..
+        } = follower;
+        log.enter_epoch(io);
+        if let Some(handover) = &self.epoch.handover {
+            log.add_handover(io, handover);
+        }
+        // A floor from an earlier epoch says nothing about this one, in which the validator may
+        // have voted before it lost its state.
+        if floors
+            .vote
+            .is_some_and(|floor| floor > View(0) && floor.get_epoch() < io.network.get_epoch())
+        {
+            floors.vote = (!self.is_loss_unresolved(*floors)).then_some(View(0));
+            io.write_log(LogRecord::VoteFloor(floors.vote));
+        }
+    }
+
+    /// Replaces a follower that has no jobs with the epoch's validator.
+    fn start_validator(&mut self, is_successor: bool) {
+        let Some(signer) = self.epoch.keys.get_signer().cloned() else {
+            return;
+        };
+        let start = EpochStart {
+            state: self.take_role().into_state().0,
+            config: self.setup.create_config(&self.epoch),
+            configuration: Arc::clone(&self.epoch.configuration),
+            signer,
+            now: self.now,
+            records: take_epoch_records(&mut self.records, &self.epoch.network),
+            is_successor,
+        };
+        let mut machine = (self.setup.create_machine)(start);
+        machine.set_next_epochs(self.epoch.next_epochs.clone());
+        self.role = Role::Voter(machine);
+        self.collect_outputs();
+    }
+
+    /// Leaves a follower with an empty log, which the caller must replace before the next input.
+    fn take_role(&mut self) -> Role {
+        let empty = self
+            .setup
+            .restore_follower(&self.epoch, &mut Restored::default(), self.now);
+        std::mem::replace(&mut self.role, Role::Follower(empty))
     }
 }

@@ -4,4 +4,4 @@ mod monitor;
 mod twin;
 
 pub(crate) use self::monitor::{HealthMonitor, HealthPeriods, LocalState};
-pub(crate) use self::twin::{TwinDetector, create_twin_statement};
+pub(crate) use self::twin::{TwinDetector, TwinOutcome, create_twin_statement};

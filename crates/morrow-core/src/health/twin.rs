@@ -18,6 +18,11 @@ const REQUEST_PERIOD: Duration = Duration::from_secs(2);
 const WATCH_PERIOD: Duration = Duration::from_secs(10);
 const WATCH_QUERY_PERIOD: Duration = Duration::from_millis(500);
 
+/// The check of a signature of this validator's key which says that this run is not the signer's.
+pub(crate) struct TwinOutcome {
+    pub is_valid: bool,
+}
+
 /// Returns the statement "a process other than run `run_id` has the key of `validator`". It names
 /// the validator, so that the shares of different validators never combine.
 pub(crate) fn create_twin_statement(

@@ -43,10 +43,9 @@ impl Lanes {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::time::Duration;
 
-    use morrow_crypto::{Model, ShareSigner};
+    use morrow_crypto::Model;
     use morrow_types::{BatchId, Genesis, LanePolicy, Parameters, ValidatorIndex, View};
 
     use super::*;
@@ -55,19 +54,13 @@ mod tests {
 
     /// Returns how many KiB validator 0 admits at once from lane 1, and from a lane with the default policy.
     fn measure_admissions(policy: LanePolicy) -> [usize; 2] {
-        let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
         let (network, mut configuration) =
             (genesis.to_network(), Configuration::from_genesis(&genesis));
         configuration.change.members[1].lane = policy;
-        let signer =
-            ShareSigner::<Model>::new(&genesis.threshold, 0, &keys.shares[0], &keys.identities[0]);
-        let Ok(signer) = signer else {
-            unreachable!("dealt keys are valid")
-        };
         let mut io = Io::new(
             network,
             ValidatorIndex(0),
-            Arc::new(signer),
             [0; 32],
             Duration::ZERO,
             Now::default(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, Signer};
 use morrow_types::{Finality, Handover, get_base_index};
 
 use super::downloads::Downloads;
@@ -16,6 +16,7 @@ impl Log {
     pub fn start_handover(
         &mut self,
         io: &mut Io,
+        signer: &Arc<dyn Signer>,
         configuration: Digest,
         lane_count: usize,
         finality: Finality,
@@ -33,13 +34,19 @@ impl Log {
             write_count: 0,
             expected_at: None,
         };
-        self.start_sequencing(io, configuration, finality, expansion);
+        self.start_sequencing(io, signer, configuration, finality, expansion);
     }
 
     /// Continues with the peers and parameters of `io`. No job may be running, and no write unsynced.
     pub fn enter_epoch(&mut self, io: &Io) {
         self.sync.downloads = Downloads::new(&io.network);
         self.sync.set_block_period(io.get_block_interval());
+        if let Some(window) = &mut self.window {
+            window.expire(
+                &io.network,
+                (self.rules.get_window_time_ms)(self.tip.timestamp_ms),
+            );
+        }
     }
 
     /// Makes the verified `handover` into the epoch of `io` a target of catch-up.

@@ -1,19 +1,28 @@
 //! The log's jobs.
 
-use morrow_types::{BlockBody, CertifiedHeader, Height, LogHeader, TransferList};
+use std::sync::Arc;
+
+use morrow_crypto::Signer;
+use morrow_types::{BlockBody, CertifiedHeader, Height, LogHeader, TransferList, Vote};
 
 use super::sequencer::{SequenceOutcome, SequenceTask};
 use crate::io::{Io, Priority};
 
 pub(crate) enum LogOutcome {
-    Sequenced(Box<SequenceOutcome>),
-    Header { height: Height, is_valid: bool },
+    /// A block and this validator's stored vote for it.
+    Sequenced(Box<SequenceOutcome>, Vote),
+    Header {
+        height: Height,
+        is_valid: bool,
+    },
     Body(Height, Option<BlockBody>),
 }
 
-pub(super) fn start_sequencer(io: &mut Io, task: SequenceTask) {
-    io.start_job(Priority::Block, |worker| {
-        LogOutcome::Sequenced(Box::new(task.run(worker)))
+pub(super) fn start_sequencer(io: &mut Io, task: SequenceTask, signer: Arc<dyn Signer>) {
+    io.start_job(Priority::Block, move |worker| {
+        let outcome = task.run(worker);
+        let vote = Vote::sign(outcome.block.header.to_subject(), worker.network, &*signer);
+        LogOutcome::Sequenced(Box::new(outcome), vote)
     });
 }
 

@@ -16,5 +16,6 @@ mod sources;
 mod state;
 
 pub(crate) use self::block_sync::MAX_PENDING_BLOCKS;
+pub(crate) use self::jobs::LogOutcome;
 pub(crate) use self::sequencer::Expansion;
 pub(crate) use self::state::Log;

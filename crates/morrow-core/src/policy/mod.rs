@@ -1,12 +1,10 @@
 //! Timing policy: the timing numbers, the mode, and the times that follow from them.
 
-mod boundary;
 pub(crate) mod delays;
 mod mode;
 mod ticks;
 mod timing;
 
-pub use self::boundary::BoundaryRules;
 pub use self::mode::Mode;
 pub(crate) use self::mode::Policy;
 pub(crate) use self::ticks::Ticks;

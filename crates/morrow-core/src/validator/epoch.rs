@@ -1,27 +1,84 @@
-//! The start and the end of a validator's epoch.
+//! The interface between the epoch manager and the validator of one epoch.
 
+use std::time::Duration;
+
+use morrow_types::Transfer;
+
+use super::start::MemberState;
 use super::state::Validator;
-use crate::consensus::NextEpoch;
-use crate::machine::{EpochMachine, EpochStart, Inheritance};
+use crate::consensus::{NextEpoch, VoteFloors};
+use crate::io::{Input, Io, Now, Output, Ticket};
+use crate::log::Log;
+
+/// The honest validator of one epoch, or an adversary that wraps it. It sees only that epoch's
+/// messages, and peers only by their index. See [`crate::Machine`] for the order of calls.
+pub trait EpochMachine: Send {
+    /// Returns the honest validator.
+    fn get_validator(&self) -> &Validator;
+    /// Returns the honest validator, to which the caller may add outputs.
+    fn get_validator_mut(&mut self) -> &mut Validator;
+    /// Ends the machine, whose jobs have all finished and whose writes are all synced.
+    fn into_validator(self: Box<Self>) -> Validator;
+
+    /// Applies one input.
+    fn handle(&mut self, now: Now, input: Input) {
+        self.get_validator_mut().handle_input(now, input);
+    }
+
+    /// Returns the next output.
+    fn poll_output(&mut self) -> Option<Output> {
+        self.get_validator_mut().io.pop_output()
+    }
+
+    /// Returns the monotonic time of the next [`Input::Tick`].
+    fn get_deadline(&self) -> Duration {
+        self.get_validator().io.get_next_timer().0
+    }
+
+    /// Sets the configurations that can end the epoch. A tick follows.
+    fn set_next_epochs(&mut self, next_epochs: Vec<NextEpoch>) {
+        self.get_validator_mut().consensus.next_epochs = next_epochs;
+    }
+}
 
 impl EpochMachine for Validator {
-    fn start_epoch(&mut self, start: EpochStart) {
-        self.lanes.apply_policies(&self.io, start.configuration);
-        if start.log.is_some() {
-            self.policy.record_handover(&self.io);
-        }
-        start.resume_log(&self.io, &mut self.log);
-        self.update_position();
+    fn get_validator(&self) -> &Validator {
+        self
     }
 
-    fn set_next_epochs(&mut self, next_epochs: Vec<NextEpoch>) {
-        self.consensus.next_epochs = next_epochs;
+    fn get_validator_mut(&mut self) -> &mut Validator {
+        self
     }
 
-    fn into_inheritance(self: Box<Self>) -> Inheritance {
-        Inheritance {
+    fn into_validator(self: Box<Self>) -> Validator {
+        *self
+    }
+}
+
+impl Validator {
+    pub(crate) fn get_io(&self) -> &Io {
+        &self.io
+    }
+
+    pub(crate) fn get_io_mut(&mut self) -> &mut Io {
+        &mut self.io
+    }
+
+    pub(crate) fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    pub(crate) fn get_floors(&self) -> VoteFloors {
+        self.consensus.voter.get_floors()
+    }
+
+    /// Also returns the submissions that have no answer.
+    pub(crate) fn into_state(self) -> (MemberState, Vec<(Ticket, Transfer)>) {
+        let state = MemberState {
+            floors: self.get_floors(),
+            log_counts: self.io.get_log_counts(),
             log: self.log,
-            submissions: self.lanes.into_submissions(),
-        }
+        };
+        (state, self.lanes.into_submissions())
     }
 }

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use morrow_crypto::Digest;
-use morrow_types::{MemberId, Subject};
+use morrow_types::Subject;
 
 use super::state::Validator;
 use crate::io::Now;
-use crate::status::{PeerStatus, Status};
+use crate::status::{Participation, PeerStatus, Status};
 
 impl Validator {
-    pub(super) fn build_status(&self, clocks: Now) -> Status {
+    /// Returns a snapshot. The epoch manager adds what it knows about changes.
+    pub fn get_status(&self, clocks: Now) -> Status {
         let (now, history) = (clocks.monotonic, &self.log.sync.history);
         let is_network_height_known = self.health.is_network_height_known(clocks);
         let missing_block_count = self
@@ -37,7 +38,7 @@ impl Validator {
             .get_awaited_subject()
             .map(|subject| self.tally.get_voters(&subject));
         let ordered_indexes = self.lanes.get_table().list_ordered_indexes();
-        let peers = io.network.iter_validators().map(|peer| PeerStatus {
+        let peer_statuses = io.network.iter_validators().map(|peer| PeerStatus {
             silent_ms: io
                 .peers
                 .get_silence(peer, now)
@@ -56,18 +57,20 @@ impl Validator {
             lane_ordered_index: ordered_indexes[peer.as_usize()],
             lane_pending_bytes: self.lanes.get_table().get_held_bytes(peer),
         });
-        let peers: Vec<PeerStatus> = peers.collect();
+        let change = &self.configuration.change;
+        let mut peers = vec![PeerStatus::default(); change.next_member_id.as_usize()];
+        for (member, status) in change.members.iter().zip(peer_statuses) {
+            peers[member.id.as_usize()] = status;
+        }
         Status {
-            index: io.index,
+            index: change.get_member_id(io.index),
+            participation: Participation::Member,
             epoch: io.network.get_epoch(),
-            members: io
-                .network
-                .iter_validators()
-                .map(MemberId::from_address)
-                .collect(),
+            members: change.iter_member_ids().collect(),
+            unconfirmed_members: Vec::new(),
             packages: Vec::new(),
             view,
-            leader: self.consensus.get_leader(),
+            leader: Some(change.get_member_id(self.consensus.get_leader())),
             is_guarded: self.consensus.is_guarded(),
             mode: self.policy.get_mode(io),
             backoff_ms: self.policy.get_backoff(io).as_millis() as u64,
@@ -82,7 +85,7 @@ impl Validator {
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
             is_whole: missing_block_count == 0,
-            has_history: self.is_caught_up(clocks) && history.is_complete(io.network.quorum - 1),
+            has_history: self.has_history(clocks),
             missing_block_count,
             unavailable_block_count: history.count_refused(io.network.quorum - 1),
             pruned_block_count: history.get_pruned_count(),
@@ -91,9 +94,8 @@ impl Validator {
             has_twin: self.restart.has_twin() || self.twin.has_proof,
             pending_transfer_count: self.lanes.count_pending_transfers(),
             window_key_count: self.log.get_window_key_count(),
-            offenders: io
-                .network
-                .iter_validators()
+            offenders: change
+                .iter_member_ids()
                 .filter(|peer| !peers[peer.as_usize()].offenses.is_empty())
                 .collect(),
             peers,

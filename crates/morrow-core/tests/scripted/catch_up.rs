@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use morrow_types::*;
 
-use crate::cluster::{Cluster, to_index};
+use crate::cluster::{Cluster, to_member};
 
 /// Orders one transfer per block at validator 1.
 fn order_transfers(cluster: &mut Cluster, count: usize) -> Vec<Transfer> {
@@ -124,7 +124,7 @@ fn wrong_block_is_dropped_and_requested_elsewhere() {
         cluster.run_until(|cluster| is_complete(cluster, 0));
         cluster.run_for(100);
         assert_eq!(cluster.read_log(0), expected);
-        assert_eq!(cluster.get_status(0).offenders, [to_index(asked)]);
+        assert_eq!(cluster.get_status(0).offenders, [to_member(asked)]);
     }
 }
 

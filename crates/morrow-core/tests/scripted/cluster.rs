@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{
-    BoundaryRules, Config, DiskGate, EpochKeys, EpochManager, Event, Input, Keyring, LaneLimits,
-    Machine, ManagerSetup, Now, Output, Refusal, Status, Ticket, Timing, Validator,
-    elect_committee,
+    BoundaryRules, DiskGate, EpochKeys, EpochManager, Event, Input, Keyring, LaneLimits, Machine,
+    ManagerSetup, MemberInput, MemberOutput, Now, Output, Refusal, Sender, Status, Ticket, Timing,
+    Validator, elect_committee,
 };
 use morrow_crypto::{KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
 use morrow_storage::{MemoryDisk, Opened, Options, Resolution};
@@ -87,6 +87,10 @@ pub fn to_index(index: usize) -> ValidatorIndex {
     ValidatorIndex(index as u16)
 }
 
+pub fn to_member(index: usize) -> MemberId {
+    MemberId(index as u16)
+}
+
 impl Cluster {
     pub fn start_all(count: usize) -> Self {
         let mut cluster = Self::new(count, Parameters::default());
@@ -159,33 +163,30 @@ impl Cluster {
     pub fn start(&mut self, index: usize) {
         self.counter += 1;
         let seed = morrow_crypto::hash_parts(&[&self.counter.to_le_bytes()]).0;
-        let config = Config {
-            network: self.network,
-            index: to_index(index),
-            seed,
-            recover: false,
-            retention_ms: self.storage_options.retention_ms,
-        };
         let (now, node) = (self.read_clocks(index), &mut self.nodes[index]);
         let mut storage = morrow_storage::open(
             node.disk.clone(),
             &self.network,
-            config.index,
+            to_index(index),
             self.storage_options,
         )
         .unwrap();
         let (timing, accepts_lost_votes) = (self.timing, node.accepts_lost_votes);
         let setup = ManagerSetup {
-            config,
+            network: self.network,
+            member: to_member(index),
+            seed,
+            recover: false,
+            min_epoch: 0,
+            retention_ms: self.storage_options.retention_ms,
             genesis: self.genesis.clone(),
             keyring: Arc::new(GenesisKeyring(EpochKeys {
                 verifier: self.genesis_verifier.clone(),
                 signer: Some(node.signer.clone()),
             })),
-            create_machine: Box::new(move |config, signer, restored, now| {
-                let limits = LaneLimits::new(&config.network);
-                let mut validator =
-                    Validator::with_rules(config, signer, restored, now, timing, limits);
+            create_machine: Box::new(move |start| {
+                let limits = LaneLimits::new(&start.config.network);
+                let mut validator = Validator::with_rules(start, timing, limits);
                 if accepts_lost_votes {
                     validator.accept_lost_votes();
                 }
@@ -226,8 +227,8 @@ impl Cluster {
         self.handle(
             to,
             Input::Message {
-                from: to_index(from),
-                message,
+                from: Sender::from(&self.genesis.change.members[from]),
+                message: Envelope::new(0, message),
             },
         );
     }
@@ -429,13 +430,14 @@ impl Cluster {
         now
     }
 
-    pub fn handle(&mut self, index: usize, input: Input) {
+    pub fn handle(&mut self, index: usize, input: MemberInput) {
         let now = self.read_clocks(index);
         let Some(process) = &mut self.nodes[index].process else {
             return;
         };
         process.validator.handle(now, input);
-        let outputs: Vec<Output> = std::iter::from_fn(|| process.validator.poll_output()).collect();
+        let outputs: Vec<MemberOutput> =
+            std::iter::from_fn(|| process.validator.poll_output()).collect();
         let mut jobs = Vec::new();
         for output in outputs {
             match output {
@@ -460,12 +462,12 @@ impl Cluster {
         self.handle(index, Input::JobDone(output));
     }
 
-    fn apply_output(&mut self, index: usize, output: Output) {
+    fn apply_output(&mut self, index: usize, output: MemberOutput) {
         let process = self.nodes[index].process.as_mut().unwrap();
         match output {
             Output::Peers(table) => assert_eq!(table.configuration, self.genesis),
-            Output::Send { to, message } => self.send(index, Some(to.as_usize()), message),
-            Output::Broadcast(message) => self.send(index, None, message),
+            Output::Send { to, message } => self.send(index, Some(to.as_usize()), message.message),
+            Output::Broadcast(message) => self.send(index, None, message.message),
             Output::WriteLog(record) => {
                 process.storage.vote_log.append(&record).unwrap();
                 process.log_counts.0 += 1;
@@ -503,7 +505,9 @@ impl Cluster {
                 self.answer(ticket, answer);
             }
             Output::Refuse { ticket, refusal } => self.answer(ticket, Answer::Refused(refusal)),
-            Output::Event(event) => self.nodes[index].events.push(event),
+            Output::Event(event) => self.nodes[index]
+                .events
+                .push(event.map_peers(MemberId::to_address)),
             Output::Job(_) => unreachable!("`handle` runs jobs after the other outputs"),
         }
     }

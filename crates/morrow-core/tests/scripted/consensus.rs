@@ -5,7 +5,7 @@ use morrow_core::VotingState;
 use morrow_crypto::Digest;
 use morrow_types::*;
 
-use crate::cluster::{Cluster, to_index};
+use crate::cluster::{Cluster, to_index, to_member};
 
 fn create_first_proposal(cluster: &Cluster, offset_ms: u64) -> Proposal {
     let (timestamp_ms, network) = (cluster.get_now().unix_ms + offset_ms, cluster.network);
@@ -258,7 +258,7 @@ fn forged_certificates_cost_one_check_per_penalty_period() {
     let status = cluster.get_status(0);
     assert_eq!(
         (cluster.job_count, status.view, status.offenders),
-        (1, View(1), vec![to_index(3)])
+        (1, View(1), vec![to_member(3)])
     );
     cluster.run_for(31_000);
     cluster.inject(3, 0, Message::Certificate(genuine));

@@ -4,7 +4,7 @@ use morrow_core::{Input, Ticket};
 use morrow_crypto::Signature;
 use morrow_types::*;
 
-use crate::cluster::{Cluster, to_index};
+use crate::cluster::{Cluster, to_member};
 use crate::messages::{create_batch, create_report};
 
 const VALIDATOR_COUNT: usize = 13;
@@ -108,6 +108,6 @@ fn f_false_reports_do_not_get_a_batch_past_its_check() {
         cluster.inject(12, to, Message::Batch(Arc::clone(&batch)));
     }
     cluster.run_for(3000);
-    assert_eq!(cluster.get_status(1).offenders, [to_index(12)]);
+    assert_eq!(cluster.get_status(1).offenders, [to_member(12)]);
     assert_eq!(cluster.get_status(1).peers[12].lane_ordered_index, 0);
 }

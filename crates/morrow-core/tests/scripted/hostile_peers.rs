@@ -5,7 +5,7 @@ use std::sync::Arc;
 use morrow_crypto::{Model, PublicKey, hash_parts};
 use morrow_types::*;
 
-use crate::cluster::{Cluster, to_index};
+use crate::cluster::{Cluster, to_member};
 use crate::messages::create_batch;
 
 /// Returns validators 1 to 3 after they have ordered one block of three transfers, and then more.
@@ -172,10 +172,7 @@ fn find_restart_nonce(cluster: &Cluster) -> [u8; 16] {
 }
 
 /// Sends `transfers` as a batch of the absent validator 3. Returns the log and the offenders.
-fn offer_batch(
-    mut cluster: Cluster,
-    transfers: &[Transfer],
-) -> (Vec<Transfer>, Vec<ValidatorIndex>) {
+fn offer_batch(mut cluster: Cluster, transfers: &[Transfer]) -> (Vec<Transfer>, Vec<MemberId>) {
     let batch = create_batch(3, 1, transfers);
     for index in 0..3 {
         cluster.start(index);
@@ -203,7 +200,7 @@ fn largest_batch_is_ordered_and_one_more_byte_is_refused() {
             .collect();
         let expected = match excess_bytes {
             0 => (transfers.clone(), vec![]),
-            _ => (vec![], vec![to_index(3)]),
+            _ => (vec![], vec![to_member(3)]),
         };
         assert!(offer_batch(cluster, &transfers) == expected);
     }

@@ -4,7 +4,7 @@ use morrow_core::{Input, Refusal, Ticket, encode_fragments};
 use morrow_crypto::{Digest, Signature};
 use morrow_types::*;
 
-use crate::cluster::{Answer, Cluster, to_index};
+use crate::cluster::{Answer, Cluster, to_member};
 use crate::messages::{create_batch, create_report};
 
 #[test]
@@ -102,7 +102,7 @@ fn batch_with_one_invalid_signature_is_refused_whole() {
     cluster.run_for(5000);
     assert_eq!(
         (cluster.read_log(0), cluster.get_status(0).offenders),
-        (vec![], vec![to_index(3)])
+        (vec![], vec![to_member(3)])
     );
 }
 

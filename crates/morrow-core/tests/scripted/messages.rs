@@ -68,7 +68,7 @@ impl Cluster {
     /// and its proposal. It replaces the filter.
     pub fn intercept_proposal(&mut self) -> (usize, Proposal) {
         let status = self.get_status(0);
-        let (leader, view) = (status.leader.as_usize(), status.view);
+        let (leader, view) = (status.leader.unwrap().as_usize(), status.view);
         self.set_filter(move |from, _, message| match message {
             Message::Propose { proposal, .. } => proposal.view != view,
             Message::Vote(vote) => from != leader || vote.subject.get_view() != Some(view),

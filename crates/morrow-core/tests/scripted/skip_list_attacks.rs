@@ -173,7 +173,8 @@ fn leader_that_discards_its_block_after_learning_the_seed_is_listed() {
     cluster.set_filter(|from, to, _| from != 6 || to != 4);
     cluster.run_for(4000);
     cluster.run_until(|cluster| {
-        cluster.get_now().unix_ms % 1000 == 500 && cluster.get_status(0).leader.as_usize() == 6
+        cluster.get_now().unix_ms % 1000 == 500
+            && cluster.get_status(0).leader.unwrap().as_usize() == 6
     });
     let view = cluster.get_status(0).view;
     cluster.set_filter(|from, to, message| {

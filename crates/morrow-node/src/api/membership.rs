@@ -7,7 +7,7 @@ use morrow_api::proto::{self, membership_server::Membership};
 use morrow_core::Input;
 use morrow_crypto::{Bls, Digest, KeySet};
 use morrow_types::{
-    Configuration, Handover, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
+    Configuration, Envelope, Handover, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
 };
 use tokio::sync::Mutex;
 use tonic::{Request, Response, Result, Status};
@@ -31,19 +31,12 @@ impl MembershipService {
         }
     }
 
-    /// Returns whether the configuration with `digest` is synced as pending, or is the latest.
-    fn holds_configuration(&self, digest: Digest) -> bool {
+    /// Returns whether the package with `digest` is synced, or its `configuration` is the latest.
+    fn holds_package(&self, digest: Digest, configuration: Digest) -> bool {
         let snapshot = self.api.snapshot.get();
-        snapshot
-            .status
-            .packages
-            .iter()
-            .any(|package| package.digest == digest)
-            || snapshot
-                .membership
-                .handovers
-                .last()
-                .is_some_and(|handover| handover.certified.header.proposal == digest)
+        let latest = snapshot.membership.handovers.last();
+        (snapshot.status.packages.iter()).any(|change| change.package_digests.contains(&digest))
+            || latest.is_some_and(|handover| handover.certified.header.proposal == configuration)
     }
 }
 
@@ -67,7 +60,7 @@ pub fn find_handover(
     })
 }
 
-fn encode_ids(ids: &[MemberId]) -> Vec<u32> {
+pub(super) fn encode_ids(ids: &[MemberId]) -> Vec<u32> {
     ids.iter().map(|id| id.0.into()).collect()
 }
 
@@ -91,16 +84,22 @@ impl Membership for MembershipService {
         let package: Package = borsh::from_slice(&request.get_ref().package).map_err(|error| {
             Status::invalid_argument(format!("the package is malformed: {error}"))
         })?;
-        let digest = package.configuration.compute_digest();
+        let (digest, configuration) = (
+            package.compute_digest(),
+            package.configuration.compute_digest(),
+        );
         let guard = self.verification_lock.clone().lock_owned().await;
         let (api, snapshot) = (self.api.clone(), self.api.snapshot.get());
-        if !self.holds_configuration(digest) {
+        if !self.holds_package(digest, configuration) {
             let submit = move || {
                 let _guard = guard;
                 verify_package(&package, &snapshot.membership.configuration)?;
                 api.inputs.send(Input::Message {
-                    from: api.index,
-                    message: Message::Package(Arc::new(package)),
+                    from: api.own_sender,
+                    message: Envelope::new(
+                        snapshot.status.epoch,
+                        Message::Package(Arc::new(package)),
+                    ),
                 });
                 anyhow::Ok(())
             };
@@ -110,7 +109,7 @@ impl Membership for MembershipService {
             result.map_err(|error| Status::invalid_argument(error.to_string()))?;
         }
         let wait_for_sync = async {
-            while !self.holds_configuration(digest) {
+            while !self.holds_package(digest, configuration) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
@@ -141,6 +140,7 @@ impl Membership for MembershipService {
                 digest: package.digest.0.to_vec().into(),
                 activation_ms: package.activation_ms,
                 unprepared: encode_ids(&package.unprepared),
+                skipped: encode_ids(&package.skipped),
                 reported: encode_ids(&package.reported),
             });
         Ok(Response::new(proto::GetMembershipResponse {

@@ -28,7 +28,7 @@ use crossbeam_channel::{Receiver, Sender};
 use morrow_api::Answer;
 use morrow_core::Ticket;
 use morrow_crypto::Digest;
-use morrow_types::{Height, Transfer, ValidatorIndex};
+use morrow_types::{Height, Transfer};
 use prometheus::IntCounter;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -46,7 +46,7 @@ use crate::Setup;
 use crate::descriptors::get_max_client_connections;
 use crate::driver::InputSender;
 use crate::metrics::Metrics;
-use crate::peer::Wakeup;
+use crate::peer::{Roster, Wakeup};
 use crate::snapshot::SnapshotCell;
 use crate::storage::Reader;
 use crate::threads::Supervisor;
@@ -64,7 +64,7 @@ pub struct ApiParts {
 /// The state that all requests share.
 struct Api {
     network_id: Digest,
-    index: ValidatorIndex,
+    own_sender: morrow_core::Sender,
     clients: Vec<Arc<Client>>,
     snapshot: SnapshotCell,
     submissions: Sender<Vec<(Ticket, Transfer)>>,
@@ -93,7 +93,7 @@ pub fn spawn_api(
     let (submissions, submission_receiver) = crossbeam_channel::unbounded();
     let (router, replies) = Router::spawn();
     let (limits, reader) = (&setup.config.limits, parts.reader);
-    let max_connection_count = get_max_client_connections(setup.network.validator_count);
+    let max_connection_count = get_max_client_connections(setup.keyring.roster.count_validators());
     if max_connection_count < limits.client_connections.get() as usize {
         tracing::warn!(
             max_connection_count,
@@ -103,7 +103,10 @@ pub fn spawn_api(
     let metrics = reader.metrics.clone();
     let api = Api {
         network_id: setup.network.id,
-        index: setup.index,
+        own_sender: morrow_core::Sender {
+            member: setup.index,
+            identity: setup.keyring.roster.get_listener_identity().public_key(),
+        },
         inputs: reader.inputs.clone(),
         lookups: Lookups::spawn(supervisor, &reader, Arc::new(parts.snapshot.clone()))?,
         blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
@@ -115,8 +118,21 @@ pub fn spawn_api(
         results: ResultCounters::new(&metrics),
         metrics,
     };
+    tokio::spawn(limit_connections(
+        api.clients[0].clone(),
+        setup.keyring.roster.clone(),
+    ));
     server::spawn_server(Arc::new(api), parts.listener, parts.authenticator)?;
     Ok((submission_receiver, replies))
+}
+
+/// Keeps the connection pool of `client`, which all clients share, within the descriptors that peers leave.
+async fn limit_connections(client: Arc<Client>, roster: Arc<Roster>) {
+    loop {
+        let validator_count = roster.count_validators();
+        (client.connections).set_pool_total(get_max_client_connections(validator_count));
+        roster.wait_for_other_count(validator_count).await;
+    }
 }
 
 /// `morrow_results_total`, with every label present from the start.

@@ -24,7 +24,7 @@ impl From<QuotaExhausted> for Status {
 
 /// The amount that all clients share.
 pub struct Pool {
-    total: usize,
+    total: AtomicUsize,
     max_per_client: usize,
     /// Names the limits in an error.
     description: &'static str,
@@ -42,12 +42,16 @@ impl Pool {
         gauge: &IntGauge,
     ) -> Arc<Self> {
         Arc::new(Self {
-            total,
+            total: total.into(),
             max_per_client,
             description,
             committed: AtomicUsize::new(0),
             gauge: gauge.clone(),
         })
+    }
+
+    fn get_total(&self) -> usize {
+        self.total.load(Ordering::Relaxed)
     }
 
     /// Returns a quota with no guaranteed share.
@@ -77,13 +81,19 @@ impl Quota {
     pub fn set_share(&self, client_count: Option<usize>) {
         let (pool, mut usage) = (&self.pool, self.usage.lock());
         let previous_amount = usage.used.max(usage.guaranteed);
-        usage.guaranteed =
-            client_count.map_or(0, |count| (pool.total / 2 / count).min(pool.max_per_client));
+        usage.guaranteed = client_count.map_or(0, |count| {
+            (pool.get_total() / 2 / count).min(pool.max_per_client)
+        });
         let change = usage
             .used
             .max(usage.guaranteed)
             .wrapping_sub(previous_amount);
         pool.committed.fetch_add(change, Ordering::Relaxed);
+    }
+
+    /// Changes the amount that all clients share. What they already use stays reserved.
+    pub fn set_pool_total(&self, total: usize) {
+        self.pool.total.store(total, Ordering::Relaxed);
     }
 
     pub fn reserve(self: &Arc<Self>, amount: usize) -> Result<Reservation, QuotaExhausted> {
@@ -99,7 +109,7 @@ impl Quota {
         let (pool, usage) = (&self.pool, self.usage.lock());
         let own_amount = usage.guaranteed.saturating_sub(usage.used);
         let shared_amount = pool
-            .total
+            .get_total()
             .saturating_sub(pool.committed.load(Ordering::Relaxed));
         (own_amount + shared_amount).min(pool.max_per_client - usage.used)
     }
@@ -109,7 +119,7 @@ impl Quota {
         let used = usage.used + amount;
         let borrowed = amount.min(used.saturating_sub(usage.guaranteed));
         let borrow = |committed| {
-            Some(committed + borrowed).filter(|sum| borrowed == 0 || *sum <= pool.total)
+            Some(committed + borrowed).filter(|sum| borrowed == 0 || *sum <= pool.get_total())
         };
         if used > pool.max_per_client
             || (pool

@@ -14,6 +14,7 @@ use super::Api;
 use super::blocks::BlockSource;
 use super::client::Client;
 use super::lookup::{Lookups, Query};
+use super::membership::encode_ids;
 use super::session::{Results, Session};
 use super::submit_stream::SubmitStream;
 
@@ -73,11 +74,13 @@ impl Validator for Service {
         let status = &snapshot.status;
         Ok(Response::new(proto::GetStatusResponse {
             network_id: Bytes::copy_from_slice(&self.0.network_id.0),
-            validator_index: self.0.index.0.into(),
+            validator_index: status.index.0.into(),
             epoch: status.epoch,
-            members: status.members.iter().map(|id| id.0.into()).collect(),
+            members: encode_ids(&status.members),
+            participation: crate::metrics::get_variant_name(status.participation),
+            unconfirmed_members: encode_ids(&status.unconfirmed_members),
             view: status.view.0,
-            leader: status.leader.0.into(),
+            leader: status.leader.map(|id| id.0.into()),
             finalized_height: status.finalized_height.0,
             durable_height: status.durable_height.0,
             offenders: status

@@ -72,7 +72,7 @@ fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
     let heartbeat = proto::Heartbeat {
         epoch: api.snapshot.get().status.epoch,
         network_id: Bytes::copy_from_slice(&api.network_id.0),
-        validator_index: api.index.0.into(),
+        validator_index: api.own_sender.member.0.into(),
         is_ready: api.snapshot.get().is_ready(),
     };
     heartbeat.into()

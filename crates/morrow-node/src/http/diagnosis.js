@@ -4,6 +4,9 @@
 // Peers appear absent for this long after a start, until they have reconnected and voted.
 const STARTUP_DURATION_MS = 10000;
 
+// The peer states that an offense proves. No local fault causes them.
+const OFFENDER_STATES = ["invalid votes", "conflicting votes"];
+
 const OFFENSE_DESCRIPTIONS = {
   "invalid-share": "sent a vote with an invalid share",
   "invalid-identity": "sent a vote with an invalid identity signature",
@@ -15,10 +18,27 @@ const OFFENSE_DESCRIPTIONS = {
   "malformed-message": "sent a malformed message",
 };
 
+// By participation, the level, headline and advice for a validator that only follows the log.
+const FOLLOWER_DIAGNOSES = {
+  "joiner": ["warning", "This validator is waiting to join",
+    "Members admit it once its change is submitted. It then downloads the log, and votes after the handover."],
+  "departed": ["warning", "This validator has left the network",
+    "A change has removed it, and members refuse its connections. Stop it, remove it from node lists, and check that its share is erased."],
+  "missing-share": ["bad", "This validator lacks its share",
+    "It counts as a failed member until `morrow reconfigure finish` has written its share of this epoch."],
+  "unsupported-protocol": ["bad", "This validator needs an upgrade",
+    "It counts as a failed member, because its build lacks this epoch's protocol version."],
+  "below-min-epoch": ["warning", "This validator is waiting for a later epoch",
+    "It votes once a peer has proven the epoch in --min-epoch. If this lasts, check that value and the peers' addresses."],
+};
+
 function getPeerState(report, validator) {
+  // A follower gets no votes, and members may refuse its connections.
+  if (report.status.participation !== "member") return validator.is_connected ? "connected" : "not connected";
   if (!validator.is_connected) return "disconnected";
   if (validator.isSilent) return "silent";
   if (validator.hasInvalidVotes) return "invalid votes";
+  if (validator.offenses.includes("conflicting-votes")) return "conflicting votes";
   // No validator is in service during a stall, so only the votes tell peers apart.
   if (report.stall) return validator.hasVote ? "voting" : "not voting";
   if (report.unready_reason) return "reachable";
@@ -29,7 +49,8 @@ function listValidators(report) {
   const { status } = report;
   return report.members.map((member, index) => {
     const { id = index } = member, peer = status.peers[id];
-    const isSilent = id !== status.index && (peer.silent_ms ?? Infinity) > report.silence_timeout_ms;
+    const isSilent = status.participation === "member" && id !== status.index
+      && (peer.silent_ms ?? Infinity) > report.silence_timeout_ms;
     const validator = {
       ...member, ...peer, id, isSilent,
       // A silent proposer's turns are skipped even if it is not on the skip list.
@@ -39,7 +60,7 @@ function listValidators(report) {
       hasInvalidVotes: peer.offenses.some((offense) => ["invalid-share", "invalid-identity"].includes(offense)),
     };
     const state = validator.isSelf ? "this validator" : getPeerState(report, validator);
-    const isFailed = !["this validator", "in service", "voting", "reachable"].includes(state);
+    const isFailed = !["this validator", "in service", "voting", "reachable", "connected", "not connected"].includes(state);
     const offenses = peer.offenses.map((offense) => OFFENSE_DESCRIPTIONS[offense] ?? offense);
     if (member.has_twin) offenses.push("runs its key in two processes");
     return { ...validator, state, isFailed, offenses };
@@ -54,8 +75,11 @@ function diagnoseLocalProblem(report, validators) {
   if (report.has_local_fault) {
     return createDiagnosis("local-fault", "bad", "This validator has a fault", `Check this machine: ${reason}.`);
   }
-  // No local fault makes a peer's votes invalid.
-  const failedCount = validators.filter(({ isFailed, state }) => isFailed && state !== "invalid votes").length;
+  if (status.participation !== "member") {
+    const [level, headline, advice] = FOLLOWER_DIAGNOSES[status.participation];
+    return createDiagnosis(status.participation, level, headline, advice, level === "bad" ? "Local" : "None");
+  }
+  const failedCount = validators.filter(({ isFailed, state }) => isFailed && !OFFENDER_STATES.includes(state)).length;
   if (report.uptime_ms < STARTUP_DURATION_MS && (reason || failedCount > 0)) {
     return createDiagnosis("starting", "warning", "This validator is starting", "It is connecting to its peers and catching up.");
   }
@@ -76,8 +100,8 @@ function diagnoseLocalProblem(report, validators) {
   return null;
 }
 
-function diagnoseStall({ status, quorum }, validators) {
-  const round = status.finalized_height > status.durable_height ? `Block ${status.durable_height + 1}` : `View ${status.view}`;
+function diagnoseStall({ status, quorum, view_in_epoch }, validators) {
+  const round = status.finalized_height > status.durable_height ? `Block ${status.durable_height + 1}` : `View ${view_in_epoch}`;
   const voteCount = validators.filter((validator) => validator.hasVote).length;
   const votes = voteCount < quorum ? `${round} has ${voteCount} of ${quorum} required votes.`
     : `${round} has votes from ${voteCount} validators, but no ${quorum} valid ones agree.`;
@@ -87,17 +111,21 @@ function diagnoseStall({ status, quorum }, validators) {
 }
 
 function diagnoseMargin(report, validators) {
-  const serviceCount = validators.filter((validator) => validator.is_in_service && !validator.isFailed).length;
+  // An offender is one of the f tolerated faults, even while it votes.
+  const isCorrect = ({ is_in_service, isFailed, offenses }) => is_in_service && !isFailed && offenses.length === 0;
+  const serviceCount = validators.filter(isCorrect).length;
   const margin = Math.max(0, serviceCount - report.quorum);
   const isLocal = validators.some((validator) => validator.isSelf && !validator.is_in_service);
   const isRemote = validators.some((validator) => validator.isFailed || validator.offenses.length > 0);
   const scope = isLocal ? (isRemote ? "Local and remote" : "Local") : (isRemote ? "At other banks" : "None");
-  const counts = `${serviceCount} of ${validators.length} validators are in service, and a block needs ${report.quorum}.`;
+  const counts = `${serviceCount} of ${validators.length} validators are in service without an offense, and a block needs ${report.quorum}.`;
   const isSafeToStop = margin > 0 && !report.unsafe_reason;
   const dependence = serviceCount < report.quorum ? " Blocks depend on validators that are out of service." : "";
   const advice = `${counts}${dependence} ${isSafeToStop ? "It is safe to stop one validator." : "Do not stop any validator."}`;
   if (margin === 0) {
-    return { state: "no-margin", level: "bad", headline: "One more failure would stop the network", advice, scope, margin };
+    const hasOffender = validators.some(({ offenses }) => offenses.length > 0);
+    const headline = hasOffender ? "The network tolerates no further fault" : "One more failure would stop the network";
+    return { state: "no-margin", level: "bad", headline, advice, scope, margin };
   }
   const isDegraded = isLocal || 2 * margin <= validators.length - report.quorum;
   const headline = `The network tolerates ${margin} more ${margin === 1 ? "failure" : "failures"}`;
@@ -110,7 +138,7 @@ function diagnoseReport(report, validators) {
     ?? (report.unready_reason ? diagnoseStall(report, validators) : diagnoseMargin(report, validators));
   // An offense is proven by its message, so it holds even while the problem is local.
   const listReasons = ({ isFailed, state, offenses }) =>
-    (diagnosis.margin !== null && isFailed && state !== "invalid votes" ? [state, ...offenses] : offenses);
+    (diagnosis.margin !== null && isFailed && !OFFENDER_STATES.includes(state) ? [state, ...offenses] : offenses);
   const calls = validators.filter((validator) => !validator.isSelf)
     .map((validator) => ({ name: validator.name, reason: listReasons(validator).join("; ") }));
   return { ...diagnosis, calls: calls.filter((call) => call.reason) };

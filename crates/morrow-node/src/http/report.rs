@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use morrow_core::{Status, get_inactivity_timeout};
+use morrow_core::{Participation, Status, get_inactivity_timeout};
 use morrow_types::{Genesis, Network};
 use prometheus::core::Metric;
 use prometheus::{Gauge, IntGaugeVec, Opts, TextEncoder};
@@ -50,7 +50,7 @@ impl Reporter {
             .members
             .iter()
             .map(|member| {
-                let index = member.id.to_address();
+                let index = member.id;
                 json!({
                     "id": member.id,
                     "name": member.name,
@@ -59,6 +59,10 @@ impl Reporter {
                     "has_twin": self.registry.has_twin(index),
                 })
             });
+        let network = Network {
+            parameters: snapshot.membership.configuration.change.parameters,
+            ..self.network
+        };
         let receipts = self.metrics.receipt_seconds.metric();
         let histogram = receipts.get_histogram();
         let buckets = histogram.get_bucket().iter();
@@ -68,6 +72,7 @@ impl Reporter {
             "network_id": self.network.id,
             "key_origin": self.genesis.key_origin,
             "epoch": snapshot.status.epoch,
+            "view_in_epoch": snapshot.status.view.get_offset(),
             "quorum": snapshot.quorum,
             "unready_reason": snapshot.get_unready_reason(),
             "stall": self.describe_stall(&snapshot),
@@ -75,7 +80,7 @@ impl Reporter {
             "incomplete_reason": snapshot.get_incomplete_reason(),
             "unsafe_reason": snapshot.get_unsafe_reason(),
             "has_local_fault": has_local_fault(&snapshot),
-            "silence_timeout_ms": get_inactivity_timeout(&self.network).as_millis() as u64,
+            "silence_timeout_ms": get_inactivity_timeout(&network).as_millis() as u64,
             "first_height": self.metrics.first_height.get(),
             "block_age_ms": snapshot.get_block_age().map(|age| age.as_millis() as u64),
             "transfer_count": self.metrics.transfers.get(),
@@ -111,19 +116,22 @@ impl Reporter {
     }
 
     /// Votes say nothing while blocks are recent, the network is ahead, or the fault is local.
+    /// A follower receives none.
     fn describe_stall(&self, snapshot: &Snapshot) -> Option<String> {
         let is_behind = snapshot.status.network_height > snapshot.status.finalized_height;
         let is_local = snapshot.is_disk_stalled() || snapshot.count_connected_peers() == 0;
         let is_stalled = (snapshot.get_block_age()).is_none_or(|age| age > snapshot.max_recent_age);
-        (is_stalled && !is_behind && !is_local).then(|| snapshot.describe_missing_votes())
+        let is_member = snapshot.status.participation == Participation::Member;
+        (is_member && is_stalled && !is_behind && !is_local)
+            .then(|| snapshot.describe_missing_votes())
     }
 
     /// Returns the name, help text and value of each gauge.
     #[rustfmt::skip]
     fn get_gauges(&self, snapshot: &Snapshot) -> Vec<(&'static str, &'static str, f64)> {
         let status: &Status = &snapshot.status;
-        let twins = status.members.iter().filter(|id| self.registry.has_twin(id.to_address()));
-        let is_member = status.members.iter().any(|id| id.to_address() == status.index);
+        let twins = status.members.iter().filter(|id| self.registry.has_twin(**id));
+        let is_member = status.members.contains(&status.index);
         let activation_ms = status.packages.iter().map(|package| package.activation_ms).min();
         let unprepared_count = status.packages.iter().map(|package| package.unprepared.len()).min();
         let lane_bytes: usize = status.peers.iter().map(|peer| peer.lane_pending_bytes).sum();
@@ -159,6 +167,8 @@ impl Reporter {
             ("quorum", "The number of votes in a certificate.", snapshot.quorum as f64),
             ("epoch", "The current epoch.", status.epoch as f64),
             ("member", "1 if the current epoch lists this validator.", is_member.into()),
+            ("missing_share", "1 if the current epoch lists this validator, and no key file holds its share.", (status.participation == Participation::MissingShare).into()),
+            ("unconfirmed_members", "Members that have sent no message of the current epoch in this run.", status.unconfirmed_members.len() as f64),
             ("pending_changes", "Approved changes that could end the current epoch.", status.packages.len() as f64),
             ("change_activation_timestamp_seconds", "The earliest activation time of a pending change.", activation_ms.map_or(f64::INFINITY, |time| time as f64 / 1000.0)),
             ("unprepared_members", "Next members that a pending change waits for.", unprepared_count.unwrap_or(0) as f64),

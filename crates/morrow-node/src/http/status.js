@@ -12,6 +12,14 @@ const MODE_DESCRIPTIONS = {
   "overloaded": "this machine is short of CPU",
 };
 
+const PREPARATION_PROBLEMS = {
+  "unsupported-protocol": "its build lacks the next protocol version",
+  "missing-share": "it has not loaded its next share",
+  "unusable-key-files": "it cannot read its next key file, or cannot erase its current one",
+  "lost-votes": "it has lost its vote log",
+  "missing-blocks": "it lacks blocks",
+};
+
 // Recent reports with their arrival times, oldest first. Rates are differences between them.
 let samples = [];
 let updatedAt = null;
@@ -91,6 +99,14 @@ function renderBanner({ state, level, headline, advice }) {
   setContent("advice", advice);
 }
 
+function describeChange({ activation_ms, unprepared, skipped, preparation }) {
+  return [
+    `A change is pending from ${new Date(activation_ms).toUTCString()}. Unprepared members: ${unprepared.join(", ") || "none"}.`,
+    skipped.length > 0 && `Skipped members, which count as failed after it: ${skipped.join(", ")}.`,
+    preparation in PREPARATION_PROBLEMS && `This validator is not prepared: ${PREPARATION_PROBLEMS[preparation]}.`,
+  ].filter(Boolean).join(" ");
+}
+
 function renderDiagnosis(report, diagnosis) {
   const { margin, scope, calls } = diagnosis;
   renderBanner(diagnosis);
@@ -106,8 +122,10 @@ function renderDiagnosis(report, diagnosis) {
     report.unready_reason && `This validator is not ready: ${report.unready_reason}.`,
     report.abstention && `This validator is not voting: ${report.abstention}.`,
     !report.unready_reason && report.incomplete_reason && `This validator's history is incomplete; ${report.incomplete_reason}.`,
-    ...report.status.packages.map(({ activation_ms, unprepared }) =>
-      `A change is pending from ${new Date(activation_ms).toUTCString()}. Unprepared members: ${unprepared.join(", ") || "none"}.`),
+    report.status.unconfirmed_members.length > 0
+      && `Members not seen in epoch ${report.status.epoch}: ${report.status.unconfirmed_members.join(", ")}. `
+      + `Each should start with --min-epoch ${report.status.epoch}.`,
+    ...report.status.packages.map(describeChange),
   ];
   setContent("notices", notices.filter(Boolean).map((text) => createElement("li", text)));
 }
@@ -120,7 +138,7 @@ function renderFigures(report, validators) {
   setContent("figures", createFigures([
     ["Durable height", formatNumber(status.durable_height), `finalized: ${formatNumber(status.finalized_height)}`],
     ["Latest block age", report.block_age_ms === null ? NO_SAMPLES : formatDuration(report.block_age_ms)],
-    [status.is_guarded ? "View (guarded)" : "View", formatNumber(status.view), leader && `leader: ${leader.name}`],
+    [status.is_guarded ? "View (guarded)" : "View", formatNumber(report.view_in_epoch), leader ? `leader: ${leader.name}` : "of the latest block"],
     ["Mode", status.mode, MODE_DESCRIPTIONS[status.mode]],
     ["Skipped proposers", skipped.length, skipped.length > 3 ? "marked in the table" : skipped.join(", ")],
     ["Timeout backoff", formatDuration(status.backoff_ms)],

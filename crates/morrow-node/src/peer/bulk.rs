@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use crossbeam_channel::Receiver;
-use morrow_core::Input;
+use morrow_core::MemberInput;
 
 use super::{Mesh, Wakeup};
 use crate::threads::{Supervisor, ThreadClass};
@@ -15,7 +15,7 @@ const MAX_INBOUND_TURNS: usize = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Yields the inputs of one turn at a time.
-pub type BulkReceiver = Receiver<Vec<Input>>;
+pub type BulkReceiver = Receiver<Vec<MemberInput>>;
 
 pub fn spawn_bulk_thread(
     supervisor: &Supervisor,

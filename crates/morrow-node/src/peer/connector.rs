@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use morrow_types::{Channel, MAX_MEMBER_IDS, ValidatorIndex};
-use tokio::net::TcpListener;
+use morrow_types::{Channel, MAX_MEMBER_IDS, MemberId};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::dialer::Dialer;
+use super::dialer::{DelayBoundSource, Dialer};
 use super::handle::MeshHandle;
 use super::handshake::{Connection, Handshaker};
 use super::link::Link;
@@ -28,8 +28,8 @@ pub struct Connector {
     pub registry: Arc<Registry>,
     /// By channel.
     pub meshes: [MeshHandle; 2],
-    /// Δ. No timeout is shorter than a few message delays.
-    pub delay_bound: Duration,
+    /// Returns Δ of the current epoch. No timeout is shorter than a few message delays.
+    pub get_delay_bound: Box<DelayBoundSource>,
 }
 
 /// Changes the addresses that a [`Connector`] dials. Open connections are authenticated, and stay.
@@ -61,25 +61,25 @@ impl Connector {
     ) -> PeerAddresses {
         let addresses: Vec<_> = pad_addresses(addresses).map(watch::Sender::new).collect();
         let connector = Arc::new(self);
-        for (peer, address) in (0..).map(ValidatorIndex).zip(&addresses) {
+        for (peer, address) in (0..).map(MemberId).zip(&addresses) {
             if peer != connector.handshaker.index {
                 tokio::spawn(connector.clone().follow_address(peer, address.clone()));
             }
         }
-        let timeout = scale_timeout(HANDSHAKE_TIMEOUT, connector.delay_bound);
+        // `accept_peer` applies the timeout, which depends on the epoch.
         tokio::spawn(accept_connections(
             listener,
-            timeout,
+            Duration::MAX,
             metrics,
             move |socket| {
                 let connector = connector.clone();
-                async move { connector.attach(connector.handshaker.accept(socket).await?) }
+                async move { connector.accept_peer(socket).await }
             },
         ));
         PeerAddresses(addresses)
     }
 
-    async fn follow_address(self: Arc<Self>, peer: ValidatorIndex, sender: watch::Sender<String>) {
+    async fn follow_address(self: Arc<Self>, peer: MemberId, sender: watch::Sender<String>) {
         let mut receiver = sender.subscribe();
         loop {
             let address = receiver.borrow_and_update().clone();
@@ -90,7 +90,7 @@ impl Connector {
         }
     }
 
-    async fn follow_admission(&self, peer: ValidatorIndex, address: &str) {
+    async fn follow_admission(&self, peer: MemberId, address: &str) {
         let roster = &self.handshaker.roster;
         loop {
             roster.wait_until_admitted(peer, true).await;
@@ -101,9 +101,9 @@ impl Connector {
         }
     }
 
-    async fn maintain_peer(&self, peer: ValidatorIndex, address: &str) {
+    async fn maintain_peer(&self, peer: MemberId, address: &str) {
         let mut retry_delay = MIN_RETRY_DELAY;
-        let mut dialer = Dialer::new(&self.handshaker, peer, address, self.delay_bound);
+        let mut dialer = Dialer::new(&self.handshaker, peer, address, &*self.get_delay_bound);
         loop {
             if self.registry.is_connected(peer) {
                 retry_delay = MIN_RETRY_DELAY;
@@ -124,7 +124,7 @@ impl Connector {
     async fn restore_channel(
         &self,
         dialer: &mut Dialer<'_>,
-        peer: ValidatorIndex,
+        peer: MemberId,
         channel: Channel,
     ) -> Result<()> {
         let stream = tokio::select! {
@@ -133,8 +133,20 @@ impl Connector {
             stream = dialer.open_stream() => stream,
         };
         let handshake = self.handshaker.open_channel(stream, peer, channel);
+        self.complete_handshake(handshake).await
+    }
+
+    async fn accept_peer(&self, socket: TcpStream) -> Result<()> {
+        self.complete_handshake(self.handshaker.accept(socket))
+            .await
+    }
+
+    async fn complete_handshake(
+        &self,
+        handshake: impl Future<Output = Result<Connection>>,
+    ) -> Result<()> {
         let result = timeout(
-            scale_timeout(HANDSHAKE_TIMEOUT, self.delay_bound),
+            scale_timeout(HANDSHAKE_TIMEOUT, (self.get_delay_bound)()),
             handshake,
         )
         .await;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use morrow_types::ValidatorIndex;
+use morrow_types::MemberId;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsStream;
@@ -34,10 +34,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const WARNING_DELAY: Duration = Duration::from_millis(1_500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
+pub type DelayBoundSource = dyn Fn() -> Duration + Send + Sync;
+
 pub struct Dialer<'a> {
     handshaker: &'a Handshaker,
-    peer: ValidatorIndex,
-    delay_bound: Duration,
+    peer: MemberId,
+    get_delay_bound: &'a DelayBoundSource,
     resolver: Resolver,
     /// The address of the latest success, which is tried first.
     preferred_address: Option<SocketAddr>,
@@ -57,14 +59,14 @@ struct Attempt<'a> {
 impl<'a> Dialer<'a> {
     pub fn new(
         handshaker: &'a Handshaker,
-        peer: ValidatorIndex,
+        peer: MemberId,
         address: &str,
-        delay_bound: Duration,
+        get_delay_bound: &'a DelayBoundSource,
     ) -> Self {
         Self {
             handshaker,
             peer,
-            delay_bound,
+            get_delay_bound,
             resolver: Resolver::new(address),
             preferred_address: None,
             next_index: 0,
@@ -120,7 +122,7 @@ impl<'a> Dialer<'a> {
 
     fn select_address(&mut self, attempts: &[Attempt<'_>]) -> Option<SocketAddr> {
         let addresses = self.resolver.get_addresses();
-        let interval = scale_timeout(HANDSHAKE_ATTEMPT_INTERVAL, self.delay_bound);
+        let interval = scale_timeout(HANDSHAKE_ATTEMPT_INTERVAL, (self.get_delay_bound)());
         let is_in_handshake = |address: &SocketAddr| {
             attempts.iter().any(|attempt| {
                 attempt.address == *address
@@ -144,7 +146,8 @@ impl<'a> Dialer<'a> {
         if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
             attempts.remove(1);
         }
-        let (handshaker, peer, delay_bound) = (self.handshaker, self.peer, self.delay_bound);
+        let (handshaker, peer, delay_bound) =
+            (self.handshaker, self.peer, (self.get_delay_bound)());
         let is_accepted = Arc::new(AtomicBool::new(false));
         attempts.push(Attempt {
             address,

@@ -3,7 +3,7 @@
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use morrow_types::Message;
+use morrow_types::Envelope;
 
 pub const HEADER_BYTES: usize = 4;
 pub static HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
@@ -40,7 +40,7 @@ pub struct FrameTooLong {
     limit: usize,
 }
 
-pub fn encode_frame(message: &Message) -> Bytes {
+pub fn encode_frame(message: &Envelope) -> Bytes {
     let length = borsh::object_length(message).expect("a message has under 2^32 elements");
     let mut frame = Vec::with_capacity(HEADER_BYTES + length);
     frame.extend((length as u32).to_le_bytes());

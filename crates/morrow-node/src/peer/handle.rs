@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use morrow_types::{Configuration, Message, ValidatorIndex};
+use morrow_types::{Configuration, Envelope, MemberId};
 use prometheus::IntCounter;
 
 use super::Wakeup;
@@ -12,14 +12,14 @@ use super::link::Link;
 /// Who receives a message.
 #[derive(Clone, Copy, Debug)]
 pub enum Destination {
-    Peer(ValidatorIndex),
+    Peer(MemberId),
     All,
 }
 
 #[derive(Clone)]
 pub struct MeshHandle {
-    pub(super) links: Sender<(ValidatorIndex, Link)>,
-    pub(super) messages: Sender<(Destination, Message)>,
+    pub(super) links: Sender<(MemberId, Link)>,
+    pub(super) messages: Sender<(Destination, Envelope)>,
     pub(super) epochs: Sender<Arc<Configuration>>,
     pub(super) wakeup: Arc<Wakeup>,
     pub(super) dropped_messages: IntCounter,
@@ -27,7 +27,7 @@ pub struct MeshHandle {
 
 impl MeshHandle {
     /// Queues `message`, or drops it if the queue is full.
-    pub fn send(&self, destination: Destination, message: Message) {
+    pub fn send(&self, destination: Destination, message: Envelope) {
         if self.messages.try_send((destination, message)).is_err() {
             self.dropped_messages.inc();
         }
@@ -47,7 +47,7 @@ impl MeshHandle {
         }
     }
 
-    pub(super) fn attach(&self, peer: ValidatorIndex, link: Link) {
+    pub(super) fn attach(&self, peer: MemberId, link: Link) {
         // A link that does not fit is closed, and the connector dials again.
         if self.links.try_send((peer, link)).is_ok() {
             self.wakeup.notify();

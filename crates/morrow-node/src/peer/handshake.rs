@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
-use morrow_types::{Channel, ValidatorIndex, WIRE_FORMAT_VERSION, encode};
+use morrow_types::{Channel, MemberId, WIRE_FORMAT_VERSION, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -32,7 +32,7 @@ struct Hello {
 pub struct Connection {
     pub stream: TlsStream<TcpStream>,
     pub admission: Admission,
-    pub peer: ValidatorIndex,
+    pub peer: MemberId,
     pub channel: Channel,
     /// Random for each start of the peer's process.
     pub incarnation: u64,
@@ -41,7 +41,7 @@ pub struct Connection {
 }
 
 pub struct Handshaker {
-    pub(super) index: ValidatorIndex,
+    pub(super) index: MemberId,
     pub(super) versions: RangeInclusive<u32>,
     network_id: Digest,
     incarnation: u64,
@@ -51,7 +51,7 @@ pub struct Handshaker {
 impl Handshaker {
     pub fn new(network_id: Digest, roster: Arc<Roster>) -> Self {
         Self {
-            index: roster.get_own_address(),
+            index: roster.get_member(),
             versions: WIRE_FORMAT_VERSION..=WIRE_FORMAT_VERSION,
             network_id,
             incarnation: rand::random(),
@@ -64,11 +64,11 @@ impl Handshaker {
     pub async fn authenticate_peer(
         &self,
         socket: TcpStream,
-        peer: ValidatorIndex,
+        peer: MemberId,
     ) -> Result<TlsStream<TcpStream>> {
         let name = socket.peer_addr()?.ip().into();
         let (config, _) = create_configs(
-            &self.roster.choose_dialer_identity(),
+            &self.roster.choose_dialer_identity(peer),
             &self.roster.list_identities(),
         )?;
         let result = TlsConnector::from(Arc::new(config))
@@ -84,7 +84,7 @@ impl Handshaker {
     pub async fn open_channel(
         &self,
         mut stream: TlsStream<TcpStream>,
-        peer: ValidatorIndex,
+        peer: MemberId,
         channel: Channel,
     ) -> Result<Connection> {
         let (actual, admission) = self.identify_peer(&stream)?;
@@ -92,8 +92,14 @@ impl Handshaker {
             actual == peer,
             "the identity now belongs to validator {actual}"
         );
-        self.write_hello(&mut stream, channel).await?;
-        let hello = read_hello(&mut stream).await?;
+        // In TLS 1.3, the dialer learns only here whether its identity was accepted.
+        let exchange = async {
+            self.write_hello(&mut stream, channel).await?;
+            read_hello(&mut stream).await
+        };
+        let result = exchange.await;
+        self.roster.record_dial(peer, result.is_ok());
+        let hello = result?;
         self.check_hello(&hello)?;
         Ok(Connection {
             stream,
@@ -132,11 +138,12 @@ impl Handshaker {
         })
     }
 
-    fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<(ValidatorIndex, Admission)> {
+    fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<(MemberId, Admission)> {
         let keys = stream.get_ref().1.peer_certificates();
         let identity = keys.and_then(<[_]>::first).and_then(decode_identity);
-        let member = identity.and_then(|identity| self.roster.find_peer(&identity));
-        let (peer, admission) = member.context("the peer is not a member")?;
+        let admission = identity.and_then(|identity| self.roster.admit_identity(&identity));
+        let admission = admission.context("the peer is not a member")?;
+        let peer = admission.sender.member;
         ensure!(peer != self.index, "the peer has this validator's identity");
         Ok((peer, admission))
     }

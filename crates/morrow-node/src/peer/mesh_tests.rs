@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use morrow_crypto::Bls;
-use morrow_types::{Channel, Genesis, Parameters, ValidatorIndex, get_quorum};
+use morrow_types::{Channel, Genesis, MemberId, Parameters, get_quorum};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -29,7 +29,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
     let quorum = get_quorum(VALIDATOR_COUNT);
     let (genesis, keys) =
         Genesis::deal::<Bls>(VALIDATOR_COUNT, quorum, Parameters::default(), [1; 32]);
-    let create_handshaker = |index: ValidatorIndex| {
+    let create_handshaker = |index: MemberId| {
         Handshaker::from_genesis(&genesis, index, &keys.identities[index.as_usize()])
     };
     let (metrics, network) = (Metrics::new().unwrap(), genesis.to_network());
@@ -37,10 +37,10 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
         CHANNELS.map(|c| Mesh::new(c, &network, metrics.get_traffic_metrics(c)).unwrap());
     let registry = Arc::new(Registry::new(VALIDATOR_COUNT));
     let connector = Connector {
-        handshaker: create_handshaker(ValidatorIndex(0)),
+        handshaker: create_handshaker(MemberId(0)),
         registry: registry.clone(),
         meshes: [control_handle, bulk_handle],
-        delay_bound: Duration::from_secs(1),
+        get_delay_bound: Box::new(|| Duration::from_secs(1)),
     };
     let listener =
         morrow_service::sockets::bind_listener("peer.listen", ([127, 0, 0, 1], 0).into()).unwrap();
@@ -63,7 +63,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
         let (handshaker, mut connections) = (create_handshaker(peer), Vec::new());
         while let Some(&channel) = CHANNELS.get(connections.len()) {
             match handshaker
-                .connect(connect().await, ValidatorIndex(0), channel)
+                .connect(connect().await, MemberId(0), channel)
                 .await
             {
                 Ok(connection) => connections.push(connection),
@@ -72,7 +72,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
         }
         connections
     };
-    let peers = || network.iter_validators().skip(1);
+    let peers = || (1..VALIDATOR_COUNT as u16).map(MemberId);
     let counters = metrics.get_listener_metrics("peer");
     let complete_mesh = async {
         let (_connections, ()) = tokio::join!(join_all(peers().map(dial)), abort_handshakes);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use morrow_types::{Channel, ValidatorIndex};
+use morrow_types::{Channel, MemberId};
 use tokio::sync::watch;
 
 /// Two connections that complete within this time are treated as a simultaneous dial. After it,
@@ -53,7 +53,7 @@ impl Registry {
     /// keep the preferred connection, and the other one gets `None`.
     pub fn register(
         &self,
-        peer: ValidatorIndex,
+        peer: MemberId,
         channel: Channel,
         incarnation: u64,
         is_preferred: bool,
@@ -84,32 +84,32 @@ impl Registry {
     }
 
     /// Returns whether both channels to `peer` are open. A mesh closes a link that is silent.
-    pub fn is_connected(&self, peer: ValidatorIndex) -> bool {
+    pub fn is_connected(&self, peer: MemberId) -> bool {
         self.peers[peer.as_usize()].borrow().is_connected()
     }
 
     /// Returns when the control connection to `peer` was opened, if both channels are open.
-    pub fn get_connected_at(&self, peer: ValidatorIndex) -> Option<Instant> {
+    pub fn get_connected_at(&self, peer: MemberId) -> Option<Instant> {
         let [control, bulk] = self.peers[peer.as_usize()].borrow().entries;
         bulk.and(control).map(|entry| entry.created_at)
     }
 
     /// Returns whether two processes were seen with the key of `peer`.
-    pub fn has_twin(&self, peer: ValidatorIndex) -> bool {
+    pub fn has_twin(&self, peer: MemberId) -> bool {
         self.peers[peer.as_usize()].borrow().has_twin
     }
 
     /// Waits until a channel to `peer` is closed.
-    pub async fn wait_until_disconnected(&self, peer: ValidatorIndex) {
+    pub async fn wait_until_disconnected(&self, peer: MemberId) {
         self.wait_until(peer, |state| !state.is_connected()).await;
     }
 
-    pub async fn wait_until_open(&self, peer: ValidatorIndex, channel: Channel) {
+    pub async fn wait_until_open(&self, peer: MemberId, channel: Channel) {
         let is_open = |state: &PeerState| state.entries[channel as usize].is_some();
         self.wait_until(peer, is_open).await;
     }
 
-    async fn wait_until(&self, peer: ValidatorIndex, condition: impl FnMut(&PeerState) -> bool) {
+    async fn wait_until(&self, peer: MemberId, condition: impl FnMut(&PeerState) -> bool) {
         let mut receiver = self.peers[peer.as_usize()].subscribe();
         let result = receiver.wait_for(condition).await;
         result.expect("the registry holds the sender");
@@ -155,7 +155,7 @@ impl Drop for Registration {
 mod tests {
     use super::*;
 
-    const PEER: ValidatorIndex = ValidatorIndex(1);
+    const PEER: MemberId = MemberId(1);
 
     #[test]
     fn simultaneous_dial_keeps_the_preferred_connection_in_either_order() {

@@ -1,70 +1,132 @@
 //! Which identities may connect, and which one this validator presents.
+//!
+//! A connection grants nothing by itself: the machine authorizes each message by its identity. But a
+//! member id has one connection per channel, which receives everything that is sent to that id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
-use morrow_core::PeerTable;
+use morrow_core::{PeerTable, Sender};
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_types::{Configuration, MAX_MEMBER_IDS, MemberId, ValidatorIndex};
+use morrow_types::{Configuration, MAX_MEMBER_IDS, MemberId};
 use tokio::sync::watch;
 
+/// How long a contested identity stays connected, in units of Δ. It can prove a handover in three.
+const CONTESTED_DELAY_BOUNDS: u32 = 50;
+
+struct Grant {
+    member: MemberId,
+    /// Whether only a local key file lists the identity, and verified state gives its id to another.
+    is_contested: AtomicBool,
+}
+
 /// The permission of one identity to be connected as one member.
-pub struct Admission(Weak<MemberId>);
+pub struct Admission {
+    pub sender: Sender,
+    grant: Weak<Grant>,
+    /// When the admission ends if the identity is contested then. `None` means at once.
+    contested_until: Option<Instant>,
+}
 
 impl Admission {
     pub fn is_revoked(&self) -> bool {
-        self.0.strong_count() == 0
+        self.grant.upgrade().is_none_or(|grant| {
+            grant.is_contested.load(Ordering::Relaxed)
+                && self
+                    .contested_until
+                    .is_none_or(|time| Instant::now() >= time)
+        })
     }
 }
 
 struct State {
     table: Arc<PeerTable>,
-    /// The configurations of the member's own shares. After a long absence or the loss of its
-    /// disk, they may name the only peers that are left.
+    /// The configurations of the member's own shares. They may never have been activated. But after
+    /// a long absence or the loss of its disk, they may name the only peers that are left.
     local_configurations: Vec<Arc<Configuration>>,
     /// From the oldest to the newest, and never empty.
     own_identities: Vec<SigningKey>,
-    admitted: BTreeMap<PublicKey, Arc<MemberId>>,
+    grants: BTreeMap<PublicKey, Arc<Grant>>,
 }
 
 impl State {
     /// The current epoch has the last word on whose an identity is.
-    fn update_admissions(&mut self) {
-        let current = &self.table.configuration;
-        let list_members = |configuration: &Arc<Configuration>| {
-            Vec::from_iter(
-                configuration
-                    .change
-                    .members
-                    .iter()
-                    .map(|member| (member.id, member.identity)),
-            )
-        };
-        let later = self
-            .local_configurations
+    fn update_grants(&mut self) {
+        let current = &self.table.configuration.change;
+        let guests =
+            (self.table.guests.iter()).map(|&(member, identity)| Sender { member, identity });
+        let verified = guests.chain(current.members.iter().map(Sender::from));
+        let assigned_ids = BTreeSet::from_iter(verified.clone().map(|peer| peer.member));
+        let local = (self.local_configurations.iter())
+            .filter(|local| local.change.epoch > current.epoch)
+            .flat_map(|local| &local.change.members)
+            .filter(|member| member.id.as_usize() < MAX_MEMBER_IDS)
+            .map(|member| {
+                (
+                    member.identity,
+                    (member.id, assigned_ids.contains(&member.id)),
+                )
+            });
+        let mut peers = BTreeMap::from_iter(local);
+        peers.extend(verified.map(|peer| (peer.identity, (peer.member, false))));
+
+        (self.grants).retain(|identity, grant| {
+            peers
+                .get(identity)
+                .is_some_and(|peer| peer.0 == grant.member)
+        });
+        for (identity, (member, is_contested)) in peers {
+            let create_grant = || {
+                Arc::new(Grant {
+                    member,
+                    is_contested: is_contested.into(),
+                })
+            };
+            let grant = self.grants.entry(identity).or_insert_with(create_grant);
+            grant.is_contested.store(is_contested, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether too few identities of the current epoch are connected to form a quorum.
+    fn is_isolated(&self) -> bool {
+        let Configuration { change, threshold } = &*self.table.configuration;
+        let grants = change
+            .members
             .iter()
-            .filter(|local| local.change.epoch > current.change.epoch);
-        let peers = later
-            .flat_map(list_members)
-            .chain(self.table.guests.clone())
-            .chain(list_members(current));
-        let admit = |(id, identity)| {
-            let existing = self
-                .admitted
-                .get(&identity)
-                .filter(|member| ***member == id);
-            (identity, existing.cloned().unwrap_or_else(|| Arc::new(id)))
-        };
-        self.admitted = peers
-            .filter(|(id, _)| usize::from(id.0) < MAX_MEMBER_IDS)
-            .map(admit)
-            .collect();
+            .filter_map(|member| self.grants.get(&member.identity));
+        grants.filter(|grant| Arc::weak_count(grant) > 0).count() + 1 < threshold.get_quorum()
+    }
+
+    /// Returns the position of the identity of `member` in the current epoch, or else of its newest.
+    fn find_own_identity(&self, member: MemberId) -> usize {
+        let listed =
+            (self.table.configuration.change.find_member(member)).map(|member| member.identity);
+        let position =
+            (self.own_identities.iter()).position(|key| Some(key.public_key()) == listed);
+        position.unwrap_or(self.own_identities.len() - 1)
+    }
+
+    fn count_validators(&self) -> usize {
+        let local_counts =
+            (self.local_configurations.iter()).map(|local| local.change.members.len());
+        let table = &self.table;
+        let ids = (table.configuration.change.iter_member_ids())
+            .chain(table.guests.iter().map(|guest| guest.0));
+        local_counts.fold(BTreeSet::from_iter(ids).len(), usize::max)
+    }
+
+    fn get_delay_bound(&self) -> Duration {
+        Duration::from_millis(self.table.configuration.change.parameters.delay_bound_ms)
     }
 }
 
 pub struct Roster {
     member: MemberId,
     state: watch::Sender<State>,
+    /// By member id, how often in a row that peer has refused this validator.
+    refusal_counts: Vec<AtomicUsize>,
 }
 
 impl Roster {
@@ -82,24 +144,46 @@ impl Roster {
             table,
             local_configurations: Vec::new(),
             own_identities,
-            admitted: BTreeMap::new(),
+            grants: BTreeMap::new(),
         };
-        state.update_admissions();
+        state.update_grants();
         Self {
             member,
             state: watch::Sender::new(state),
+            refusal_counts: (0..MAX_MEMBER_IDS).map(|_| AtomicUsize::new(0)).collect(),
         }
     }
 
-    pub fn get_own_address(&self) -> ValidatorIndex {
-        self.member.to_address()
+    pub fn get_member(&self) -> MemberId {
+        self.member
+    }
+
+    /// Returns Δ of the current epoch.
+    pub fn get_delay_bound(&self) -> Duration {
+        self.state.borrow().get_delay_bound()
+    }
+
+    /// Returns for how many validators connections are needed now, or after a known change.
+    pub fn count_validators(&self) -> usize {
+        self.state.borrow().count_validators()
+    }
+
+    /// Waits until [`Self::count_validators`] differs from `count`.
+    pub async fn wait_for_other_count(&self, count: usize) {
+        self.wait_until(|state| state.count_validators() != count)
+            .await;
+    }
+
+    async fn wait_until(&self, condition: impl FnMut(&State) -> bool) {
+        let result = self.state.subscribe().wait_for(condition).await.map(drop);
+        result.expect("the roster holds the sender");
     }
 
     /// Revokes the admission of every identity that `table` drops, which ends its connections.
     pub fn set_table(&self, table: Arc<PeerTable>) {
         self.state.send_modify(|state| {
             state.table = table;
-            state.update_admissions();
+            state.update_grants();
         });
     }
 
@@ -113,52 +197,131 @@ impl Roster {
             if !identities.is_empty() {
                 state.own_identities = identities;
             }
-            state.update_admissions();
+            state.update_grants();
         });
     }
 
     pub fn list_identities(&self) -> Vec<PublicKey> {
-        self.state.borrow().admitted.keys().copied().collect()
+        self.state.borrow().grants.keys().copied().collect()
     }
 
-    pub fn find_peer(&self, identity: &PublicKey) -> Option<(ValidatorIndex, Admission)> {
+    /// A contested identity would displace the verified one. So it is admitted only briefly, and
+    /// only if this validator may have missed a handover that replaced its peers' identities.
+    pub fn admit_identity(&self, identity: &PublicKey) -> Option<Admission> {
         let state = self.state.borrow();
-        let member = state.admitted.get(identity)?;
-        Some((member.to_address(), Admission(Arc::downgrade(member))))
+        let grant = state.grants.get(identity)?;
+        let is_contested = grant.is_contested.load(Ordering::Relaxed);
+        (!is_contested || state.is_isolated()).then(|| Admission {
+            sender: Sender {
+                member: grant.member,
+                identity: *identity,
+            },
+            grant: Arc::downgrade(grant),
+            contested_until: is_contested
+                .then(|| Instant::now() + state.get_delay_bound() * CONTESTED_DELAY_BOUNDS),
+        })
     }
 
     /// Returns the member's identity in the current epoch, or else its newest one.
     pub fn get_listener_identity(&self) -> SigningKey {
         let state = self.state.borrow();
-        let listed = state
-            .table
-            .configuration
-            .change
-            .find_member(self.member)
-            .map(|member| member.identity);
-        let identities = &state.own_identities;
-        let position = identities
-            .iter()
-            .position(|key| Some(key.public_key()) == listed);
-        identities[position.unwrap_or(identities.len() - 1)].clone()
+        state.own_identities[state.find_own_identity(self.member)].clone()
     }
 
-    /// During a key replacement, a peer in another epoch knows only one of the identities.
-    pub fn choose_dialer_identity(&self) -> SigningKey {
-        let identities = &self.state.borrow().own_identities;
-        identities[rand::random_range(..identities.len())].clone()
+    /// During a key replacement, a peer in another epoch knows only one of the identities. Each
+    /// refusal by `peer` selects the next one, starting from the listener's.
+    pub fn choose_dialer_identity(&self, peer: MemberId) -> SigningKey {
+        let state = self.state.borrow();
+        let refusal_count = self.refusal_counts[peer.as_usize()].load(Ordering::Relaxed);
+        let position = state.find_own_identity(self.member) + refusal_count;
+        state.own_identities[position % state.own_identities.len()].clone()
+    }
+
+    pub fn record_dial(&self, peer: MemberId, is_accepted: bool) {
+        let count = &self.refusal_counts[peer.as_usize()];
+        if is_accepted {
+            count.store(0, Ordering::Relaxed);
+        } else {
+            count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Waits until whether both `peer` and this member are admitted equals `expected`.
-    pub async fn wait_until_admitted(&self, peer: ValidatorIndex, expected: bool) {
+    pub async fn wait_until_admitted(&self, peer: MemberId, expected: bool) {
         let is_expected = |state: &State| {
-            let is_admitted = |id: &MemberId| state.admitted.values().any(|member| **member == *id);
-            [MemberId::from_address(peer), self.member]
-                .iter()
-                .all(is_admitted)
-                == expected
+            let is_admitted =
+                |id: &MemberId| state.grants.values().any(|grant| grant.member == *id);
+            [peer, self.member].iter().all(is_admitted) == expected
         };
-        let result = self.state.subscribe().wait_for(is_expected).await.map(drop);
-        result.expect("the roster holds the sender");
+        self.wait_until(is_expected).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Bls;
+    use morrow_types::{Genesis, Parameters};
+
+    use super::*;
+
+    /// Returns member 0's roster, the identities of genesis, and a local configuration in which
+    /// member 3 has another identity.
+    fn create_roster() -> (Roster, Vec<PublicKey>, Arc<Configuration>) {
+        let (genesis, keys) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+        let current = Configuration::from_genesis(&genesis);
+        let mut local = current.clone();
+        local.change = current.create_change();
+        local.change.members[3].identity = SigningKey::from_seed([9; 32]).public_key();
+        let roster = Roster::new(
+            Arc::new(current),
+            MemberId(0),
+            keys.identities[..1].to_vec(),
+        );
+        let local = Arc::new(local);
+        roster.set_local_keys(vec![local.clone()], Vec::new());
+        (roster, genesis.get_identities(), local)
+    }
+
+    #[test]
+    fn contested_identity_is_refused_while_a_quorum_is_connected() {
+        let (roster, identities, local) = create_roster();
+        let contested = local.change.members[3].identity;
+        let [first, _second] = [1, 2].map(|id| roster.admit_identity(&identities[id]).unwrap());
+        assert!(roster.admit_identity(&contested).is_none());
+        drop(first);
+        assert!(!roster.admit_identity(&contested).unwrap().is_revoked());
+    }
+
+    #[test]
+    fn delay_bound_and_validator_count_follow_the_epoch() {
+        let (roster, _, mut configuration) = create_roster();
+        Arc::make_mut(&mut configuration)
+            .change
+            .parameters
+            .delay_bound_ms = 3_000;
+        let guests = vec![(MemberId(4), SigningKey::from_seed([4; 32]).public_key())];
+        roster.set_table(Arc::new(PeerTable {
+            configuration,
+            guests,
+        }));
+        assert_eq!(
+            (roster.get_delay_bound(), roster.count_validators()),
+            (Duration::from_secs(3), 5)
+        );
+    }
+
+    #[test]
+    fn contested_admission_ends_unless_a_handover_confirms_it() {
+        let (roster, _, configuration) = create_roster();
+        let mut admission = roster
+            .admit_identity(&configuration.change.members[3].identity)
+            .unwrap();
+        admission.contested_until = Some(Instant::now());
+        assert!(admission.is_revoked());
+        roster.set_table(Arc::new(PeerTable {
+            configuration,
+            guests: Vec::new(),
+        }));
+        assert!(!admission.is_revoked());
     }
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use morrow_core::{Input, PeerTable};
 use morrow_crypto::{Bls, Digest, SigningKey};
 use morrow_types::{
-    Batch, BatchId, Channel, Configuration, Genesis, MemberId, Message, Parameters, TransferFields,
-    TransferId, TransferList, ValidatorIndex, View, encode,
+    Batch, BatchId, Channel, Configuration, Envelope, Genesis, MemberId, Message, Parameters,
+    TransferFields, TransferId, TransferList, ValidatorIndex, View, encode,
 };
 use prometheus::IntCounter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -36,24 +36,16 @@ struct Endpoint {
 }
 
 impl Handshaker {
-    pub(super) fn from_genesis(
-        genesis: &Genesis,
-        index: ValidatorIndex,
-        identity: &SigningKey,
-    ) -> Self {
+    pub(super) fn from_genesis(genesis: &Genesis, index: MemberId, identity: &SigningKey) -> Self {
         let configuration = Arc::new(Configuration::from_genesis(genesis));
-        let roster = Roster::new(
-            configuration,
-            MemberId::from_address(index),
-            vec![identity.clone()],
-        );
+        let roster = Roster::new(configuration, index, vec![identity.clone()]);
         Self::new(genesis.to_network().id, Arc::new(roster))
     }
 
     pub(super) async fn connect(
         &self,
         socket: TcpStream,
-        peer: ValidatorIndex,
+        peer: MemberId,
         channel: Channel,
     ) -> anyhow::Result<Connection> {
         let stream = self.authenticate_peer(socket, peer).await?;
@@ -74,7 +66,7 @@ impl TestNetwork {
 
     fn create_handshaker(&self, index: u16) -> Handshaker {
         let identity = &self.identities[usize::from(index)];
-        Handshaker::from_genesis(&self.genesis, ValidatorIndex(index), identity)
+        Handshaker::from_genesis(&self.genesis, MemberId(index), identity)
     }
 
     /// Starts validator `index`, which dials the validators in `addresses`.
@@ -90,7 +82,7 @@ impl TestNetwork {
             handshaker: self.create_handshaker(index),
             registry: Arc::new(Registry::new(VALIDATOR_COUNT)),
             meshes: [control_handle, bulk_handle],
-            delay_bound: TIMEOUT / 8,
+            get_delay_bound: Box::new(|| TIMEOUT / 8),
         };
         let roster = connector.handshaker.roster.clone();
         connector.spawn(listener, addresses, metrics.get_listener_metrics("peer"));
@@ -108,19 +100,22 @@ impl TestNetwork {
     }
 
     /// Returns a batch whose encoded message has exactly `message_bytes`.
-    fn create_batch(&self, message_bytes: usize) -> Message {
+    fn create_batch(&self, message_bytes: usize) -> Envelope {
         let create_message = |transfers| {
             let id = BatchId {
                 lane: ValidatorIndex(1),
                 index: 1,
                 digest: Digest::ZERO,
             };
-            Message::Batch(Arc::new(Batch {
-                parent_index: 0,
-                id,
-                parent: Digest::ZERO,
-                transfers,
-            }))
+            Envelope::new(
+                0,
+                Message::Batch(Arc::new(Batch {
+                    parent_index: 0,
+                    id,
+                    parent: Digest::ZERO,
+                    transfers,
+                })),
+            )
         };
         let key = &self.identities[0];
         let create_transfer = |memo_bytes| {
@@ -150,11 +145,11 @@ impl Endpoint {
         channel: Channel,
     ) -> anyhow::Result<Connection> {
         let socket = TcpStream::connect(&self.address).await?;
-        handshaker.connect(socket, ValidatorIndex(0), channel).await
+        handshaker.connect(socket, MemberId(0), channel).await
     }
 
     /// Runs one turn. A malformed message is `None`.
-    fn run_turn(&mut self) -> Vec<(u16, Option<Message>)> {
+    fn run_turn(&mut self) -> Vec<(u16, Option<Envelope>)> {
         let mut inputs = Vec::new();
         self.other_mesh
             .wait(Duration::ZERO, Duration::ZERO)
@@ -166,15 +161,15 @@ impl Endpoint {
             .wait(Duration::from_millis(5), Duration::ZERO)
             .unwrap();
         self.mesh.receive(|input| match input {
-            Input::Message { from, message } => inputs.push((from.0, Some(message))),
-            Input::Malformed { from } => inputs.push((from.0, None)),
+            Input::Message { from, message } => inputs.push((from.member.0, Some(message))),
+            Input::Malformed { from } => inputs.push((from.member.0, None)),
             _ => unreachable!(),
         });
         self.mesh.flush();
         inputs
     }
 
-    fn receive_inputs(&mut self, count: usize) -> Vec<(u16, Option<Message>)> {
+    fn receive_inputs(&mut self, count: usize) -> Vec<(u16, Option<Envelope>)> {
         let (mut inputs, deadline) = (Vec::new(), Instant::now() + TIMEOUT);
         while inputs.len() < count {
             assert!(
@@ -186,6 +181,10 @@ impl Endpoint {
         }
         inputs
     }
+}
+
+fn create_ready(view: u64) -> Envelope {
+    Envelope::new(0, Message::Ready(View(view)))
 }
 
 fn spawn_writer(mut connection: Connection, bytes: Vec<u8>) {
@@ -239,7 +238,7 @@ async fn handshake_names_each_mismatch() {
     let socket = TcpStream::connect(&endpoint.address).await.unwrap();
     let handshaker = network.create_handshaker(1);
     let result = handshaker
-        .connect(socket, ValidatorIndex(2), Channel::Control)
+        .connect(socket, MemberId(2), Channel::Control)
         .await;
     assert!(
         result
@@ -264,7 +263,7 @@ async fn largest_frame_passes_and_longer_ones_are_refused() {
         ),
         (u32::MAX.to_le_bytes().to_vec(), None),
         (vec![1, 0, 0, 0, 0xff], None),
-        (frame::encode_frame(&Message::Ready(View(1))).to_vec(), None),
+        (frame::encode_frame(&create_ready(1)).to_vec(), None),
     ];
     for (bytes, expected) in cases {
         let connection = endpoint
@@ -279,7 +278,7 @@ async fn largest_frame_passes_and_longer_ones_are_refused() {
 async fn flooding_peer_gets_one_bounded_read_per_turn() {
     let network = TestNetwork::new(1);
     let mut endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
-    let frame = frame::encode_frame(&Message::Ready(View(1)));
+    let frame = frame::encode_frame(&create_ready(1));
     let flooder = endpoint
         .connect(&network.create_handshaker(1), Channel::Control)
         .await;
@@ -313,13 +312,13 @@ async fn slow_peer_misses_messages_but_gets_the_others_whole_and_in_order() {
     let deadline = Instant::now() + TIMEOUT;
     while receiver.run_turn().is_empty() {
         assert!(Instant::now() < deadline);
-        sender.mesh.send(Destination::All, &Message::Ready(View(0)));
+        sender.mesh.send(Destination::All, &create_ready(0));
         sender.run_turn();
     }
 
-    let messages = (1..=200_000).map(|view| Message::Ready(View(view)));
+    let messages = (1..=200_000).map(create_ready);
     messages.for_each(|message| sender.mesh.send(Destination::All, &message));
-    let queued_count = crate::MIB / frame::encode_frame(&Message::Ready(View(0))).len();
+    let queued_count = crate::MIB / frame::encode_frame(&create_ready(0)).len();
     let mut received = Vec::new();
     while received.len() < queued_count {
         assert!(Instant::now() < deadline);
@@ -328,9 +327,9 @@ async fn slow_peer_misses_messages_but_gets_the_others_whole_and_in_order() {
             .run_turn()
             .into_iter()
             .map(|(_, message)| message.unwrap());
-        received.extend(messages.filter(|message| *message != Message::Ready(View(0))));
+        received.extend(messages.filter(|message| *message != create_ready(0)));
     }
-    let expected = (1..=queued_count as u64).map(|view| Message::Ready(View(view)));
+    let expected = (1..=queued_count as u64).map(create_ready);
     assert!(received.into_iter().eq(expected));
 }
 
@@ -345,7 +344,7 @@ async fn connect_control() -> (Endpoint, Connection) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn whole_frames_before_a_close_are_delivered_and_a_truncated_one_is_not() {
-    let frame = frame::encode_frame(&Message::Ready(View(1)));
+    let frame = frame::encode_frame(&create_ready(1));
     for sends_close_notify in [true, false] {
         let (mut endpoint, mut connection) = connect_control().await;
         let bytes = [&frame[..], &frame[..frame.len() - 1]].concat();
@@ -361,14 +360,14 @@ async fn whole_frames_before_a_close_are_delivered_and_a_truncated_one_is_not() 
             assert!(Instant::now() < deadline);
             inputs.extend(endpoint.run_turn());
         }
-        assert_eq!(inputs, [(1, Some(Message::Ready(View(1))))]);
+        assert_eq!(inputs, [(1, Some(create_ready(1)))]);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn removed_member_is_disconnected_unheard_and_then_refused() {
     let (mut endpoint, mut connection) = connect_control().await;
-    let frame = frame::encode_frame(&Message::Ready(View(1)));
+    let frame = frame::encode_frame(&create_ready(1));
     connection.stream.write_all(&frame).await.unwrap();
     connection.stream.flush().await.unwrap();
     endpoint.receive_inputs(1);
@@ -397,7 +396,7 @@ async fn removed_member_is_disconnected_unheard_and_then_refused() {
 async fn messages_pass_in_both_directions_after_key_updates() {
     let (mut endpoint, mut connection) = connect_control().await;
     for view in 1..=40 {
-        let message = Message::Ready(View(view));
+        let message = create_ready(view);
         let frame = frame::encode_frame(&message);
         let TlsStream::Client(stream) = &mut connection.stream else {
             unreachable!();
@@ -428,9 +427,9 @@ async fn removed_link_is_deregistered() {
     let [acceptor, dialer] = [0, 1].map(|index| network.create_handshaker(index));
     let (accepted, _dialed) = tokio::join!(
         acceptor.accept(accepted),
-        dialer.connect(socket.unwrap(), ValidatorIndex(0), Channel::Control)
+        dialer.connect(socket.unwrap(), MemberId(0), Channel::Control)
     );
-    let peer = ValidatorIndex(1);
+    let peer = MemberId(1);
     let registration = Registry::new(2).register(peer, Channel::Control, 0, true);
     let Connection {
         stream, admission, ..
@@ -475,14 +474,12 @@ async fn copies_replace_delayed_messages_only_after_a_loss() {
         link.loss.record_count(Instant::now(), lost_count);
         link.is_write_blocked = is_blocked;
         for view in sent {
-            sender
-                .mesh
-                .send(Destination::All, &Message::Ready(View(*view)));
+            sender.mesh.send(Destination::All, &create_ready(*view));
         }
         sender.mesh.flush();
         sender.other_mesh.flush();
         let expected: Vec<_> = (expected.iter())
-            .map(|view| (1, Some(Message::Ready(View(*view)))))
+            .map(|view| (1, Some(create_ready(*view))))
             .collect();
         assert_eq!(receiver.receive_inputs(expected.len()), expected);
         assert!((0..10).all(|_| receiver.run_turn().is_empty()));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use morrow_types::{Height, MAX_MEMBER_IDS, Message, ValidatorIndex};
+use morrow_types::{Envelope, Height, MAX_MEMBER_IDS, MemberId};
 
 use super::Reader;
 use crate::fair_queue::FairQueue;
@@ -41,11 +41,9 @@ impl BlockServer {
                 let (peer, (height, position)) = requests.pop();
                 let chunk = (reader.read(|blocks| blocks.read_chunk(height, position))).flatten();
                 let byte_count = chunk.as_ref().map_or(0, |c| c.transfers.as_bytes().len());
-                let (sender, message) = match chunk {
-                    Some(chunk) => (&bulk, Message::BlockChunk(Arc::new(chunk))),
-                    None => (&control, Message::BlockUnavailable(height)),
-                };
-                sender.send(Destination::Peer(ValidatorIndex(peer as u16)), message);
+                let sender = if chunk.is_some() { &bulk } else { &control };
+                let message = Envelope::from_stored_chunk(height, chunk);
+                sender.send(Destination::Peer(MemberId(peer as u16)), message);
                 sender.flush();
                 read_bytes.inc_by(byte_count as u64);
                 limiter.charge(Instant::now(), REQUEST_COST + byte_count);
@@ -56,7 +54,7 @@ impl BlockServer {
     }
 
     /// Queues the request, or drops it if `peer` has too many queued.
-    pub fn request_chunk(&self, peer: ValidatorIndex, height: Height, position: u32) {
+    pub fn request_chunk(&self, peer: MemberId, height: Height, position: u32) {
         self.requests.try_push(peer.as_usize(), (height, position));
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use crossbeam_channel::Sender;
 use morrow_core::{AbandonCause, BatchStage, Event, Now, ViewStage};
-use morrow_types::{DurableBlock, Subject, ValidatorIndex};
+use morrow_types::{DurableBlock, MemberId, Subject, ValidatorIndex};
 use prometheus::IntCounter;
 
 use super::writer::write_records;
@@ -15,7 +15,8 @@ use crate::threads::{Supervisor, ThreadClass};
 const MAX_QUEUED_RECORDS: usize = 8_192;
 
 pub struct Recorder {
-    index: ValidatorIndex,
+    /// That of the latest own batch. It can change with the epoch.
+    own_lane: Option<ValidatorIndex>,
     records: Sender<Record>,
     dropped_records: IntCounter,
     fetched_count: u32,
@@ -41,14 +42,14 @@ impl Recorder {
             write_records(&path, &header, &receiver)
         })?;
         Ok(Some(Self {
-            index: setup.index,
+            own_lane: None,
             records,
             dropped_records,
             fetched_count: 0,
         }))
     }
 
-    pub fn record_event(&mut self, now: Now, event: &Event) {
+    pub fn record_event(&mut self, now: Now, event: &Event<MemberId>) {
         if let Some(step) = self.convert_event(event) {
             self.push_step(now, step);
         }
@@ -64,7 +65,7 @@ impl Recorder {
             .parts
             .chunk_by(|left, right| left.batch == right.batch)
         {
-            if let Some(id) = parts[0].batch.filter(|id| id.lane == self.index) {
+            if let Some(id) = parts[0].batch.filter(|id| Some(id.lane) == self.own_lane) {
                 let step = Step::Ordered {
                     batch: id.index,
                     height,
@@ -82,7 +83,7 @@ impl Recorder {
         }
     }
 
-    fn convert_event(&mut self, event: &Event) -> Option<Step> {
+    fn convert_event(&mut self, event: &Event<MemberId>) -> Option<Step> {
         Some(match *event {
             Event::EnteredView {
                 view,
@@ -94,7 +95,12 @@ impl Recorder {
                 is_guarded,
             },
             Event::View { view, stage } => convert_view_stage(view.0, stage),
-            Event::Batch { id, stage } => self.convert_batch_stage(id.index, stage)?,
+            Event::Batch { id, stage } => {
+                if matches!(stage, BatchStage::Created { .. }) {
+                    self.own_lane = Some(id.lane);
+                }
+                self.convert_batch_stage(id.index, stage)?
+            }
             Event::ProposerListed {
                 proposer,
                 view,
@@ -118,7 +124,7 @@ impl Recorder {
         })
     }
 
-    fn convert_batch_stage(&mut self, batch: u64, stage: BatchStage) -> Option<Step> {
+    fn convert_batch_stage(&mut self, batch: u64, stage: BatchStage<MemberId>) -> Option<Step> {
         Some(match stage {
             BatchStage::Created { queue_time, .. } => Step::Created {
                 batch,
@@ -137,7 +143,7 @@ impl Recorder {
     }
 }
 
-fn convert_view_stage(view: u64, stage: ViewStage) -> Step {
+fn convert_view_stage(view: u64, stage: ViewStage<MemberId>) -> Step {
     match stage {
         ViewStage::Ready => Step::Ready { view },
         ViewStage::TimeoutStarted => Step::TimeoutStarted { view },

@@ -1,11 +1,12 @@
 //! The operators that carry out a scenario's changes, and who may connect to whom in each epoch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use morrow_core::{Input, PeerTable};
+use morrow_core::{PackageStatus, PeerTable};
 use morrow_types::{
-    AdminSignature, Change, Configuration, EpochMember, Handover, LanePolicy, MemberId, Message,
-    Network, Package, ValidatorIndex,
+    AdminSignature, Change, Configuration, Envelope, EpochMember, Handover, LanePolicy, MemberId,
+    Message, Network, Package, SkipList, ValidatorIndex, get_fault_count,
 };
 
 use super::World;
@@ -13,7 +14,7 @@ use crate::ceremonies::Ceremonies;
 use crate::check::BudgetChecker;
 use crate::keys::Keys;
 use crate::random::derive_seed;
-use crate::scenario::ScheduledChange;
+use crate::scenario::{Role, ScheduledChange};
 use crate::time::{MILLISECOND, Micros, SECOND, to_unix_ms};
 use crate::violation::Check;
 
@@ -21,6 +22,8 @@ use crate::violation::Check;
 const SUBMISSION_LEAD: Micros = 2 * SECOND;
 /// How long after a handover the absent members get their shares.
 const LATE_SHARE_DELAY: Micros = SECOND;
+/// How long operators wait for a handover before they skip the faulty members that block it.
+const SKIP_DELAY: Micros = 2 * SECOND;
 
 pub(super) struct Epochs {
     pub ceremonies: Ceremonies,
@@ -29,8 +32,8 @@ pub(super) struct Epochs {
     /// The network of each of those epochs.
     networks: Vec<Network>,
     entered_at: Micros,
-    /// The packages for the next epoch.
-    packages: Vec<Arc<Package>>,
+    /// The packages for the next epoch, without a skip list.
+    packages: Vec<Package>,
 }
 
 impl Epochs {
@@ -165,14 +168,18 @@ impl<'a> World<'a, '_> {
                 .collect();
         }
         let members = self.list_honest_members();
-        for package in self.epochs.packages.clone() {
+        let activation_at = (change.at_ms * MILLISECOND).max(self.epochs.entered_at);
+        let mut skipped = BTreeSet::from_iter(change.absent.iter().copied().map(MemberId));
+        if self.now >= activation_at + SKIP_DELAY {
+            skipped.extend(self.list_faulty_blockers(&members));
+        }
+        for mut package in self.epochs.packages.clone() {
+            package.skip_list = self.sign_skip_list(&package.configuration, &skipped);
             if let Some(&process) = self.random.choice(&members) {
                 self.submit_package(process, package);
             }
         }
-        let due_at = (change.at_ms * MILLISECOND)
-            .max(self.epochs.entered_at)
-            .max(self.scenario.get_stabilization_time());
+        let due_at = activation_at.max(self.scenario.get_stabilization_time());
         let is_overdue = self.now > due_at + timeout;
         if is_overdue {
             let message = format!(
@@ -187,23 +194,65 @@ impl<'a> World<'a, '_> {
         !is_overdue
     }
 
-    fn submit_package(&mut self, process: u16, package: Arc<Package>) {
-        let digest = package.configuration.compute_digest();
-        let lacks_package = self
-            .get_status(process)
-            .is_some_and(|status| status.packages.iter().all(|held| held.digest != digest));
-        if lacks_package && self.get_process(process).pause_count == 0 {
-            self.handle_input(
-                process,
-                Input::Message {
-                    from: ValidatorIndex(process),
-                    message: Message::Package(package),
-                },
-            );
+    /// Returns the faulty members that one of `observers` takes to be unprepared. Skipping another
+    /// member would add a fault that the scenario has not counted.
+    fn list_faulty_blockers(&self, observers: &[u16]) -> Vec<MemberId> {
+        let statuses = observers
+            .iter()
+            .filter_map(|process| self.get_status(*process));
+        let changes = statuses.flat_map(|status| status.packages);
+        let is_faulty = |id: &MemberId| {
+            let state = &self.processes[id.as_usize()];
+            state.role != Role::Honest || state.has_lost_state
+        };
+        changes
+            .flat_map(|change| [change.unprepared, change.skipped].concat())
+            .filter(is_faulty)
+            .collect()
+    }
+
+    fn sign_skip_list(&self, next: &Configuration, skipped: &BTreeSet<MemberId>) -> SkipList {
+        let ids = next
+            .change
+            .iter_member_ids()
+            .filter(|id| skipped.contains(id));
+        let members = Vec::from_iter(ids.take(get_fault_count(next.change.members.len())));
+        if members.is_empty() {
+            return SkipList::default();
+        }
+        SkipList {
+            signatures: self.collect_signatures(&next.change, next.get_skip_message(&members)),
+            members,
         }
     }
 
-    fn create_package(&self, scheduled: &ScheduledChange, variant: u64) -> Arc<Package> {
+    fn collect_signatures(&self, signers: &Change, message: Vec<u8>) -> Vec<AdminSignature> {
+        let sign_as = |member: MemberId| AdminSignature {
+            member,
+            signature: self.keys.identities[member.as_usize()].sign(&message),
+        };
+        signers.iter_member_ids().map(sign_as).collect()
+    }
+
+    fn submit_package(&mut self, process: u16, package: Package) {
+        let digest = package.configuration.compute_digest();
+        let is_equivalent = |held: &PackageStatus| {
+            held.digest == digest
+                && !held
+                    .unprepared
+                    .iter()
+                    .any(|id| package.skip_list.members.contains(id))
+        };
+        let lacks_package = (self.get_status(process))
+            .is_some_and(|status| !status.packages.iter().any(is_equivalent));
+        if lacks_package && self.get_process(process).pause_count == 0 {
+            let epoch = self.epochs.get_latest().change.epoch;
+            let envelope = Envelope::new(epoch, Message::Package(Arc::new(package)));
+            self.deliver_message(process, ValidatorIndex(process), envelope);
+        }
+    }
+
+    fn create_package(&self, scheduled: &ScheduledChange, variant: u64) -> Package {
         let (current, identities) = (self.epochs.get_latest(), &self.keys.identities);
         let mut change = current.create_change();
         change.activation_ms = to_unix_ms(scheduled.at_ms * MILLISECOND) + variant;
@@ -244,27 +293,18 @@ impl<'a> World<'a, '_> {
         self.epochs
             .ceremonies
             .add_secrets(secrets, &scheduled.absent);
-        let collect_signatures = |signers: &Change, message: Vec<u8>| {
-            let sign = |member: &EpochMember| AdminSignature {
-                member: member.id,
-                signature: identities[usize::from(member.id.0)].sign(&message),
-            };
-            signers.members.iter().map(sign).collect()
-        };
-        Arc::new(Package {
-            skip_list: Default::default(),
+        Package {
+            skip_list: SkipList::default(),
             cards_digest: morrow_crypto::Digest::ZERO,
-            approvals: collect_signatures(
+            approvals: self.collect_signatures(
                 &current.change,
                 configuration
                     .change
                     .get_approval_message(morrow_crypto::Digest::ZERO),
             ),
-            readiness: collect_signatures(
-                &configuration.change,
-                configuration.get_readiness_message(),
-            ),
+            readiness: self
+                .collect_signatures(&configuration.change, configuration.get_readiness_message()),
             configuration,
-        })
+        }
     }
 }

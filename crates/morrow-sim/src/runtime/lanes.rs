@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use morrow_core::{Input, Status, VotingState};
-use morrow_types::{Batch, BatchId, Fragment, MemberId, Message, Proposal, ValidatorIndex};
+use morrow_core::{Status, VotingState};
+use morrow_types::{
+    Batch, BatchId, Envelope, Fragment, MemberId, Message, Proposal, ValidatorIndex,
+};
 
 use super::World;
 use crate::scenario::Role;
@@ -49,7 +51,7 @@ impl World<'_, '_> {
     /// Observes a message of an honest validator before it enters the link. Checks invariant 5.
     pub(super) fn observe_honest_send(&mut self, process: u16, message: &Message) {
         let index = usize::from(process);
-        match message.get_payload() {
+        match message {
             Message::Fragment(fragment) => self.checkers.budgets[index]
                 .charged_ids
                 .push(fragment.batch),
@@ -98,9 +100,9 @@ impl World<'_, '_> {
         process: u16,
         from: ValidatorIndex,
         fragment: Arc<Fragment>,
-        message: Message,
+        message: Envelope,
     ) {
-        self.handle_input(process, Input::Message { from, message });
+        self.deliver_message(process, from, message);
         if self.is_admission_checked(process, &fragment.batch)
             && let Some(status) = self.get_status(process).and_then(index_by_lane)
         {
@@ -120,13 +122,13 @@ impl World<'_, '_> {
         process: u16,
         from: ValidatorIndex,
         batch: Arc<Batch>,
-        message: Message,
+        message: Envelope,
     ) {
         let is_checked = self.is_admission_checked(process, &batch.id);
         let before = is_checked
             .then(|| self.get_status(process).and_then(index_by_lane))
             .flatten();
-        self.handle_input(process, Input::Message { from, message });
+        self.deliver_message(process, from, message);
         if let Some(before) = before
             && let Some(after) = self.get_status(process).and_then(index_by_lane)
         {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_core::{
-    Config, DiskGate, EpochManager, LaneLimits, Machine, MachineFactory, ManagerSetup, Validator,
+    DiskGate, EpochManager, LaneLimits, Machine, MachineFactory, ManagerSetup, Validator,
 };
 use morrow_types::{MemberId, Restored};
 
@@ -20,13 +20,12 @@ impl World<'_, '_> {
         let (scenario, state) = (self.scenario, &self.processes[usize::from(process)]);
         let start = u64::from(process) << 16 | u64::from(state.epoch);
         let setup = ManagerSetup {
-            config: Config {
-                network: self.keys.network,
-                index: state.validator,
-                seed: derive_seed(scenario.seed, "validator", start),
-                recover: state.recover,
-                retention_ms: scenario.protocol.retention_ms,
-            },
+            network: self.keys.network,
+            member: MemberId::from_address(state.validator),
+            seed: derive_seed(scenario.seed, "validator", start),
+            recover: state.recover,
+            min_epoch: 0,
+            retention_ms: scenario.protocol.retention_ms,
             genesis: self.keys.genesis.clone(),
             keyring: Arc::new(MemberKeyring {
                 ceremonies: self.epochs.ceremonies.clone(),
@@ -62,12 +61,12 @@ impl World<'_, '_> {
             self.scenario.timing.unwrap_or_default(),
             self.scenario.weaken,
         );
-        Box::new(move |config, signer, restored, now| {
+        Box::new(move |start| {
+            let config = start.config;
             let limits = weakening.map_or(LaneLimits::new(&config.network), |weakening| {
                 weakening.to_lane_limits(&config.network, config.index)
             });
-            let mut validator =
-                Validator::with_rules(config, signer, restored, now, timing, limits);
+            let mut validator = Validator::with_rules(start, timing, limits);
             if let Some(weakening) = weakening {
                 weakening.weaken_consensus(&mut validator, &config, &timing);
             }

@@ -28,7 +28,7 @@ pub(super) struct Instance {
     /// By priority, which has its own pool of threads.
     pub busy_worker_counts: [usize; 3],
     /// Jobs that wait for a worker, by priority.
-    pub waiting_jobs: [VecDeque<Job>; 3],
+    pub waiting_jobs: [VecDeque<Job>; 4],
     pub storage: Storage,
     /// Whether a writeback of a log that is reported before its sync is scheduled.
     pub has_writeback: bool,

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use morrow_crypto::{Bls, Dealing, Digest, KeySet, ShareSigner, Signer, SigningKey, deal_keys};
 use morrow_types::{
     AdminSignature, CertifiedHeader, Change, ChangeError, ClockState, Configuration,
-    DEFAULT_DATA_BUDGET, EpochMember, EpochMessage, EpochRecord, Evidence, EvidenceError, Genesis,
-    Handover, Height, LanePolicy, LaneSettings, LogHeader, MAX_EPOCH, MemberId, Message, Package,
-    Parameters, SkipList, Subject, ValidatorIndex, View, Vote, encode, get_base_index,
-    get_first_index, get_index_epoch, hash_lane_indexes,
+    DEFAULT_DATA_BUDGET, EpochMember, EpochRecord, Evidence, EvidenceError, Genesis, Handover,
+    Height, LanePolicy, LaneSettings, LogHeader, MAX_EPOCH, MemberId, Package, Parameters,
+    SkipList, Subject, ValidatorIndex, View, Vote, encode, get_base_index, get_first_index,
+    get_index_epoch, hash_lane_indexes,
 };
 
 use crate::fixture::Fixture;
@@ -397,20 +397,4 @@ fn genesis_alone_finds_the_clock_state_behind_any_number_of_lanes() {
         let last_view = View::from_epoch(epoch + 1).minus(1);
         assert_eq!(get_index_epoch(get_first_index(last_view)), epoch);
     }
-}
-
-#[test]
-fn message_names_at_most_one_epoch() {
-    let add_epoch = |message| {
-        Message::InEpoch(EpochMessage {
-            epoch: 1,
-            message: Box::new(message),
-        })
-    };
-    let message = add_epoch(Message::Ready(View(7)));
-    assert_eq!(
-        borsh::from_slice::<Message>(&encode(&message)).unwrap(),
-        message
-    );
-    assert!(borsh::from_slice::<Message>(&encode(&add_epoch(message))).is_err());
 }

@@ -32,8 +32,10 @@ struct StatusReport {
     is_safe_to_stop: bool,
     epoch: u64,
     members: Vec<u32>,
+    participation: String,
+    unconfirmed_members: Vec<u32>,
     view: u64,
-    leader: u32,
+    leader: Option<u32>,
     first_height: u64,
     finalized_height: u64,
     durable_height: u64,
@@ -57,6 +59,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         is_safe_to_stop: status.is_safe_to_stop,
         epoch: status.epoch,
         members: status.members,
+        participation: status.participation,
+        unconfirmed_members: status.unconfirmed_members,
         view: status.view,
         leader: status.leader,
         first_height: status.first_height,
@@ -83,6 +87,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
          safe to stop one   {safety}\n\
          network            {}\n\
          epoch              {} ({} members)\n\
+         participation      {}\n\
+         not seen in epoch  {:?}\n\
          view               {} (leader {})\n\
          first height       {}\n\
          finalized height   {}\n\
@@ -98,8 +104,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         report.network_id,
         report.epoch,
         report.members.len(),
+        report.participation.escape_debug(),
+        report.unconfirmed_members,
         report.view,
-        report.leader,
+        report
+            .leader
+            .map_or("unknown".to_owned(), |id| id.to_string()),
         report.first_height,
         report.finalized_height,
         report.durable_height,

@@ -1,6 +1,6 @@
 //! `morrow validator`.
 
-use morrow_core::{BoundaryRules, EpochManager, ManagerSetup, Validator};
+use morrow_core::{ManagerSetup, Validator};
 
 use crate::network::process::NodeArguments;
 use crate::output::print_line;
@@ -22,6 +22,11 @@ pub struct Arguments {
     /// contradicting a forgotten vote can fork the log; see docs/operations.md
     #[arg(long)]
     accept_lost_votes: bool,
+    /// Vote in no earlier epoch. Pass the network's epoch if this validator has missed a change
+    ///
+    /// Until it learns of the change, its votes could help departed members to fork the log.
+    #[arg(long, value_name = "EPOCH", default_value_t = 0)]
+    min_epoch: u64,
     /// Check the configuration, genesis, keys and certificates, and exit. It is safe while the
     /// validator runs
     #[arg(long)]
@@ -39,19 +44,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let accepts_lost_votes = arguments.accept_lost_votes;
     let manager_setup = ManagerSetup {
-        config: setup.create_core_config(arguments.recover),
-        genesis: setup.keyring.get_genesis().clone(),
-        keyring: setup.keyring.clone(),
-        create_machine: Box::new(move |config, signer, restored, now| {
-            let mut validator = Validator::new(config, signer, restored, now);
+        recover: arguments.recover,
+        min_epoch: arguments.min_epoch,
+        ..setup.create_manager_setup(Box::new(move |start| {
+            let mut validator = Validator::new(start);
             if accepts_lost_votes {
                 validator.accept_lost_votes();
             }
             Box::new(validator)
-        }),
-        rules: BoundaryRules::default(),
+        }))
     };
-    arguments.node.run_machine(&setup, |restored, now| {
-        Box::new(EpochManager::new(manager_setup, restored, now))
-    })
+    arguments.node.run_machine(&setup, manager_setup)
 }

@@ -4,11 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use morrow_core::{Machine, Now};
+use morrow_core::ManagerSetup;
 use morrow_node::{Setup, run_node};
 use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{listen_for_stop_signal, wait_for_closed_input};
-use morrow_types::Restored;
 
 /// Blocking threads only resolve host names.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -42,12 +41,8 @@ impl NodeArguments {
         Setup::load(&self.config).map(Arc::new)
     }
 
-    /// Runs the machine that `create_machine` returns, until a signal or a failure.
-    pub fn run_machine(
-        &self,
-        setup: &Arc<Setup>,
-        create_machine: impl FnOnce(Restored, Now) -> Box<dyn Machine>,
-    ) -> Result<()> {
+    /// Runs the member that `manager_setup` describes, until a signal or a failure.
+    pub fn run_machine(&self, setup: &Arc<Setup>, manager_setup: ManagerSetup) -> Result<()> {
         crate::allocator::shorten_purge_delay();
         let node = async {
             let signal = listen_for_stop_signal()?;
@@ -57,7 +52,7 @@ impl NodeArguments {
                     () = wait_for_closed_input(), if self.stop_on_closed_input => {}
                 }
             };
-            run_node(setup, create_machine, stop).await
+            run_node(setup, manager_setup, stop).await
         };
         run_with_log_queue(|| run_on_main_thread(node))
     }

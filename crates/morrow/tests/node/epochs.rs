@@ -12,19 +12,19 @@ use morrow_node::{
 };
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberId, Package,
-    Receipt,
+    Receipt, SkipList,
 };
 use rustix::process::Signal;
 
 use crate::support::*;
 
 const GENESIS_SEED: [u8; 32] = [1; 32];
-const JOINER: usize = VALIDATOR_COUNT;
+pub const JOINER: usize = VALIDATOR_COUNT;
 
-struct Operators {
-    network: TestNetwork,
+pub struct Operators {
+    pub network: TestNetwork,
     genesis: Genesis,
-    current: Arc<Configuration>,
+    pub current: Arc<Configuration>,
     /// By member id.
     identities: Vec<SigningKey>,
     admin_keys: Vec<SigningKey>,
@@ -32,7 +32,7 @@ struct Operators {
 }
 
 impl Operators {
-    fn start_network() -> Self {
+    pub fn start_network() -> Self {
         let mut network = TestNetwork::initialize(&[]);
         let parameters = network.get_network().parameters;
         let (genesis, secrets) = Genesis::deal::<Bls>(VALIDATOR_COUNT, 3, parameters, GENESIS_SEED);
@@ -81,15 +81,26 @@ impl Operators {
         )
     }
 
-    fn sign_package(&self, configuration: &Arc<Configuration>) -> Package {
+    pub fn sign_package(&self, configuration: &Arc<Configuration>, skipped: &[u16]) -> Package {
         let sign = |signers: &Change, message: Vec<u8>| {
             Vec::from_iter(signers.members.iter().map(|member| AdminSignature {
                 member: member.id,
                 signature: self.admin_keys[usize::from(member.id.0)].sign(&message),
             }))
         };
+        let members = Vec::from_iter(skipped.iter().copied().map(MemberId));
+        let signatures = match skipped {
+            [] => Vec::new(),
+            _ => sign(
+                &configuration.change,
+                configuration.get_skip_message(&members),
+            ),
+        };
         Package {
-            skip_list: Default::default(),
+            skip_list: SkipList {
+                members,
+                signatures,
+            },
             cards_digest: morrow_crypto::Digest::ZERO,
             approvals: sign(
                 &self.current.change,
@@ -102,14 +113,22 @@ impl Operators {
         }
     }
 
-    fn connect(&self, id: usize) -> Connector {
+    pub fn connect(&self, id: usize) -> Connector {
         Connector::new(&format!("http://{}", self.network.get_address(id, 1)), None).unwrap()
     }
 
     /// Submits `configuration`, and sends transfers until it is active at all of its members.
     async fn activate_under_load(&mut self, configuration: Arc<Configuration>) {
+        self.activate_without_members(configuration, &[]).await;
+    }
+
+    async fn activate_without_members(
+        &mut self,
+        configuration: Arc<Configuration>,
+        skipped: &[u16],
+    ) {
         self.connect(3)
-            .submit_package(&self.sign_package(&configuration))
+            .submit_package(&self.sign_package(&configuration, skipped))
             .await
             .unwrap();
         let (network, change) = (&self.network, &configuration.change);
@@ -127,6 +146,13 @@ impl Operators {
     }
 
     async fn replace_first_founder(&mut self) {
+        let configuration = self.prepare_replacement();
+        (self.network).spawn(JOINER, self.network.create_validator_command(JOINER));
+        self.activate_under_load(configuration).await;
+    }
+
+    /// Writes the files of a change in which the joiner replaces member 0.
+    pub fn prepare_replacement(&mut self) -> Arc<Configuration> {
         let (mut change, identity) = (
             self.current.create_change(),
             self.identities[JOINER].public_key(),
@@ -159,8 +185,7 @@ impl Operators {
         save_epoch_keys(&config, &configuration, &keys[3]).unwrap();
         initialize_data_directory(&config.data_directory, &self.genesis.to_network(), address)
             .unwrap();
-        network.spawn(JOINER, network.create_validator_command(JOINER));
-        self.activate_under_load(configuration).await;
+        configuration
     }
 
     /// Checks that member `id` serves exactly the acknowledged transfers, each once.
@@ -252,10 +277,13 @@ async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
     let mut operators = Operators::start_network();
     let mut stale_change = operators.current.create_change();
     stale_change.parameters.block_interval_ms = 500;
-    let stale_package = operators.sign_package(&Arc::new(Configuration {
-        change: stale_change,
-        threshold: operators.current.threshold.clone(),
-    }));
+    let stale_package = operators.sign_package(
+        &Arc::new(Configuration {
+            change: stale_change,
+            threshold: operators.current.threshold.clone(),
+        }),
+        &[],
+    );
     operators.replace_first_founder().await;
     let error = operators
         .connect(1)
@@ -279,7 +307,9 @@ async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
         )
         .unwrap();
     }
-    operators.activate_under_load(configuration.clone()).await;
+    operators
+        .activate_without_members(configuration.clone(), &[2])
+        .await;
     assert_eq!(operators.network.get_metric(2, "morrow_voting"), 0.0);
     save_epoch_keys(
         &load_config(&operators.network, 2),

@@ -13,6 +13,7 @@ mod commands;
 mod disk_shim;
 #[cfg(target_os = "linux")]
 mod durability;
+mod epoch_faults;
 mod epochs;
 mod explain;
 mod faults;

@@ -14,6 +14,9 @@ pub struct BoundaryRules {
     pub get_next_parent: fn(&LogHeader, &Proposal) -> (View, Digest),
     /// How many blocks below a handover may lack a synced certificate when it gets a stored vote.
     pub max_uncertified_blocks: u64,
+    /// Takes the handover's timestamp, and returns the time at which the next epoch's duplicate
+    /// window starts to expire ids. Block time continues, so the boundary itself expires none.
+    pub get_window_time_ms: fn(u64) -> u64,
     /// Takes the vote floor and the prune floor of a validator that lost state in an earlier epoch.
     /// Returns whether it cannot have voted in a later epoch before that loss.
     pub is_loss_resolved: fn(View, View) -> bool,
@@ -24,6 +27,7 @@ impl Default for BoundaryRules {
         Self {
             get_next_parent: |header, _| (header.view, header.proposal),
             max_uncertified_blocks: 0,
+            get_window_time_ms: std::convert::identity,
             // An ordinary block above the vote floor was made after the loss, and so was the handover.
             is_loss_resolved: |vote_floor, prune_floor| {
                 prune_floor > vote_floor && prune_floor.get_epoch() == vote_floor.get_epoch()

@@ -1,0 +1,161 @@
+//! This member's part in a change: it loads the next keys, claims to be prepared, and erases the
+//! retired keys.
+
+use std::sync::Arc;
+
+use morrow_crypto::Digest;
+use morrow_types::{PROTOCOL_VERSIONS, View};
+
+use super::epoch::Epoch;
+use super::manager::EpochManager;
+use super::packages::PendingChange;
+use super::role::Role;
+use crate::consensus::VoteFloors;
+use crate::io::{Input, Priority};
+use crate::keyring::EpochKeys;
+use crate::outcome::ChangeOutcome;
+use crate::policy::delays::{DEPARTURE_PERIOD, get_heartbeat_period};
+use crate::status::Preparation;
+
+impl EpochManager {
+    /// Returns the epoch that a transition leads to, or else the current one.
+    fn get_latest_epoch(&mut self) -> &mut Epoch {
+        let next = self
+            .transition
+            .as_mut()
+            .and_then(|transition| transition.next.as_mut());
+        next.unwrap_or(&mut self.epoch)
+    }
+
+    /// A missing share is polled until it arrives. The files of a next share are polled until the
+    /// handover, because they can become unusable.
+    pub(super) fn store_keys(
+        &mut self,
+        digest: Digest,
+        keys: Option<EpochKeys>,
+        is_prepared: bool,
+    ) {
+        let poll_at = self.now.monotonic + get_heartbeat_period(&self.epoch.network);
+        let (member, epoch) = (self.setup.member, self.get_latest_epoch());
+        let (configuration, slot, is_pending) = match epoch.packages.pending.get_mut(&digest) {
+            Some(pending) => (&pending.configuration, &mut pending.keys, true),
+            None if digest == epoch.digest => (&epoch.configuration, &mut epoch.keys, false),
+            None => return,
+        };
+        slot.complete_load(keys);
+        slot.is_prepared = is_prepared;
+        if configuration.change.find_index(member).is_some()
+            && (is_pending || slot.get_signer().is_none())
+        {
+            slot.schedule_load(poll_at);
+        }
+    }
+
+    /// Builds key tables long before a handover needs them, and looks for shares that are missing.
+    pub(super) fn load_due_keys(&mut self) {
+        let (now, epoch) = (self.now.monotonic, self.get_latest_epoch());
+        let pending = (epoch.packages.pending.iter_mut())
+            .map(|(digest, pending)| (*digest, &pending.configuration, &mut pending.keys));
+        let slots = pending.chain([(epoch.digest, &epoch.configuration, &mut epoch.keys)]);
+        let due = slots.filter_map(|(digest, configuration, slot)| {
+            slot.poll_load(now)
+                .then(|| (digest, Arc::clone(configuration), slot.keys.clone()))
+        });
+        let current_digest = epoch.digest;
+        for (digest, configuration, loaded) in Vec::from_iter(due) {
+            let keyring = Arc::clone(&self.setup.keyring);
+            self.start_job(Priority::Keys, move |_| {
+                let has_share = |keys: &EpochKeys| keys.signer.is_some();
+                let keys = loaded
+                    .filter(has_share)
+                    .or_else(|| keyring.load_keys(&configuration));
+                ChangeOutcome::Keys {
+                    configuration: digest,
+                    is_prepared: digest != current_digest
+                        && keys.as_ref().is_some_and(has_share)
+                        && keyring.is_prepared(&configuration),
+                    keys,
+                }
+            });
+        }
+    }
+
+    /// Returns whether a validator with `floors` may have voted in a later epoch, and forgotten it.
+    pub(super) fn is_loss_unresolved(&self, floors: VoteFloors) -> bool {
+        let is_resolved = |floor| (self.setup.rules.is_loss_resolved)(floor, floors.prune);
+        floors
+            .vote
+            .is_none_or(|floor| floor > View(0) && !is_resolved(floor))
+    }
+
+    /// Returns `None` unless `pending` lists this member.
+    fn get_preparation(&self, pending: &PendingChange) -> Option<Preparation> {
+        let next = &pending.configuration.change;
+        next.find_index(self.setup.member)?;
+        Some(if !PROTOCOL_VERSIONS.contains(&next.protocol_version) {
+            Preparation::UnsupportedProtocol
+        } else if pending.keys.get_signer().is_none() {
+            Preparation::MissingShare
+        } else if !pending.keys.is_prepared {
+            Preparation::UnusableKeyFiles
+        } else if self.is_loss_unresolved(self.role.get_floors()) {
+            Preparation::LostVotes
+        } else if !self.role.has_history(self.now) {
+            Preparation::MissingBlocks
+        } else {
+            Preparation::Prepared
+        })
+    }
+
+    /// Derives every claim again from the present state, so that one that is no longer true ends.
+    pub(super) fn update_claims(&mut self) {
+        let pending = self.epoch.packages.pending.values();
+        let preparations = Vec::from_iter(pending.map(|pending| self.get_preparation(pending)));
+        let Epoch {
+            packages,
+            configuration,
+            network,
+            ..
+        } = &mut self.epoch;
+        for (pending, preparation) in packages.pending.values_mut().zip(preparations) {
+            pending.status.preparation = preparation;
+        }
+        let (status, next_epochs) =
+            packages.update_support(self.setup.member, &configuration.change, network, self.now);
+        // A leader's report must leave before its proposal.
+        self.announce_status(status);
+        if next_epochs != self.epoch.next_epochs {
+            self.epoch.next_epochs.clone_from(&next_epochs);
+            if let Role::Voter(machine) = &mut self.role {
+                machine.set_next_epochs(next_epochs);
+                self.pass_input(Input::Tick);
+            }
+        }
+    }
+
+    /// The old shares stay until the new ones have certified a block. A member that lacks its share
+    /// keeps the secrets that it needs to obtain it, so its arrival starts another erasure.
+    pub(super) fn retire_previous_epoch(&mut self) {
+        let (now, epoch) = (self.now.monotonic, &mut self.epoch);
+        if epoch.handover.is_none()
+            || self.role.get_log().sync.network_height <= epoch.network.get_handover_height()
+        {
+            return;
+        }
+        if now
+            >= *epoch.established_at.get_or_insert(now)
+                + epoch.network.get_delay(DEPARTURE_PERIOD.0)
+        {
+            epoch.departed.clear();
+        }
+        let has_share = epoch.keys.get_signer().is_some();
+        if epoch.erased_with_share.replace(has_share) != Some(has_share) {
+            let keyring = Arc::clone(&self.setup.keyring);
+            let configuration = Arc::clone(&epoch.configuration);
+            self.start_job(Priority::Keys, move |_| {
+                keyring.erase_retired_keys(&configuration);
+                ChangeOutcome::KeysErased
+            });
+        }
+    }
+}
