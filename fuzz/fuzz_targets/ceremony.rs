@@ -4,7 +4,7 @@
 #![no_main]
 
 use morrow_crypto::hash_parts;
-use morrow_dkg::{Board, Message};
+use morrow_dkg::{Message, MessageSet};
 use morrow_fuzz::apply_edits;
 use morrow_fuzz::resharing::REFRESH;
 use morrow_types::encode;
@@ -29,20 +29,25 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok(message) = Message::decode(&REFRESH.roster, &content) else {
         return assert_ne!(content, original.as_bytes());
     };
-    let mut board = Board::new(REFRESH.roster.clone());
+    let mut message_set = MessageSet::new(REFRESH.roster.clone());
     REFRESH.messages[..position]
         .iter()
         .cloned()
         .chain([message])
-        .for_each(|message| board.insert(message));
+        .for_each(|message| message_set.insert(message));
     let member = &REFRESH.participants[(author.as_usize() + 1) % member_count];
-    while let Some(message) = member.step(&board, &Default::default()).message {
-        board.insert(message);
+    while let Some(message) = member.step(&message_set, &Default::default()).message {
+        message_set.insert(message);
     }
-    board.get_progress(board.get_round());
-    assert!(board.get_faults().keys().all(|&cheater| cheater == author));
+    message_set.get_progress(message_set.get_round());
     assert!(
-        board
+        message_set
+            .get_faults()
+            .keys()
+            .all(|&cheater| cheater == author)
+    );
+    assert!(
+        message_set
             .build_configuration()
             .is_none_or(|next| next == *REFRESH.package.configuration)
     );

@@ -4,7 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use morrow_crypto::{Bls, SigningKey};
 use morrow_dkg::{
-    Board, Card, ChangeFile, MemberCard, MemberSecret, Message, Participant, Resharing, Roster,
+    Card, ChangeFile, MemberSecret, Message, MessageSet, Participant, Resharing, ResharingCard,
+    Roster,
 };
 use morrow_types::{AdminSignature, Configuration, Genesis, MemberId, Package, Parameters};
 
@@ -35,7 +36,7 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
             &format!("bank-{id}"),
             &format!("bank-{id}.example:7000"),
         );
-        let mut card = MemberCard::new(
+        let mut card = ResharingCard::new(
             &current,
             Some(MemberId(id.into())),
             key.public_key(),
@@ -58,24 +59,24 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
         Participant::with_identity(&roster, create_secret(id), key.clone()).unwrap()
     }));
 
-    let mut board = Board::new(roster.clone());
+    let mut message_set = MessageSet::new(roster.clone());
     let mut messages = Vec::from_iter(
         identities
             .iter()
             .zip(&keys.shares)
-            .flat_map(|(key, share)| board.deal_share(key, share).unwrap()),
+            .flat_map(|(key, share)| message_set.deal_share(key, share).unwrap()),
     );
     messages
         .iter()
-        .for_each(|message| board.insert(message.clone()));
+        .for_each(|message| message_set.insert(message.clone()));
     while let Some(message) = participants
         .iter()
-        .find_map(|member| member.step(&board, &Default::default()).message)
+        .find_map(|member| member.step(&message_set, &Default::default()).message)
     {
-        board.insert(message.clone());
+        message_set.insert(message.clone());
         messages.push(message);
     }
-    let configuration = Arc::new(board.build_configuration().unwrap());
+    let configuration = Arc::new(message_set.build_configuration().unwrap());
     let package = Package {
         skip_list: Default::default(),
         readiness: sign_message(configuration.get_readiness_message()),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::{Board, MAX_MESSAGE_BYTES, Message, Roster};
+use morrow_dkg::{MAX_MESSAGE_BYTES, Message, MessageSet, Roster};
 use morrow_types::ValidatorIndex;
 
 use crate::files::{read_untrusted_file, replace_file};
@@ -23,8 +23,8 @@ pub struct Channel {
 }
 
 impl Channel {
-    /// Adds the valid `.dkg` files of `path` to `board`, and warns of the invalid ones.
-    pub fn read(path: &Path, board: &mut Board) -> Result<Self> {
+    /// Adds the valid `.dkg` files of `path` to `message_set`, and warns of the invalid ones.
+    pub fn read(path: &Path, message_set: &mut MessageSet) -> Result<Self> {
         let mut channel = Self {
             path: path.to_owned(),
             messages: BTreeMap::new(),
@@ -38,7 +38,7 @@ impl Channel {
             if path
                 .extension()
                 .is_some_and(|e| e.eq_ignore_ascii_case("dkg"))
-                && let Err(error) = channel.read_file(&path, board.get_roster())
+                && let Err(error) = channel.read_file(&path, message_set.get_roster())
             {
                 channel.ignored_file_count += 1;
                 if channel.ignored_file_count <= MAX_WARNING_COUNT {
@@ -46,7 +46,7 @@ impl Channel {
                 }
             }
         }
-        (channel.iter_messages().cloned()).for_each(|message| board.insert(message));
+        (channel.iter_messages().cloned()).for_each(|message| message_set.insert(message));
         Ok(channel)
     }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_crypto::{Digest, hash_parts};
-use morrow_dkg::{Board, Card, MemberSecret, Message, Participant, Roster};
+use morrow_dkg::{Card, MemberSecret, Message, MessageSet, Participant, Roster};
 use morrow_node::{create_secret_file, read_secret_file};
 use morrow_storage::create_directory;
 use zeroize::Zeroizing;
@@ -42,7 +42,7 @@ pub struct MemberDirectory {
 pub struct MemberState {
     pub directory: MemberDirectory,
     /// Holds every message of `stored`.
-    pub board: Board,
+    pub message_set: MessageSet,
     pub stored: BTreeMap<Digest, Message>,
 }
 
@@ -149,7 +149,7 @@ impl MemberState {
         let path = directory.path.clone();
         let mut member = Self {
             directory,
-            board: Board::new(roster),
+            message_set: MessageSet::new(roster),
             stored: BTreeMap::new(),
         };
         for entry in fs::read_dir(path.join(MESSAGE_DIRECTORY_NAME))? {
@@ -163,7 +163,7 @@ impl MemberState {
         Ok(member)
     }
 
-    /// Stores durably, all or nothing, and adds to the board.
+    /// Stores durably, all or nothing, and adds to the message set.
     pub fn store_messages(&mut self, mut messages: Vec<Message>) -> Result<()> {
         messages.retain(|message| !self.stored.contains_key(&message.get_digest()));
         if messages.is_empty() {
@@ -179,14 +179,14 @@ impl MemberState {
 
     fn load_bundle(&mut self, path: &Path) -> Result<()> {
         for bytes in borsh::from_slice::<Vec<Vec<u8>>>(&fs::read(path)?)? {
-            self.add_message(Message::decode(self.board.get_roster(), &bytes)?);
+            self.add_message(Message::decode(self.message_set.get_roster(), &bytes)?);
         }
         Ok(())
     }
 
     fn add_message(&mut self, message: Message) {
         self.stored.insert(message.get_digest(), message.clone());
-        self.board.insert(message);
+        self.message_set.insert(message);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use morrow_crypto::Digest;
-use morrow_dkg::{Board, Round, Stage};
+use morrow_dkg::{MessageSet, Round, Stage};
 use morrow_types::{ValidatorIndex, get_fault_count};
 use serde::Serialize;
 
@@ -46,17 +46,20 @@ struct Cheater {
 }
 
 impl Report {
-    pub(crate) fn new(board: &Board, channel: &Channel, round: Round) -> Self {
-        let (roster, progress) = (board.get_roster(), board.get_progress(round));
+    pub(crate) fn new(message_set: &MessageSet, channel: &Channel, round: Round) -> Self {
+        let (roster, progress) = (message_set.get_roster(), message_set.get_progress(round));
         let name_member = |index| NamedMember {
             index,
             name: roster.get_name(index).to_owned(),
         };
-        let cheaters = board.get_faults().iter().map(|(&index, fault)| Cheater {
-            member: name_member(index),
-            offense: fault.offense.to_string(),
-            evidence: fault.evidence.clone(),
-        });
+        let cheaters = message_set
+            .get_faults()
+            .iter()
+            .map(|(&index, fault)| Cheater {
+                member: name_member(index),
+                offense: fault.offense.to_string(),
+                evidence: fault.evidence.clone(),
+            });
         Self {
             ceremony_id: roster.get_id(),
             round,

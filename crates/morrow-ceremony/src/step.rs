@@ -18,9 +18,9 @@ pub fn advance_member(
     let mut report = match participant {
         Some(participant) => sign_messages(state, participant, channel, options)?,
         None => Report::new(
-            &state.board,
+            &state.message_set,
             channel,
-            options.round.max(state.board.get_round()),
+            options.round.max(state.message_set.get_round()),
         ),
     };
     for message in state.stored.values() {
@@ -43,15 +43,15 @@ fn sign_messages(
     state.store_messages(own_messages.cloned().collect())?;
 
     let progress = state
-        .board
-        .get_progress(participant.get_round(&state.board, &options));
+        .message_set
+        .get_progress(participant.get_round(&state.message_set, &options));
     let is_skipping = match progress.stage {
         Stage::Reviews => options.skip_late_reviews,
         Stage::Approvals => options.skip_late_approvals,
         _ => false,
     };
     if is_skipping {
-        let roster = state.board.get_roster();
+        let roster = state.message_set.get_roster();
         let absent_count = progress.late.len() + roster.count_missing_cards();
         tracing::warn!(
             "{}",
@@ -59,12 +59,12 @@ fn sign_messages(
         );
     }
 
-    let batch = participant.step_until_idle(&mut state.board, options);
+    let batch = participant.step_until_idle(&mut state.message_set, options);
     state.store_messages(batch.messages)?;
     let mut report = Report::new(
-        &state.board,
+        &state.message_set,
         channel,
-        participant.get_round(&state.board, &options),
+        participant.get_round(&state.message_set, &options),
     );
     report.signed = batch.signed_kinds;
     report.obstacle = batch.obstacle.map(|obstacle| obstacle.to_string());

@@ -6,7 +6,7 @@ use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover};
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberCard, Resharing, ResharingError};
+use crate::{Resharing, ResharingCard, ResharingError};
 
 /// A change with everything that a holder of genesis needs to check it. Not yet validated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct ChangeFile {
     /// Proves the configuration that the change replaces. `None` in epoch 0.
     pub parent: Option<Arc<Handover>>,
     /// The cards of the next members, if the change reshares.
-    pub cards: Vec<MemberCard>,
+    pub cards: Vec<ResharingCard>,
 }
 
 /// A valid change, which may still lack approvals.

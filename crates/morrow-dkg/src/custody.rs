@@ -19,6 +19,18 @@ pub enum DealingRefusal {
     /// Holds the digest of the change.
     #[error("change {0} is not the one that this member approved most recently")]
     NotApproved(Digest),
+    /// The member cannot tell whether another change has cancelled this one.
+    #[error("this member's validator has no recent block, so it may have missed a handover")]
+    StaleValidator,
+}
+
+/// What a member's own validator has stored.
+#[derive(Clone, Copy, Debug)]
+pub struct LocalEpoch {
+    /// The epoch of the last handover.
+    pub epoch: u64,
+    /// Whether a recent certified block shows that the network is still in that epoch.
+    pub is_recent: bool,
 }
 
 /// How far a card's secret has been used.
@@ -55,18 +67,22 @@ pub enum ShareStatus {
 }
 
 impl ProposedChange {
-    /// Checks that a member may deal for this change. `latest_epoch` is that of the last handover
-    /// that the member's own validator stored, and `approved_digest` comes from its operator.
+    /// Checks that a member may deal for this change. `approved_digest` comes from its operator.
+    ///
+    /// Up to f honest validators can miss a cancellation. That is less than a quorum, but it can be
+    /// another f for each cancellation while the shares stay the same, so none of them may deal.
     pub fn check_dealing(
         &self,
-        latest_epoch: u64,
+        local: LocalEpoch,
         approved_digest: Option<Digest>,
     ) -> Result<(), DealingRefusal> {
         let digest = self.compute_digest();
-        if latest_epoch >= self.change.epoch {
-            Err(DealingRefusal::NotCurrent(latest_epoch))
+        if local.epoch >= self.change.epoch {
+            Err(DealingRefusal::NotCurrent(local.epoch))
         } else if approved_digest != Some(digest) {
             Err(DealingRefusal::NotApproved(digest))
+        } else if !local.is_recent {
+            Err(DealingRefusal::StaleValidator)
         } else {
             Ok(())
         }

@@ -5,9 +5,9 @@ use morrow_types::{GENESIS_FORMAT_VERSION, Genesis, KeyOrigin, Member};
 
 use crate::secret::draw_secret_bytes;
 use crate::transcript::find_dealings;
-use crate::{Board, TranscriptError};
+use crate::{MessageSet, TranscriptError};
 
-/// A reason why a genesis is not the result of the ceremony on a board.
+/// A reason why a genesis is not the result of the ceremony in a message set.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum AuditError {
@@ -26,14 +26,14 @@ pub fn get_seed_statement(transcript: &Digest) -> Statement {
     }
 }
 
-impl Board {
+impl MessageSet {
     /// Returns the genesis once a quorum has signed one transcript and released its seed shares.
     pub fn build_genesis(&self) -> Option<Genesis> {
         let digest = self.get_decision()?.transcript;
         let (received, roster) = (&self.transcripts[&digest], self.roster.get_file()?);
         let mut collector =
             ShareCollector::new(get_seed_statement(&digest), self.roster.get_quorum());
-        for (member, shares) in &self.get_findings().seed_shares {
+        for (member, shares) in &self.get_validation().seed_shares {
             collector.add(member.0, shares.clone(), false);
         }
         let job = collector.take_job(*draw_secret_bytes())?;

@@ -15,44 +15,44 @@
 //!
 //! A [`Resharing`] uses the same messages to give an existing key to the members of the next epoch.
 //!
-//! The crate does no IO. A [`Board`] holds the messages that one party has received, and
+//! The crate does no IO. A [`MessageSet`] holds the messages that one party has received, and
 //! [`Participant::step`] returns the messages that a member owes. `docs/ceremony.md` is the manual.
 
-mod board;
 mod change_file;
 mod coordinator;
 mod custody;
 mod dealing;
 mod encryption;
-mod findings;
 mod genesis;
 mod key_exchange;
-mod member_card;
 mod message;
+mod message_set;
 mod participant;
 mod progress;
 mod resharing;
+mod resharing_card;
 mod roster;
 mod secret;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod validation;
 mod version_1;
 
-pub use board::Board;
 pub use change_file::{ChangeFile, ProposedChange};
-pub use custody::{CardState, DealingRefusal, ShareStatus};
+pub use custody::{CardState, DealingRefusal, LocalEpoch, ShareStatus};
 pub use dealing::DealingError;
-pub use findings::{Fault, Offense};
 pub use genesis::AuditError;
-pub use member_card::MemberCard;
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};
+pub use message_set::MessageSet;
 pub use participant::{Obstacle, Participant, Step, StepBatch, StepOptions};
 pub use progress::{Progress, Stage};
 pub use resharing::{Resharing, ResharingError, compute_sharing_digest};
+pub use resharing_card::ResharingCard;
 pub use roster::{Card, Roster, RosterError, RosterFile};
 pub use secret::MemberSecret;
 pub use transcript::TranscriptError;
+pub use validation::{Fault, Offense};
 
 /// The version of cards, rosters and messages in new ceremonies.
 pub const FORMAT_VERSION: u32 = 2;

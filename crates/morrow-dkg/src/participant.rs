@@ -1,4 +1,4 @@
-//! One member's rules. Its only state is its own earlier messages, which must be on the board.
+//! One member's rules. Its only state is its own earlier messages, which must be in the message set.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,13 +9,13 @@ use morrow_crypto::{
 use morrow_types::ValidatorIndex;
 use zeroize::Zeroizing;
 
-use crate::board::get_voters;
 use crate::coordinator::choose_transcript;
 use crate::dealing::{Dealing, interpolate_share};
 use crate::genesis::get_seed_statement;
 use crate::message::{Ballot, Body, Complaint, MAX_ENTRY_COUNT, RevealedShare, Review};
+use crate::message_set::get_voters;
 use crate::transcript::{Transcript, Weights, find_dealings};
-use crate::{Board, MemberSecret, Message, Roster, RosterError, Round, TranscriptError};
+use crate::{MemberSecret, Message, MessageSet, Roster, RosterError, Round, TranscriptError};
 
 /// One member of a ceremony.
 #[derive(Clone)]
@@ -112,19 +112,22 @@ impl Participant {
     }
 
     /// Returns the round in which the member acts.
-    pub fn get_round(&self, board: &Board, options: &StepOptions) -> Round {
-        (board.iter_messages_of(self.index))
+    pub fn get_round(&self, message_set: &MessageSet, options: &StepOptions) -> Round {
+        (message_set.iter_messages_of(self.index))
             .filter_map(Message::get_round)
-            .fold(options.round.max(board.get_round()), Round::max)
+            .fold(options.round.max(message_set.get_round()), Round::max)
     }
 
     /// Returns the next message that the member owes, if any.
-    pub fn step(&self, board: &Board, options: &StepOptions) -> Step {
-        match self.choose_action(board, options) {
+    pub fn step(&self, message_set: &MessageSet, options: &StepOptions) -> Step {
+        match self.choose_action(message_set, options) {
             Ok(None) => Step::default(),
             Ok(Some((body, support))) => Step {
-                message: Some(self.sign_message(&board.roster, body)),
-                support: support.iter().map(|d| board.messages[d].clone()).collect(),
+                message: Some(self.sign_message(&message_set.roster, body)),
+                support: support
+                    .iter()
+                    .map(|d| message_set.messages[d].clone())
+                    .collect(),
                 obstacle: None,
             },
             Err(obstacle) => Step {
@@ -134,18 +137,22 @@ impl Participant {
         }
     }
 
-    /// Repeats [`Self::step`], and adds each message to `board`, until the member owes none.
-    pub fn step_until_idle(&self, board: &mut Board, mut options: StepOptions) -> StepBatch {
+    /// Repeats [`Self::step`], and adds each message to `message_set`, until the member owes none.
+    pub fn step_until_idle(
+        &self,
+        message_set: &mut MessageSet,
+        mut options: StepOptions,
+    ) -> StepBatch {
         let mut batch = StepBatch::default();
         loop {
-            let step = self.step(board, &options);
+            let step = self.step(message_set, &options);
             let Some(message) = step.message else {
                 batch.obstacle = step.obstacle;
                 return batch;
             };
             // The approval relays the proposal, so complaints about it may not have been written yet.
             options.skip_late_approvals &= !matches!(message.body, Body::Approval(_));
-            board.insert(message.clone());
+            message_set.insert(message.clone());
             batch.signed_kinds.push(message.get_kind());
             batch.messages.extend(step.support);
             batch.messages.push(message);
@@ -153,10 +160,10 @@ impl Participant {
     }
 
     /// Returns the member's share of the decided key, checked against its public share.
-    pub fn compute_share(&self, board: &Board) -> Result<SecretShare, Obstacle> {
-        let decision = board.get_decision().ok_or(Obstacle::Undecided)?;
-        let transcript = &board.transcripts[&decision.transcript].transcript;
-        self.create_signer(board, transcript)
+    pub fn compute_share(&self, message_set: &MessageSet) -> Result<SecretShare, Obstacle> {
+        let decision = message_set.get_decision().ok_or(Obstacle::Undecided)?;
+        let transcript = &message_set.transcripts[&decision.transcript].transcript;
+        self.create_signer(message_set, transcript)
             .map(|(share, _)| share)
     }
 
@@ -164,43 +171,49 @@ impl Participant {
         Message::sign(roster, self.index, &self.identity, body)
     }
 
-    fn choose_action(&self, board: &Board, options: &StepOptions) -> Result<Action, Obstacle> {
-        let body = (self.deal(board))
-            .or_else(|| self.review_dealings(board))
-            .or_else(|| self.reveal_shares(board));
+    fn choose_action(
+        &self,
+        message_set: &MessageSet,
+        options: &StepOptions,
+    ) -> Result<Action, Obstacle> {
+        let body = (self.deal(message_set))
+            .or_else(|| self.review_dealings(message_set))
+            .or_else(|| self.reveal_shares(message_set));
         if let Some(body) = body {
             return Ok(Some((body, Vec::new())));
         }
-        if let Some(decision) = board.get_decision() {
-            return self.release_seed_share(board, decision);
+        if let Some(decision) = message_set.get_decision() {
+            return self.release_seed_share(message_set, decision);
         }
-        let round = self.get_round(board, options);
-        if let Some(action) = self.propose_transcript(board, round, options) {
+        let round = self.get_round(message_set, options);
+        if let Some(action) = self.propose_transcript(message_set, round, options) {
             return Ok(Some(action));
         }
         // A member that cannot approve the proposal that it holds can sign the one with a quorum.
-        match self.approve_proposal(board, round) {
+        match self.approve_proposal(message_set, round) {
             Ok(Some(action)) => Ok(Some(action)),
-            other => (self.sign_transcript(board, round, options)).map_or(other, |a| Ok(Some(a))),
+            other => {
+                (self.sign_transcript(message_set, round, options)).map_or(other, |a| Ok(Some(a)))
+            }
         }
     }
 
-    fn deal(&self, board: &Board) -> Option<Body> {
-        board
+    fn deal(&self, message_set: &MessageSet) -> Option<Body> {
+        message_set
             .needs_dealing(self.index)
-            .then(|| Body::Dealing(Arc::new(Dealing::generate(&board.roster, self.index))))
+            .then(|| Body::Dealing(Arc::new(Dealing::generate(&message_set.roster, self.index))))
     }
 
-    fn review_dealings(&self, board: &Board) -> Option<Body> {
-        let complained: BTreeSet<Digest> = (board.iter_messages_of(self.index))
+    fn review_dealings(&self, message_set: &MessageSet) -> Option<Body> {
+        let complained: BTreeSet<Digest> = (message_set.iter_messages_of(self.index))
             .flat_map(|message| match &message.body {
                 Body::Review(review) => review.complaints.as_slice(),
                 _ => &[],
             })
             .map(|complaint| complaint.dealing)
             .collect();
-        let unreviewed = board.dealings.iter().filter(|(digest, dealing)| {
-            !board.get_acceptors(digest).contains(self.index)
+        let unreviewed = message_set.dealings.iter().filter(|(digest, dealing)| {
+            !message_set.get_acceptors(digest).contains(self.index)
                 && !complained.contains(digest)
                 && dealing.verify().is_ok()
         });
@@ -219,19 +232,23 @@ impl Participant {
     }
 
     /// Only a valid complaint exposes a dealing, so no share of an honest dealer is ever revealed.
-    fn reveal_shares(&self, board: &Board) -> Option<Body> {
-        let revealed: BTreeSet<Digest> = (board.iter_messages_of(self.index))
+    fn reveal_shares(&self, message_set: &MessageSet) -> Option<Body> {
+        let revealed: BTreeSet<Digest> = (message_set.iter_messages_of(self.index))
             .flat_map(|message| match &message.body {
                 Body::Reveal(shares) => shares.as_slice(),
                 _ => &[],
             })
             .map(|share| share.dealing)
             .collect();
-        let shares: Vec<_> = (board.get_findings().exposures.keys())
+        let shares: Vec<_> = (message_set.get_validation().exposures.keys())
             .filter(|digest| !revealed.contains(digest))
-            .filter(|digest| (board.transcripts.values()).any(|t| t.transcript.contains(digest)))
+            .filter(|digest| {
+                (message_set.transcripts.values()).any(|t| t.transcript.contains(digest))
+            })
             .filter_map(|&dealing| {
-                let share = self.decrypt_accepted_share(board, &dealing)?.to_bytes();
+                let share = self
+                    .decrypt_accepted_share(message_set, &dealing)?
+                    .to_bytes();
                 Some(RevealedShare { dealing, share })
             })
             .take(MAX_ENTRY_COUNT)
@@ -239,31 +256,43 @@ impl Participant {
         (!shares.is_empty()).then_some(Body::Reveal(shares))
     }
 
-    fn propose_transcript(&self, board: &Board, round: Round, options: &StepOptions) -> Action {
-        if board.roster.get_coordinator(round) != self.index
-            || !get_voters(&board.proposals, round).is_empty()
+    fn propose_transcript(
+        &self,
+        message_set: &MessageSet,
+        round: Round,
+        options: &StepOptions,
+    ) -> Action {
+        if message_set.roster.get_coordinator(round) != self.index
+            || !get_voters(&message_set.proposals, round).is_empty()
         {
             return None;
         }
-        let transcript = choose_transcript(board, round, options.skip_late_reviews)?;
-        let digest = transcript.compute_digest(&board.roster);
-        let mut support = list_dealings(board, &transcript);
-        if let Some(ballot) = board.iter_approved().rfind(|b| b.transcript == digest) {
-            support.extend(board.approvals[&ballot].values());
+        let transcript = choose_transcript(message_set, round, options.skip_late_reviews)?;
+        let digest = transcript.compute_digest(&message_set.roster);
+        let mut support = list_dealings(message_set, &transcript);
+        if let Some(ballot) = message_set
+            .iter_approved()
+            .rfind(|b| b.transcript == digest)
+        {
+            support.extend(message_set.approvals[&ballot].values());
         }
         Some((Body::Proposal(round, transcript), support))
     }
 
-    fn approve_proposal(&self, board: &Board, round: Round) -> Result<Action, Obstacle> {
+    fn approve_proposal(&self, message_set: &MessageSet, round: Round) -> Result<Action, Obstacle> {
         let mut result = Ok(None);
-        if get_voters(&board.approvals, round).contains(self.index) {
+        if get_voters(&message_set.approvals, round).contains(self.index) {
             return result;
         }
-        for (&ballot, proposals) in board.proposals.iter().filter(|(b, _)| b.round == round) {
-            match self.check_proposal(board, ballot) {
+        for (&ballot, proposals) in message_set
+            .proposals
+            .iter()
+            .filter(|(b, _)| b.round == round)
+        {
+            match self.check_proposal(message_set, ballot) {
                 Ok(()) => {
                     // With these stored, the member can compute its share without anyone's help.
-                    let mut support = list_transcript_support(board, ballot);
+                    let mut support = list_transcript_support(message_set, ballot);
                     support.extend(proposals.values());
                     return Ok(Some((Body::Approval(ballot), support)));
                 }
@@ -273,63 +302,82 @@ impl Participant {
         result
     }
 
-    fn check_proposal(&self, board: &Board, ballot: Ballot) -> Result<(), Obstacle> {
+    fn check_proposal(&self, message_set: &MessageSet, ballot: Ballot) -> Result<(), Obstacle> {
         // If a quorum signed in some round, more than f honest members stay locked on that
         // transcript, so no other one is approved by a quorum in a later round.
         let lock =
-            (board.signatures.iter()).rfind(|(_, signers)| signers.contains_key(&self.index));
+            (message_set.signatures.iter()).rfind(|(_, signers)| signers.contains_key(&self.index));
         if let Some((lock, _)) = lock
             && lock.transcript != ballot.transcript
-            && !board.iter_approved().any(|approved| {
+            && !message_set.iter_approved().any(|approved| {
                 approved.transcript == ballot.transcript && approved.round > lock.round
             })
         {
             return Err(Obstacle::Locked(lock.round));
         }
-        let received = &board.transcripts[&ballot.transcript];
-        received.verify(board)?;
-        self.create_signer(board, &received.transcript).map(drop)
+        let received = &message_set.transcripts[&ballot.transcript];
+        received.verify(message_set)?;
+        self.create_signer(message_set, &received.transcript)
+            .map(drop)
     }
 
     /// Waiting for every member to approve this very transcript is what leaves every honest member with a share.
-    fn sign_transcript(&self, board: &Board, round: Round, options: &StepOptions) -> Action {
-        let ballot = board.iter_approved().find(|ballot| ballot.round == round)?;
-        let (received, findings) = (&board.transcripts[&ballot.transcript], board.get_findings());
-        if get_voters(&board.signatures, round).contains(self.index)
-            || find_dealings(board, &received.transcript.dealings).is_err()
-            || findings.find_unrepaired(&received.transcript).is_some()
-            || !(options.skip_late_approvals || board.list_unanswered(ballot).is_empty())
+    fn sign_transcript(
+        &self,
+        message_set: &MessageSet,
+        round: Round,
+        options: &StepOptions,
+    ) -> Action {
+        let ballot = message_set
+            .iter_approved()
+            .find(|ballot| ballot.round == round)?;
+        let (received, validation) = (
+            &message_set.transcripts[&ballot.transcript],
+            message_set.get_validation(),
+        );
+        if get_voters(&message_set.signatures, round).contains(self.index)
+            || find_dealings(message_set, &received.transcript.dealings).is_err()
+            || validation.find_unrepaired(&received.transcript).is_some()
+            || !(options.skip_late_approvals || message_set.list_unanswered(ballot).is_empty())
         {
             return None;
         }
-        let mut support = list_transcript_support(board, ballot);
-        support.extend(board.approvals[&ballot].values());
+        let mut support = list_transcript_support(message_set, ballot);
+        support.extend(message_set.approvals[&ballot].values());
         Some((Body::Signature(ballot), support))
     }
 
     /// No share of `seed(0)` exists before the decision, so a valid seed proves the decision.
-    fn release_seed_share(&self, board: &Board, decision: Ballot) -> Result<Action, Obstacle> {
-        if (board.iter_messages_of(self.index)).any(|m| matches!(m.body, Body::SeedShare(_))) {
+    fn release_seed_share(
+        &self,
+        message_set: &MessageSet,
+        decision: Ballot,
+    ) -> Result<Action, Obstacle> {
+        if (message_set.iter_messages_of(self.index)).any(|m| matches!(m.body, Body::SeedShare(_)))
+        {
             return Ok(None);
         }
-        let transcript = &board.transcripts[&decision.transcript].transcript;
-        let (_, signer) = self.create_signer(board, transcript)?;
+        let transcript = &message_set.transcripts[&decision.transcript].transcript;
+        let (_, signer) = self.create_signer(message_set, transcript)?;
         let shares = signer.sign(&get_seed_statement(&decision.transcript));
-        let mut support = list_transcript_support(board, decision);
-        support.extend(board.signatures[&decision].values());
+        let mut support = list_transcript_support(message_set, decision);
+        support.extend(message_set.signatures[&decision].values());
         Ok(Some((Body::SeedShare(Arc::new(shares)), support)))
     }
 
     fn create_signer(
         &self,
-        board: &Board,
+        message_set: &MessageSet,
         transcript: &Transcript,
     ) -> Result<(SecretShare, ShareSigner<Bls>), Obstacle> {
-        let weights = Weights::compute(&board.roster, &find_dealings(board, &transcript.dealings)?);
+        let weights = Weights::compute(
+            &message_set.roster,
+            &find_dealings(message_set, &transcript.dealings)?,
+        );
         let mut sum = Zeroizing::new(Scalar::zero());
         for (position, (dealer, digest)) in transcript.dealings.iter().enumerate() {
-            let share = (self.decrypt_accepted_share(board, digest))
-                .or_else(|| self.repair_share(board, digest))
+            let share = (self.decrypt_accepted_share(message_set, digest))
+                .or_else(|| self.repair_share(message_set, digest))
                 .ok_or(Obstacle::MissingShare(*dealer))?;
             *sum = *sum + weights.apply(position, *share);
         }
@@ -338,35 +386,41 @@ impl Participant {
         Ok((share, signer))
     }
 
-    fn decrypt_accepted_share(&self, board: &Board, digest: &Digest) -> Option<Zeroizing<Scalar>> {
-        let dealing = &board.dealings[digest];
+    fn decrypt_accepted_share(
+        &self,
+        message_set: &MessageSet,
+        digest: &Digest,
+    ) -> Option<Zeroizing<Scalar>> {
+        let dealing = &message_set.dealings[digest];
         let key = dealing.derive_key(self.index, &self.secret)?;
-        (board.get_acceptors(digest).contains(self.index))
+        (message_set.get_acceptors(digest).contains(self.index))
             .then(|| dealing.decrypt_share(self.index, &key))?
     }
 
-    fn repair_share(&self, board: &Board, digest: &Digest) -> Option<Zeroizing<Scalar>> {
-        let shares = &board.get_findings().exposures.get(digest)?.shares;
+    fn repair_share(&self, message_set: &MessageSet, digest: &Digest) -> Option<Zeroizing<Scalar>> {
+        let shares = &message_set.get_validation().exposures.get(digest)?.shares;
         let shares: Vec<_> = shares
             .iter()
             .map(|(&index, &share)| (index, share))
             .collect();
-        (shares.len() >= board.roster.get_quorum())
+        (shares.len() >= message_set.roster.get_quorum())
             .then(|| Zeroizing::new(interpolate_share(&shares, self.index)))
     }
 }
 
-fn list_dealings(board: &Board, transcript: &Transcript) -> Vec<Digest> {
+fn list_dealings(message_set: &MessageSet, transcript: &Transcript) -> Vec<Digest> {
     (transcript.iter_digests())
-        .filter(|digest| board.dealings.contains_key(digest))
+        .filter(|digest| message_set.dealings.contains_key(digest))
         .collect()
 }
 
 /// Returns what another member needs to compute its share of the ballot's transcript.
-fn list_transcript_support(board: &Board, ballot: Ballot) -> Vec<Digest> {
-    let received = &board.transcripts[&ballot.transcript];
-    let exposures = board.get_findings().iter_exposures(&received.transcript);
-    let mut support = list_dealings(board, &received.transcript);
+fn list_transcript_support(message_set: &MessageSet, ballot: Ballot) -> Vec<Digest> {
+    let received = &message_set.transcripts[&ballot.transcript];
+    let exposures = message_set
+        .get_validation()
+        .iter_exposures(&received.transcript);
+    let mut support = list_dealings(message_set, &received.transcript);
     support.push(received.proposal);
     support.extend(exposures.flat_map(|exposure| &exposure.reveals));
     support

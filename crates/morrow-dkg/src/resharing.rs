@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 use crate::dealing::{Dealing, draw_polynomial_through};
 use crate::message::Body;
 use crate::roster::{Party, Purpose};
-use crate::{Board, MemberCard, Message, Roster, RosterError, hash_value};
+use crate::{Message, MessageSet, ResharingCard, Roster, RosterError, hash_value};
 
 /// A valid change with the cards of the next members.
 #[derive(Clone, Debug)]
@@ -25,7 +25,7 @@ pub struct Resharing {
     pub(crate) current: Arc<Configuration>,
     change: Change,
     /// By next validator index.
-    cards: Vec<Option<MemberCard>>,
+    cards: Vec<Option<ResharingCard>>,
 }
 
 /// A reason to refuse a resharing, or to deal in it.
@@ -58,7 +58,7 @@ impl Resharing {
     pub fn new(
         current: Arc<Configuration>,
         change: Change,
-        cards: &[MemberCard],
+        cards: &[ResharingCard],
     ) -> Result<Self, ResharingError> {
         current.validate_change(&change)?;
         if !change.reshares {
@@ -89,7 +89,7 @@ impl Resharing {
     }
 
     /// Iterates over the next members and their cards.
-    pub fn iter_cards(&self) -> impl Iterator<Item = (&EpochMember, Option<&MemberCard>)> {
+    pub fn iter_cards(&self) -> impl Iterator<Item = (&EpochMember, Option<&ResharingCard>)> {
         self.change
             .members
             .iter()
@@ -110,7 +110,7 @@ impl Resharing {
     pub fn compute_cards_digest(&self) -> Digest {
         let cards = self
             .iter_cards()
-            .map(|(_, card)| card.map(MemberCard::get_signed_bytes));
+            .map(|(_, card)| card.map(ResharingCard::get_signed_bytes));
         hash_value("morrow/v1/member-cards", &Vec::from_iter(cards))
     }
 
@@ -143,9 +143,9 @@ impl Resharing {
     }
 }
 
-impl Board {
-    /// Returns the dealing of a current member, unless the board has one or is decided. The caller
-    /// must first pass [`ProposedChange::check_dealing`](crate::ProposedChange::check_dealing).
+impl MessageSet {
+    /// Returns the dealing of a current member, unless the message set has one or is decided. The caller
+    /// may store it only after [`ProposedChange::check_dealing`](crate::ProposedChange::check_dealing).
     pub fn deal_share(
         &self,
         identity: &SigningKey,

@@ -10,7 +10,7 @@ use morrow_crypto::{
 use morrow_types::ValidatorIndex;
 
 use crate::dealing::ReceivedDealing;
-use crate::{Board, DealingError, Roster, hash_value};
+use crate::{DealingError, MessageSet, Roster, hash_value};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Transcript {
@@ -42,12 +42,12 @@ pub enum TranscriptError {
 }
 
 impl Transcript {
-    /// Sums `dealings`, which name dealings on `board`.
+    /// Sums `dealings`, which name dealings in `message_set`.
     pub fn create(
-        board: &Board,
+        message_set: &MessageSet,
         dealings: Vec<(ValidatorIndex, Digest)>,
     ) -> Result<Self, TranscriptError> {
-        let key = sum_dealings(&board.roster, &find_dealings(board, &dealings)?)?;
+        let key = sum_dealings(&message_set.roster, &find_dealings(message_set, &dealings)?)?;
         Ok(Self { dealings, key })
     }
 
@@ -85,23 +85,23 @@ impl ReceivedTranscript {
     }
 
     /// Checks the dealer list, each dealing, the sum and the public shares.
-    pub fn verify(&self, board: &Board) -> Result<(), TranscriptError> {
-        let dealings = find_dealings(board, &self.transcript.dealings)?;
+    pub fn verify(&self, message_set: &MessageSet) -> Result<(), TranscriptError> {
+        let dealings = find_dealings(message_set, &self.transcript.dealings)?;
         for (dealer, digest) in &self.transcript.dealings {
-            (board.check_dealing(digest))
+            (message_set.check_dealing(digest))
                 .map_err(|error| TranscriptError::MalformedDealing(*dealer, error))?;
         }
         let check_sum = || {
-            if sum_dealings(&board.roster, &dealings)? != self.transcript.key {
+            if sum_dealings(&message_set.roster, &dealings)? != self.transcript.key {
                 return Err(TranscriptError::WrongSum);
             }
             let group_key = self.transcript.key.get_group_key();
-            if (board.roster.get_resharing())
+            if (message_set.roster.get_resharing())
                 .is_some_and(|resharing| resharing.current.threshold.get_group_key() != group_key)
             {
                 return Err(TranscriptError::WrongGroupKey);
             }
-            Ok(self.get_key_set(&board.roster).map(|_| ())?)
+            Ok(self.get_key_set(&message_set.roster).map(|_| ())?)
         };
         self.sum_verdict.get_or_init(check_sum).clone()
     }
@@ -114,10 +114,10 @@ impl ReceivedTranscript {
 }
 
 pub fn find_dealings<'a>(
-    board: &'a Board,
+    message_set: &'a MessageSet,
     entries: &[(ValidatorIndex, Digest)],
 ) -> Result<Vec<&'a ReceivedDealing>, TranscriptError> {
-    let (roster, count) = (&board.roster, entries.len());
+    let (roster, count) = (&message_set.roster, entries.len());
     // One honest dealer keeps the sum secret.
     let (minimum, expected) = (roster.get_honest_threshold(), roster.get_dealer_quorum());
     match roster.get_resharing() {
@@ -134,7 +134,7 @@ pub fn find_dealings<'a>(
     {
         return Err(TranscriptError::InvalidDealerList);
     }
-    let find = |&(dealer, digest)| match board.dealings.get(&digest) {
+    let find = |&(dealer, digest)| match message_set.dealings.get(&digest) {
         Some(dealing) if dealing.dealer == dealer => Ok(&**dealing),
         Some(_) => Err(TranscriptError::InvalidDealerList),
         None => Err(TranscriptError::MissingDealing(dealer)),

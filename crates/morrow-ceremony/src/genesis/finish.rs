@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::{Board, Participant};
+use morrow_dkg::{MessageSet, Participant};
 use morrow_node::{
     GENESIS_FILE_NAME, ValidatorKeys, create_public_file, write_validator_directory,
 };
@@ -34,14 +34,14 @@ pub fn finish_ceremony(
     output_directory: &Path,
 ) -> Result<FinishedCeremony> {
     let (mut member, participant) = MemberState::load_founder(directory)?;
-    Channel::read(channel, &mut member.board)?;
+    Channel::read(channel, &mut member.message_set)?;
     let genesis = (member
-        .board
+        .message_set
         .build_genesis()
-        .filter(|_| member.board.is_complete()))
+        .filter(|_| member.message_set.is_complete()))
     .context("the ceremony is not complete; `morrow dkg step` says what it waits for")?;
     let index = member
-        .board
+        .message_set
         .get_roster()
         .find_identity(load_card(&directory.join(CARD_FILE_NAME))?.identity)?;
     let output = std::path::absolute(output_directory)?;
@@ -53,7 +53,7 @@ pub fn finish_ceremony(
             "{} already exists, and nothing is overwritten",
             output.display()
         );
-        stage_validator_directory(&member.board, &participant, &genesis, &staged)?;
+        stage_validator_directory(&member.message_set, &participant, &genesis, &staged)?;
         member.directory.mark_finished()?;
     }
     if !output.exists() && staged.exists() {
@@ -68,7 +68,7 @@ pub fn finish_ceremony(
         output.display()
     );
     // The secret and the public dealings yield the share, even after a refresh has retired it.
-    if member.directory.has_secret() && member.board.has_every_member_verified() {
+    if member.directory.has_secret() && member.message_set.has_every_member_verified() {
         member.directory.erase_secret()?;
     }
     Ok(FinishedCeremony {
@@ -79,14 +79,14 @@ pub fn finish_ceremony(
 }
 
 fn stage_validator_directory(
-    board: &Board,
+    message_set: &MessageSet,
     participant: &Participant,
     genesis: &Genesis,
     staged: &Path,
 ) -> Result<()> {
     let keys = ValidatorKeys {
         identity: participant.get_identity().clone(),
-        share: (participant.compute_share(board))
+        share: (participant.compute_share(message_set))
             .context("cannot compute the share; run `morrow dkg step` and exchange the files")?,
     };
     ensure!(
@@ -94,7 +94,7 @@ fn stage_validator_directory(
         "{} remains from an interrupted run; delete it and repeat this command",
         staged.display()
     );
-    let cards = &board
+    let cards = &message_set
         .get_roster()
         .get_file()
         .context("the roster is for a resharing")?

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use morrow_crypto::Digest;
-use morrow_dkg::{Board, Card, Participant, Roster, Round, StepOptions};
+use morrow_dkg::{Card, MessageSet, Participant, Roster, Round, StepOptions};
 use morrow_types::{Genesis, ValidatorIndex};
 use serde::Serialize;
 
@@ -52,18 +52,18 @@ pub fn join_ceremony(directory: &Path, roster: &Roster) -> Result<ValidatorIndex
 /// Writes whatever the member in `directory` owes to `channel`.
 pub fn step_ceremony(directory: &Path, channel: &Path, options: StepOptions) -> Result<Report> {
     let (mut state, participant) = MemberState::load_founder(directory)?;
-    let channel = Channel::read(channel, &mut state.board)?;
+    let channel = Channel::read(channel, &mut state.message_set)?;
     advance_member(&mut state, participant.as_ref(), &channel, options)
 }
 
 /// Describes `round`, or else the last one with approvals from f + 1 members.
 pub fn read_status(roster_path: &Path, channel: &Path, round: Option<Round>) -> Result<Report> {
-    let mut board = Board::new(load_roster(roster_path)?);
-    let channel = Channel::read(channel, &mut board)?;
+    let mut message_set = MessageSet::new(load_roster(roster_path)?);
+    let channel = Channel::read(channel, &mut message_set)?;
     Ok(Report::new(
-        &board,
+        &message_set,
         &channel,
-        round.unwrap_or_else(|| board.get_round()),
+        round.unwrap_or_else(|| message_set.get_round()),
     ))
 }
 
@@ -74,11 +74,11 @@ pub fn verify_genesis(
     genesis_path: &Path,
 ) -> Result<Verification> {
     let (genesis, _) = Genesis::load(genesis_path)?;
-    let mut board = Board::new(load_roster(roster_path)?);
-    Channel::read(channel, &mut board)?;
+    let mut message_set = MessageSet::new(load_roster(roster_path)?);
+    Channel::read(channel, &mut message_set)?;
     Ok(Verification {
-        dealer_count: board.audit_genesis(&genesis)?,
-        ceremony_id: board.get_roster().get_id(),
+        dealer_count: message_set.audit_genesis(&genesis)?,
+        ceremony_id: message_set.get_roster().get_id(),
         transcript: genesis.transcript,
         network_id: genesis.to_network().id,
     })

@@ -33,6 +33,8 @@ pub fn approve_change(
         .keys
         .get_member()
         .context("--config has no key files; pass --member instead")?;
+    // The operator has chosen this change, even if the member then turns out unable to approve it.
+    store.withdraw_other_approval(proposed)?;
     check_own_card(store, proposed, member)?;
     let outcome = approvals.add_signature(member, signer, Some(store))?;
     if let SigningOutcome::Signed(_) = outcome {

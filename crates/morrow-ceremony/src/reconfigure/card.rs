@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_dkg::{Card, CardState, MemberCard};
+use morrow_dkg::{Card, CardState, ResharingCard};
 use morrow_types::{Change, EpochMember, MemberId};
 
 use super::card_secret::CardSecret;
@@ -32,7 +32,7 @@ pub struct CardRequest {
 /// A card whose secret is not yet stored.
 pub struct CardDraft<'a> {
     store: &'a KeyStore,
-    card: MemberCard,
+    card: ResharingCard,
     secret: CardSecret,
     epoch: u64,
     nodes: NodeList,
@@ -71,7 +71,7 @@ impl<'a> CardDraft<'a> {
             let admin_key = separate_admin_key.unwrap_or(keys.identity);
             let default_signer = (admin_key == keys.identity).then(|| secret.identity.clone());
             let mut card =
-                MemberCard::new(&current, member.map(|member| member.id), admin_key, keys);
+                ResharingCard::new(&current, member.map(|member| member.id), admin_key, keys);
             card.is_spare = request.is_spare;
             let signature =
                 signer.sign_message(admin_key, default_signer, &card.get_signed_bytes())?;
@@ -95,7 +95,7 @@ impl<'a> CardDraft<'a> {
     }
 
     /// Stores the secret and returns the card, which lacks its signature for [`AdminSigner::External`].
-    pub fn store_secret(self) -> Result<MemberCard> {
+    pub fn store_secret(self) -> Result<ResharingCard> {
         if self.card.member.is_none() {
             save_node_list(self.store, self.nodes)?;
         }

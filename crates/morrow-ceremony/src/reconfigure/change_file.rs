@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::GroupVerifier;
-use morrow_dkg::{Board, ChangeFile, ProposedChange, ResharingError, Roster};
+use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, ResharingError, Roster};
 use morrow_types::{Configuration, Genesis, PROTOCOL_VERSIONS};
 
 use super::network::RunningNetwork;
@@ -56,10 +56,10 @@ pub fn create_roster(channel: &Path, proposed: &ProposedChange) -> Result<Arc<Ro
 }
 
 /// Reads the messages of an approved resharing.
-pub fn read_messages(channel: &Path, proposed: &ProposedChange) -> Result<(Board, Channel)> {
-    let mut board = Board::new(create_roster(channel, proposed)?);
-    let channel = Channel::read(channel, &mut board)?;
-    Ok((board, channel))
+pub fn read_messages(channel: &Path, proposed: &ProposedChange) -> Result<(MessageSet, Channel)> {
+    let mut message_set = MessageSet::new(create_roster(channel, proposed)?);
+    let channel = Channel::read(channel, &mut message_set)?;
+    Ok((message_set, channel))
 }
 
 /// Returns the next configuration if it is complete, and the state of the resharing if there is one.
@@ -77,10 +77,10 @@ pub fn read_outcome(
             None,
         ));
     }
-    let (board, channel) = read_messages(channel, proposed)?;
+    let (message_set, channel) = read_messages(channel, proposed)?;
     Ok((
-        board.build_configuration(),
-        Some(Report::new(&board, &channel, board.get_round())),
+        message_set.build_configuration(),
+        Some(Report::new(&message_set, &channel, message_set.get_round())),
     ))
 }
 

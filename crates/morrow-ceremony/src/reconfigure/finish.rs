@@ -29,13 +29,13 @@ pub fn finish_resharing(
         .context("the change removes this member or has none of its cards, so it gets no share")?;
     // After the handover, another member's open complaint must not keep this one from voting.
     let next = match change.is_active() {
-        true => state.board.get_decided_configuration(),
-        false => state.board.build_configuration(),
+        true => state.message_set.get_decided_configuration(),
+        false => state.message_set.build_configuration(),
     };
     let next = Arc::new(next.context(INCOMPLETE_MESSAGE)?);
     let keys = ValidatorKeys {
         identity: card.secret.identity.clone(),
-        share: (participant.compute_share(&state.board)).context(
+        share: (participant.compute_share(&state.message_set)).context(
             "cannot compute the share; run `morrow reconfigure step` and exchange the files",
         )?,
     };

@@ -13,17 +13,20 @@ use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Digest, GroupVerifier};
 use morrow_dkg::ProposedChange;
 use morrow_node::{Config, MemberKeys, StoredIdentity, get_share_label, list_card_files};
-use morrow_storage::{FileDisk, read_epochs};
-use morrow_types::{Configuration, EpochRecord, Genesis};
+use morrow_storage::{FileDisk, open_reader, read_epochs};
+use morrow_types::{Change, Configuration, EpochRecord, Genesis};
 use serde::{Deserialize, Serialize};
 
 use super::change_file::{load_change, read_messages};
 use super::network::get_configuration;
-use crate::files::{format_json, load_json, replace_file};
+use crate::files::{delete_file, format_json, load_json, replace_file};
 
 const CEREMONY_DIRECTORY_NAME: &str = "ceremonies";
 const APPROVAL_FILE_NAME: &str = "approved-change.json";
 const APPROVAL_FORMAT_VERSION: u32 = 1;
+/// Added to the block interval. It allows for failed views and clock errors, and is short compared
+/// with the time that operators take to cancel a change.
+const MAX_BLOCK_DELAY_MS: u64 = 30_000;
 
 /// A member's configuration and key files.
 pub struct KeyStore {
@@ -136,7 +139,7 @@ impl KeyStore {
         let has_current_shares = || {
             let decided = read_messages(channel, &change.proposed)
                 .ok()
-                .and_then(|(board, _)| board.get_decided_configuration());
+                .and_then(|(message_set, _)| message_set.get_decided_configuration());
             decided.is_some_and(|decided| decided.threshold == latest.threshold)
         };
         ensure!(
@@ -180,6 +183,36 @@ impl KeyStore {
             );
             Ok((record.epoch >= min_epoch).then_some(record.digest))
         })
+    }
+
+    /// Ends the effect of an earlier approval of any other change than `proposed`.
+    pub(super) fn withdraw_other_approval(&self, proposed: &ProposedChange) -> Result<()> {
+        match self.read_approved_digest(0)? {
+            Some(digest) if digest != proposed.compute_digest() => {
+                delete_file(&self.directory.join(APPROVAL_FILE_NAME))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the validator's last block is of the epoch of `current`, and is recent.
+    pub(super) fn has_recent_block(&self, current: &Change) -> Result<bool> {
+        let directory = &self.config.data_directory;
+        if !directory.try_exists()? {
+            return Ok(false);
+        }
+        let header = open_reader(
+            FileDisk::open_read_only(directory)?,
+            &self.genesis.to_network(),
+        )
+        .and_then(|reader| reader.read_header(reader.get_height()))
+        .with_context(|| format!("cannot read the last block in {}", directory.display()))?;
+        let max_age_ms = current.parameters.block_interval_ms + MAX_BLOCK_DELAY_MS;
+        Ok(header.is_some_and(|certified| {
+            certified.header.view.get_epoch() == current.epoch
+                && morrow_client::get_unix_ms().saturating_sub(certified.header.timestamp_ms)
+                    <= max_age_ms
+        }))
     }
 
     fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use morrow_dkg::{ChangeFile, MemberCard, ProposedChange, compute_sharing_digest};
+use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard, compute_sharing_digest};
 use morrow_node::create_public_file;
 use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
 
@@ -127,13 +127,13 @@ impl Settings {
     }
 }
 
-fn load_card(path: &Path) -> Result<MemberCard> {
-    load_json(path, "card", |card: MemberCard| {
+fn load_card(path: &Path) -> Result<ResharingCard> {
+    load_json(path, "card", |card: ResharingCard| {
         Ok(card.validate().map(|()| card)?)
     })
 }
 
-fn apply_card(change: &mut Change, card: &MemberCard) -> Result<()> {
+fn apply_card(change: &mut Change, card: &ResharingCard) -> Result<()> {
     let create_member = |id, lane| EpochMember {
         id,
         name: card.keys.name.clone(),

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::{DealingRefusal, Participant, Stage, StepOptions};
+use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, StepOptions};
 use morrow_types::MemberId;
 
 use super::addresses::publish_addresses;
@@ -21,6 +21,8 @@ use crate::step::advance_member;
 pub struct StepRequest {
     /// The change to deal for. The default is the one that this member approved most recently.
     pub digest: Option<Digest>,
+    /// Whether to deal although the data directory has no recent block.
+    pub assumes_current_epoch: bool,
     /// The next members that, as agreed, have no fresh card.
     pub absent_members: Vec<MemberId>,
     /// The round, and the late files to skip.
@@ -64,7 +66,7 @@ impl Session {
         let directory = MemberDirectory::create(&store.get_ceremony_directory(proposed))?;
         directory.save_roster(&roster)?;
         let mut state = MemberState::open(directory, roster)?;
-        let channel = Channel::read(channel, &mut state.board)?;
+        let channel = Channel::read(channel, &mut state.message_set)?;
         Ok(Self {
             state,
             channel,
@@ -88,14 +90,25 @@ pub fn step_resharing(
         recipient,
     } = Session::open(store, channel_path, &change)?;
     let share = store.keys.find_share(&proposed.current);
-    let permission = proposed.check_dealing(change.latest_epoch, approved_digest);
-    let mut dealing_kind = None;
-    if let (Some(share), Ok(())) = (share, &permission) {
-        let dealing = state
-            .board
-            .deal_share(&share.keys.identity, &share.keys.share)?;
-        dealing_kind = dealing.as_ref().map(|message| message.get_kind());
-        state.store_messages(Vec::from_iter(dealing))?;
+    let dealing = share.map(|share| {
+        state
+            .message_set
+            .deal_share(&share.keys.identity, &share.keys.share)
+    });
+    let (mut dealing_kind, mut refusal) = (None, None);
+    if let Some(dealing) = dealing.transpose()?.flatten() {
+        let local = LocalEpoch {
+            epoch: change.latest_epoch,
+            is_recent: request.assumes_current_epoch
+                || store.has_recent_block(&proposed.current.change)?,
+        };
+        refusal = proposed.check_dealing(local, approved_digest).err();
+        if refusal.is_none() {
+            dealing_kind = Some(dealing.get_kind());
+            state.store_messages(vec![dealing])?;
+        }
+    }
+    if share.is_some() {
         publish_addresses(&store.config, channel_path, proposed);
     }
 
@@ -104,13 +117,8 @@ pub fn step_resharing(
     report.signed.splice(..0, dealing_kind);
     let is_next_member =
         (store.keys.get_member()).is_some_and(|id| proposed.change.find_member(id).is_some());
-    if let (Some(_), Err(DealingRefusal::NotApproved(_)), Stage::Dealings) =
-        (share, permission, report.stage)
-    {
-        report.obstacle = Some(
-            "this member deals only after `morrow reconfigure approve --config`, or with --digest"
-                .to_owned(),
-        );
+    if let Some(refusal) = refusal {
+        report.obstacle.get_or_insert(describe_refusal(&refusal));
     } else if recipient.is_none() && is_next_member {
         report.obstacle = Some(
             "the change has no card whose secret this member holds, so it will get no share"
@@ -118,6 +126,19 @@ pub fn step_resharing(
         );
     }
     Ok(report)
+}
+
+fn describe_refusal(refusal: &DealingRefusal) -> String {
+    match refusal {
+        DealingRefusal::NotApproved(_) => {
+            "this member deals only after `morrow reconfigure approve --config`, or with --digest"
+                .to_owned()
+        }
+        DealingRefusal::StaleValidator => format!(
+            "{refusal}. It deals once its validator has caught up, or with --assume-current-epoch"
+        ),
+        DealingRefusal::NotCurrent(_) => format!("this member does not deal, because {refusal}"),
+    }
 }
 
 /// Checks that the channel holds the change that the operator expects, and returns its digest.

@@ -16,17 +16,17 @@ use crate::{
 
 /// Runs a ceremony of 4 in which member 3 publishes `create_dealing`, and returns its offense.
 fn run_with_dealing(create_dealing: impl Fn(&Ceremony) -> Dealing) -> Offense {
-    let (ceremony, mut board) = Ceremony::new(4);
-    board.insert(ceremony.sign_dealing(3, create_dealing(&ceremony)));
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    message_set.insert(ceremony.sign_dealing(3, create_dealing(&ceremony)));
     // A proven cheater is not waited for, so no deadline is needed.
-    ceremony.step_until_idle(&mut board, 0..3, StepOptions::default());
-    let genesis = ceremony.assert_working_key(&board, 0..3);
+    ceremony.step_until_idle(&mut message_set, 0..3, StepOptions::default());
+    let genesis = ceremony.assert_working_key(&message_set, 0..3);
     assert_eq!(genesis.threshold.get_quorum(), 3);
     assert_eq!(
-        (list_dealers(&board), list_cheaters(&board)),
+        (list_dealers(&message_set), list_cheaters(&message_set)),
         (vec![0, 1, 2], vec![3])
     );
-    get_offense(&board, 3).unwrap()
+    get_offense(&message_set, 3).unwrap()
 }
 
 fn run_with_change(change: impl Fn(&mut Dealing)) -> Offense {
@@ -40,13 +40,13 @@ fn run_with_change(change: impl Fn(&mut Dealing)) -> Offense {
 #[test]
 fn honest_members_finish_without_any_deadline() {
     for member_count in [4, 5, 6, 7] {
-        let (ceremony, mut board) = Ceremony::new(member_count);
-        ceremony.step_until_idle(&mut board, 0..member_count, StepOptions::default());
-        ceremony.assert_working_key(&board, 0..member_count);
-        assert_eq!(board.get_progress(0).stage, Stage::Complete);
-        assert_eq!(list_dealers(&board).len(), member_count);
-        assert!(board.get_faults().is_empty());
-        assert_eq!(count_messages(&board, "reveal"), 0);
+        let (ceremony, mut message_set) = Ceremony::new(member_count);
+        ceremony.step_until_idle(&mut message_set, 0..member_count, StepOptions::default());
+        ceremony.assert_working_key(&message_set, 0..member_count);
+        assert_eq!(message_set.get_progress(0).stage, Stage::Complete);
+        assert_eq!(list_dealers(&message_set).len(), member_count);
+        assert!(message_set.get_faults().is_empty());
+        assert_eq!(count_messages(&message_set, "reveal"), 0);
     }
 }
 
@@ -117,11 +117,11 @@ fn cancel_constant_term<G: Group<Scalar>>(own: &Polynomial<G>, point: G) -> Vec<
 
 #[test]
 fn rogue_key_with_valid_shares_for_every_present_member_is_refused() {
-    let (ceremony, mut board) = Ceremony::new(4);
+    let (ceremony, mut message_set) = Ceremony::new(4);
     let (roster, attacker) = (&ceremony.roster, to_index(3));
-    ceremony.step_once(&mut board, 0..3, StepOptions::default());
+    ceremony.step_once(&mut message_set, 0..3, StepOptions::default());
     let (mut g1_sum, mut g2_sum) = (G1::zero(), G2::zero());
-    for dealing in board.dealings.values() {
+    for dealing in message_set.dealings.values() {
         g1_sum = g1_sum + dealing.get_g1_polynomial().unwrap().get_coefficients()[0];
         g2_sum = g2_sum + dealing.get_g2_polynomial().unwrap().get_coefficients()[0];
     }
@@ -148,11 +148,11 @@ fn rogue_key_with_valid_shares_for_every_present_member_is_refused() {
         assert!(received.has_valid_share(member.index, &key));
     }
 
-    board.insert(ceremony.sign_dealing(3, dealing));
-    ceremony.run_round(&mut board, 0..3, 0);
-    let genesis = ceremony.assert_working_key(&board, 0..3);
+    message_set.insert(ceremony.sign_dealing(3, dealing));
+    ceremony.run_round(&mut message_set, 0..3, 0);
+    let genesis = ceremony.assert_working_key(&message_set, 0..3);
     assert_eq!(
-        get_offense(&board, 3),
+        get_offense(&message_set, 3),
         Some(Offense::MalformedDealing(DealingError::InvalidProof))
     );
     assert_eq!(genesis.threshold.get_group_key().0, g2_sum.to_bytes());
@@ -165,7 +165,7 @@ fn member_with_invalid_encryption_key_stops_nobody() {
     let card = &mut file.members[3];
     card.encryption_keys.fill(0);
     card.signature = secrets[3].derive_identity().sign(&card.get_signed_bytes());
-    let (ceremony, mut board) = Ceremony::from_roster(file, secrets);
+    let (ceremony, mut message_set) = Ceremony::from_roster(file, secrets);
     let share = encrypt_share(
         &ceremony.roster,
         to_index(0),
@@ -174,32 +174,32 @@ fn member_with_invalid_encryption_key_stops_nobody() {
         &Scalar::from_u64(1),
     );
     assert_eq!(share.ciphertext, [0; 48]);
-    ceremony.run_round(&mut board, 0..4, 0);
-    ceremony.assert_working_key(&board, 0..3);
-    assert_eq!(list_cheaters(&board), [3]);
+    ceremony.run_round(&mut message_set, 0..4, 0);
+    ceremony.assert_working_key(&message_set, 0..3);
+    assert_eq!(list_cheaters(&message_set), [3]);
 }
 
 /// Lets the hostile coordinator 0 change a correct transcript, and returns why nobody approves.
 fn refuse_transcript(change: impl Fn(&mut Transcript)) -> TranscriptError {
-    let (ceremony, mut board) = Ceremony::new(4);
-    ceremony.step_once(&mut board, 0..4, StepOptions::default());
-    let entries = board.get_usable_dealings().into_iter().collect();
-    let mut transcript = Transcript::create(&board, entries).unwrap();
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    ceremony.step_once(&mut message_set, 0..4, StepOptions::default());
+    let entries = message_set.get_usable_dealings().into_iter().collect();
+    let mut transcript = Transcript::create(&message_set, entries).unwrap();
     change(&mut transcript);
-    board.insert(ceremony.propose_transcript(0, transcript).0);
-    ceremony.run_round(&mut board, 1..4, 0);
-    assert_eq!(count_messages(&board, "approval"), 0);
-    let step = ceremony.members[1].step(&board, &StepOptions::default());
+    message_set.insert(ceremony.propose_transcript(0, transcript).0);
+    ceremony.run_round(&mut message_set, 1..4, 0);
+    assert_eq!(count_messages(&message_set, "approval"), 0);
+    let step = ceremony.members[1].step(&message_set, &StepOptions::default());
     let Some(Obstacle::Transcript(error)) = step.obstacle else {
         panic!("the obstacle is {:?}", step.obstacle);
     };
     assert_eq!(
-        get_offense(&board, 0),
+        get_offense(&message_set, 0),
         Some(Offense::InvalidProposal(error.clone()))
     );
 
-    ceremony.run_round(&mut board, 1..4, 2);
-    ceremony.assert_working_key(&board, 1..4);
+    ceremony.run_round(&mut message_set, 1..4, 2);
+    ceremony.assert_working_key(&message_set, 1..4);
     error
 }
 
@@ -248,7 +248,7 @@ fn proposal_that_may_have_no_honest_dealer_is_refused() {
 
 #[test]
 fn sum_whose_leading_coefficient_cancels_is_refused() {
-    let (ceremony, mut board) = Ceremony::new(4);
+    let (ceremony, mut message_set) = Ceremony::new(4);
     let deal = |dealer, leading| -> Message {
         let secret = Polynomial::new([5, 7, leading].map(Scalar::from_i64).to_vec());
         ceremony.sign_dealing(
@@ -257,39 +257,39 @@ fn sum_whose_leading_coefficient_cancels_is_refused() {
         )
     };
     let dealings = [deal(0, 9), deal(1, -9)];
-    dealings.iter().for_each(|m| board.insert(m.clone()));
-    board.insert(ceremony.propose(&board, 0, &dealings).0);
+    dealings.iter().for_each(|m| message_set.insert(m.clone()));
+    message_set.insert(ceremony.propose(&message_set, 0, &dealings).0);
     let error = TranscriptError::InvalidKey(KeyError::InvalidCoefficient { index: 2 });
     assert_eq!(
-        get_offense(&board, 0),
+        get_offense(&message_set, 0),
         Some(Offense::InvalidProposal(error))
     );
 }
 
 #[test]
 fn proposal_of_another_member_than_the_coordinator_is_ignored() {
-    let (ceremony, mut board) = Ceremony::new(4);
-    ceremony.step_once(&mut board, 0..4, StepOptions::default());
-    let entries = board.get_usable_dealings().into_iter().collect();
-    let transcript = Transcript::create(&board, entries).unwrap();
-    board.insert(ceremony.sign(3, Body::Proposal(0, transcript.into())));
-    ceremony.run_round(&mut board, 1..4, 0);
-    assert_eq!(count_messages(&board, "approval"), 0);
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    ceremony.step_once(&mut message_set, 0..4, StepOptions::default());
+    let entries = message_set.get_usable_dealings().into_iter().collect();
+    let transcript = Transcript::create(&message_set, entries).unwrap();
+    message_set.insert(ceremony.sign(3, Body::Proposal(0, transcript.into())));
+    ceremony.run_round(&mut message_set, 1..4, 0);
+    assert_eq!(count_messages(&message_set, "approval"), 0);
 }
 
 #[test]
 fn audit_refuses_a_changed_genesis() {
-    let (ceremony, mut board) = Ceremony::new(4);
-    let empty_board = board.clone();
-    ceremony.run_round(&mut board, 0..4, 0);
-    let mut genesis = ceremony.assert_working_key(&board, 0..4);
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    let empty_message_set = message_set.clone();
+    ceremony.run_round(&mut message_set, 0..4, 0);
+    let mut genesis = ceremony.assert_working_key(&message_set, 0..4);
     assert_eq!(
-        empty_board.audit_genesis(&genesis),
+        empty_message_set.audit_genesis(&genesis),
         Err(AuditError::Incomplete)
     );
     genesis.parameters.delay_bound_ms += 1;
     assert!(matches!(
-        board.audit_genesis(&genesis),
+        message_set.audit_genesis(&genesis),
         Err(AuditError::Mismatch { .. })
     ));
 }

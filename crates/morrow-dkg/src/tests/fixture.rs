@@ -1,4 +1,4 @@
-//! A roster whose secrets the test holds, and one board per member.
+//! A roster whose secrets the test holds, and one message set per member.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use crate::key_exchange::{Disclosure, EphemeralSecret};
 use crate::message::{Ballot, Body};
 use crate::transcript::Transcript;
 use crate::{
-    Board, Card, FORMAT_VERSION, MemberSecret, Message, Offense, Participant, Roster, RosterFile,
-    Round, StepOptions,
+    Card, FORMAT_VERSION, MemberSecret, Message, MessageSet, Offense, Participant, Roster,
+    RosterFile, Round, StepOptions,
 };
 
 pub struct Ceremony {
@@ -49,40 +49,49 @@ pub fn generate_secrets(count: usize) -> Vec<MemberSecret> {
     (0..count).map(|_| MemberSecret::generate()).collect()
 }
 
-pub fn get_offense(board: &Board, member: usize) -> Option<Offense> {
-    (board.get_faults().get(&to_index(member))).map(|fault| fault.offense.clone())
+pub fn get_offense(message_set: &MessageSet, member: usize) -> Option<Offense> {
+    (message_set.get_faults().get(&to_index(member))).map(|fault| fault.offense.clone())
 }
 
-pub fn list_cheaters(board: &Board) -> Vec<usize> {
-    board.get_faults().keys().map(|m| m.as_usize()).collect()
+pub fn list_cheaters(message_set: &MessageSet) -> Vec<usize> {
+    message_set
+        .get_faults()
+        .keys()
+        .map(|m| m.as_usize())
+        .collect()
 }
 
-pub fn list_dealers(board: &Board) -> Vec<usize> {
-    let transcript = &board.transcripts[&board.get_decision().unwrap().transcript].transcript;
+pub fn list_dealers(message_set: &MessageSet) -> Vec<usize> {
+    let transcript =
+        &message_set.transcripts[&message_set.get_decision().unwrap().transcript].transcript;
     transcript.dealings.iter().map(|e| e.0.as_usize()).collect()
 }
 
-pub fn count_messages(board: &Board, kind: &str) -> usize {
-    (board.messages.values().filter(|m| m.get_kind() == kind)).count()
+pub fn count_messages(message_set: &MessageSet, kind: &str) -> usize {
+    (message_set
+        .messages
+        .values()
+        .filter(|m| m.get_kind() == kind))
+    .count()
 }
 
-pub fn merge_boards(target: &mut Board, source: &Board) {
+pub fn merge_message_sets(target: &mut MessageSet, source: &MessageSet) {
     (source.messages.values()).for_each(|message| target.insert(message.clone()));
 }
 
 impl Ceremony {
-    pub fn new(member_count: usize) -> (Self, Board) {
+    pub fn new(member_count: usize) -> (Self, MessageSet) {
         let secrets = generate_secrets(member_count);
         Self::from_roster(create_roster_file(&secrets), secrets)
     }
 
-    pub fn from_roster(file: RosterFile, secrets: Vec<MemberSecret>) -> (Self, Board) {
+    pub fn from_roster(file: RosterFile, secrets: Vec<MemberSecret>) -> (Self, MessageSet) {
         let roster = Arc::new(Roster::new(file).unwrap());
         let members = secrets
             .into_iter()
             .map(|s| Participant::new(&roster, s).unwrap());
-        let (members, board) = (members.collect(), Board::new(roster.clone()));
-        (Self { roster, members }, board)
+        let (members, message_set) = (members.collect(), MessageSet::new(roster.clone()));
+        (Self { roster, members }, message_set)
     }
 
     /// Returns the message as another member parses it.
@@ -95,8 +104,13 @@ impl Ceremony {
         self.sign(dealer, Body::Dealing(Arc::new(dealing)))
     }
 
-    pub fn disclose_key(&self, board: &Board, member: usize, dealing: &Digest) -> Disclosure {
-        board.dealings[dealing]
+    pub fn disclose_key(
+        &self,
+        message_set: &MessageSet,
+        member: usize,
+        dealing: &Digest,
+    ) -> Disclosure {
+        message_set.dealings[dealing]
             .disclose_key(to_index(member), &self.members[member].secret)
             .unwrap()
     }
@@ -119,9 +133,17 @@ impl Ceremony {
     }
 
     /// Signs, as the round's coordinator, a proposal of `dealings`.
-    pub fn propose(&self, board: &Board, round: Round, dealings: &[Message]) -> (Message, Ballot) {
+    pub fn propose(
+        &self,
+        message_set: &MessageSet,
+        round: Round,
+        dealings: &[Message],
+    ) -> (Message, Ballot) {
         let entries = dealings.iter().map(|m| (m.author, m.get_digest()));
-        self.propose_transcript(round, Transcript::create(board, entries.collect()).unwrap())
+        self.propose_transcript(
+            round,
+            Transcript::create(message_set, entries.collect()).unwrap(),
+        )
     }
 
     pub fn propose_transcript(&self, round: Round, transcript: Transcript) -> (Message, Ballot) {
@@ -139,27 +161,32 @@ impl Ceremony {
     /// Lets each of `members` write one message, and returns whether any did.
     pub fn step_once(
         &self,
-        board: &mut Board,
+        message_set: &mut MessageSet,
         members: Range<usize>,
         options: StepOptions,
     ) -> bool {
-        // Without this, every thread would wait for the one that fills the board's caches.
-        (board.dealings.par_iter()).for_each(|(_, dealing)| drop(dealing.verify()));
+        // Without this, every thread would wait for the one that fills the message set's caches.
+        (message_set.dealings.par_iter()).for_each(|(_, dealing)| drop(dealing.verify()));
         let messages: Vec<Message> = (self.members[members].par_iter())
-            .filter_map(|member| member.step(board, &options).message)
+            .filter_map(|member| member.step(message_set, &options).message)
             .collect();
         for message in &messages {
-            board.insert(Message::decode(&self.roster, message.as_bytes()).unwrap());
+            message_set.insert(Message::decode(&self.roster, message.as_bytes()).unwrap());
         }
         !messages.is_empty()
     }
 
-    pub fn step_until_idle(&self, board: &mut Board, members: Range<usize>, options: StepOptions) {
-        while self.step_once(board, members.clone(), options) {}
+    pub fn step_until_idle(
+        &self,
+        message_set: &mut MessageSet,
+        members: Range<usize>,
+        options: StepOptions,
+    ) {
+        while self.step_once(message_set, members.clone(), options) {}
     }
 
     /// Acts as operators do: each deadline passes only after the members have done all they can.
-    pub fn run_round(&self, board: &mut Board, members: Range<usize>, round: Round) {
+    pub fn run_round(&self, message_set: &mut MessageSet, members: Range<usize>, round: Round) {
         for (skip_late_reviews, skip_late_approvals) in
             [(false, false), (true, false), (false, true)]
         {
@@ -168,16 +195,18 @@ impl Ceremony {
                 skip_late_reviews,
                 skip_late_approvals,
             };
-            self.step_until_idle(board, members.clone(), options);
+            self.step_until_idle(message_set, members.clone(), options);
         }
     }
 
     /// Checks the genesis, and that the shares of `members` make a certificate under its key.
-    pub fn assert_working_key(&self, board: &Board, members: Range<usize>) -> Genesis {
-        let genesis = board.build_genesis().expect("the ceremony is complete");
+    pub fn assert_working_key(&self, message_set: &MessageSet, members: Range<usize>) -> Genesis {
+        let genesis = message_set
+            .build_genesis()
+            .expect("the ceremony is complete");
         let group_verifier = GroupVerifier::new(&genesis.threshold.get_group_key()).unwrap();
         genesis.validate(&group_verifier).unwrap();
-        board.audit_genesis(&genesis).unwrap();
+        message_set.audit_genesis(&genesis).unwrap();
         assert_eq!(genesis.key_origin, KeyOrigin::Ceremony);
 
         let statement = Statement {
@@ -187,7 +216,7 @@ impl Ceremony {
         let key_set = KeySet::<Bls>::new(&genesis.threshold, &genesis.get_identities()).unwrap();
         let mut collector = ShareCollector::new(statement.clone(), self.roster.get_quorum());
         for member in &self.members[members] {
-            let (index, share) = (member.index.0, member.compute_share(board).unwrap());
+            let (index, share) = (member.index.0, member.compute_share(message_set).unwrap());
             let signer =
                 ShareSigner::<Bls>::new(&genesis.threshold, index, &share, member.get_identity());
             collector.add(index, Arc::new(signer.unwrap().sign(&statement)), false);

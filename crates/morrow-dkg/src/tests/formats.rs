@@ -9,9 +9,9 @@ use crate::{
 
 #[test]
 fn every_changed_byte_and_every_truncation_is_refused() {
-    let (ceremony, mut board) = Ceremony::new(4);
-    ceremony.run_round(&mut board, 0..4, 0);
-    for message in board.iter_messages_of(to_index(0)) {
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    ceremony.run_round(&mut message_set, 0..4, 0);
+    for message in message_set.iter_messages_of(to_index(0)) {
         let bytes = message.as_bytes();
         for offset in 0..bytes.len() {
             let mut changed = bytes.to_vec();
@@ -42,12 +42,12 @@ fn decode_names_the_cause() {
 
 #[test]
 fn largest_honest_messages_are_within_the_limit() {
-    let (ceremony, mut board) = Ceremony::new(300);
+    let (ceremony, mut message_set) = Ceremony::new(300);
     let dealing = ceremony.deal_honestly(299);
-    board.insert(dealing.clone());
+    message_set.insert(dealing.clone());
     let complaint = Complaint {
         dealing: dealing.get_digest(),
-        key: ceremony.disclose_key(&board, 0, &dealing.get_digest()),
+        key: ceremony.disclose_key(&message_set, 0, &dealing.get_digest()),
     };
     let review = Review {
         accepted: Vec::new(),

@@ -9,16 +9,16 @@ use crate::{DealingError, Offense};
 #[test]
 fn complaint_opens_no_share_of_another_ceremony() {
     let mut secrets = generate_secrets(4);
-    let (first, mut first_board) =
+    let (first, mut first_message_set) =
         Ceremony::from_roster(create_roster_file(&secrets), secrets.clone());
-    first_board.insert(first.deal_with_offset(3, &[1], 1));
-    first.run_round(&mut first_board, 0..3, 0);
-    first.assert_working_key(&first_board, 0..3);
+    first_message_set.insert(first.deal_with_offset(3, &[1], 1));
+    first.run_round(&mut first_message_set, 0..3, 0);
+    first.assert_working_key(&first_message_set, 0..3);
     assert_eq!(
-        get_offense(&first_board, 3),
+        get_offense(&first_message_set, 3),
         Some(Offense::InvalidShare(to_index(1)))
     );
-    let complaint = first_board
+    let complaint = first_message_set
         .messages
         .values()
         .find_map(|message| match &message.body {
@@ -26,39 +26,40 @@ fn complaint_opens_no_share_of_another_ceremony() {
             _ => None,
         })
         .unwrap();
-    let key = first_board.dealings[&complaint.dealing]
+    let key = first_message_set.dealings[&complaint.dealing]
         .verify_disclosure(to_index(1), &complaint.key)
         .unwrap();
     assert!(
-        first_board.dealings[&complaint.dealing]
+        first_message_set.dealings[&complaint.dealing]
             .decrypt_share(to_index(1), &key)
             .is_some()
     );
 
     secrets.swap(2, 3);
-    let (second, mut second_board) = Ceremony::from_roster(create_roster_file(&secrets), secrets);
-    second.step_once(&mut second_board, 0..4, Default::default());
-    assert_eq!(second_board.dealings.len(), 4);
-    for dealing in second_board.dealings.values() {
+    let (second, mut second_message_set) =
+        Ceremony::from_roster(create_roster_file(&secrets), secrets);
+    second.step_once(&mut second_message_set, 0..4, Default::default());
+    assert_eq!(second_message_set.dealings.len(), 4);
+    for dealing in second_message_set.dealings.values() {
         assert!(dealing.decrypt_share(to_index(1), &key).is_none());
     }
 }
 
 #[test]
 fn copied_ephemeral_key_draws_no_complaint() {
-    let (ceremony, board) = Ceremony::new(4);
+    let (ceremony, message_set) = Ceremony::new(4);
     let (other, _) = Ceremony::new(4);
     for (roster, dealer) in [(&ceremony.roster, 0), (&other.roster, 3)] {
         let mut dealing = Dealing::generate(&ceremony.roster, to_index(3));
         dealing.ephemeral_key = Dealing::generate(roster, to_index(dealer)).ephemeral_key;
-        let mut board = board.clone();
-        board.insert(ceremony.sign_dealing(3, dealing));
-        ceremony.run_round(&mut board, 0..3, 0);
+        let mut message_set = message_set.clone();
+        message_set.insert(ceremony.sign_dealing(3, dealing));
+        ceremony.run_round(&mut message_set, 0..3, 0);
         assert_eq!(
-            get_offense(&board, 3),
+            get_offense(&message_set, 3),
             Some(Offense::MalformedDealing(DealingError::InvalidEphemeralKey))
         );
-        assert_eq!(list_cheaters(&board), [3]);
-        assert!(board.get_findings().exposures.is_empty());
+        assert_eq!(list_cheaters(&message_set), [3]);
+        assert!(message_set.get_validation().exposures.is_empty());
     }
 }

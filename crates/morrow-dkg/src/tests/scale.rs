@@ -9,10 +9,10 @@ use crate::{Message, Stage, StepOptions};
 
 #[test]
 fn ceremony_of_150_survives_49_absent_or_cheating_members() {
-    let (ceremony, mut board) = Ceremony::new(150);
+    let (ceremony, mut message_set) = Ceremony::new(150);
     let (honest, absent) = (0..101, 101..115);
-    ceremony.step_once(&mut board, honest.clone(), StepOptions::default());
-    let honest_dealings = board.get_usable_dealings();
+    ceremony.step_once(&mut message_set, honest.clone(), StepOptions::default());
+    let honest_dealings = message_set.get_usable_dealings();
     let deal_with_degree = |dealer, count| {
         let dealing = Dealing::create(&ceremony.roster, to_index(dealer), &draw_polynomial(count));
         ceremony.sign_dealing(dealer, dealing)
@@ -28,7 +28,7 @@ fn ceremony_of_150_survives_49_absent_or_cheating_members() {
             ],
             141..147 => {
                 let dealer = to_index(member - 141);
-                let key = ceremony.disclose_key(&board, member, &honest_dealings[&dealer]);
+                let key = ceremony.disclose_key(&message_set, member, &honest_dealings[&dealer]);
                 vec![sign_complaint(
                     &ceremony,
                     member,
@@ -40,19 +40,19 @@ fn ceremony_of_150_survives_49_absent_or_cheating_members() {
         }
     };
     let messages: Vec<_> = (115..150).into_par_iter().flat_map(cheat).collect();
-    messages.into_iter().for_each(|m| board.insert(m));
+    messages.into_iter().for_each(|m| message_set.insert(m));
 
-    ceremony.run_round(&mut board, honest.clone(), 0);
-    let genesis = ceremony.assert_working_key(&board, honest.clone());
-    assert_eq!(list_cheaters(&board), Vec::from_iter(115..147));
+    ceremony.run_round(&mut message_set, honest.clone(), 0);
+    let genesis = ceremony.assert_working_key(&message_set, honest.clone());
+    assert_eq!(list_cheaters(&message_set), Vec::from_iter(115..147));
     assert_eq!(
-        list_dealers(&board),
+        list_dealers(&message_set),
         Vec::from_iter(honest.clone().chain(147..150))
     );
 
-    ceremony.step_until_idle(&mut board, absent, StepOptions::default());
-    ceremony.step_until_idle(&mut board, honest, StepOptions::default());
-    assert_eq!(ceremony.assert_working_key(&board, 14..115), genesis);
-    assert_eq!(list_cheaters(&board), Vec::from_iter(115..150));
-    assert_eq!(board.get_progress(0).stage, Stage::Complete);
+    ceremony.step_until_idle(&mut message_set, absent, StepOptions::default());
+    ceremony.step_until_idle(&mut message_set, honest, StepOptions::default());
+    assert_eq!(ceremony.assert_working_key(&message_set, 14..115), genesis);
+    assert_eq!(list_cheaters(&message_set), Vec::from_iter(115..150));
+    assert_eq!(message_set.get_progress(0).stage, Stage::Complete);
 }

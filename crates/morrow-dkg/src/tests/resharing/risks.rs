@@ -30,8 +30,8 @@ impl ShareTracker {
 
 /// Returns the current index of each dealer of whose dealing any share is public.
 pub(super) fn list_revealed_dealers(attempt: &Attempt) -> BTreeSet<usize> {
-    let board = &attempt.board;
-    let reveals = board
+    let message_set = &attempt.message_set;
+    let reveals = message_set
         .messages
         .values()
         .flat_map(|message| match &message.body {
@@ -40,9 +40,9 @@ pub(super) fn list_revealed_dealers(attempt: &Attempt) -> BTreeSet<usize> {
         });
     reveals
         .map(|share| {
-            board
+            message_set
                 .roster
-                .get_dealer_position(board.dealings[&share.dealing].dealer)
+                .get_dealer_position(message_set.dealings[&share.dealing].dealer)
                 .as_usize()
         })
         .collect()
@@ -53,20 +53,22 @@ fn count_honest_shares(hostile_count: usize, late_count: usize) -> usize {
     let mut attempt = Epoch::create(7).draft_change(0, 0).start_attempt();
     attempt.deal_dishonestly(0, 0, 7 - late_count..7);
     attempt.deal_honestly(1..5);
-    attempt
-        .ceremony
-        .step_until_idle(&mut attempt.board, 0..7 - late_count, Default::default());
+    attempt.ceremony.step_until_idle(
+        &mut attempt.message_set,
+        0..7 - late_count,
+        Default::default(),
+    );
     assert_eq!(
-        attempt.board.get_progress(0).stage,
+        attempt.message_set.get_progress(0).stage,
         Stage::Reviews,
         "the default waits for everyone"
     );
     attempt.run_round(0..7 - late_count);
-    assert!(attempt.board.build_configuration().is_some());
+    assert!(attempt.message_set.build_configuration().is_some());
     attempt.run_round(hostile_count..7);
     let results = attempt.ceremony.members[hostile_count..]
         .iter()
-        .map(|member| member.compute_share(&attempt.board));
+        .map(|member| member.compute_share(&attempt.message_set));
     results
         .inspect(|result| assert!(matches!(result, Ok(_) | Err(Obstacle::MissingShare(_)))))
         .flatten()

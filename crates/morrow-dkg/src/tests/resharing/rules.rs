@@ -34,10 +34,10 @@ fn wrong_constant_term_is_named_and_left_out() {
     attempt.finish_attempt();
     let expected = Offense::MalformedDealing(DealingError::WrongConstantTerm);
     assert_eq!(
-        get_offense(&attempt.board, attempt.get_dealer(0)),
+        get_offense(&attempt.message_set, attempt.get_dealer(0)),
         Some(expected)
     );
-    assert_eq!(list_dealers(&attempt.board), [6, 7, 8]);
+    assert_eq!(list_dealers(&attempt.message_set), [6, 7, 8]);
 }
 
 #[test]
@@ -45,12 +45,12 @@ fn exactly_a_quorum_of_dealers_is_necessary_and_sufficient() {
     let mut attempt = Epoch::create(7).draft_change(0, 2).start_attempt();
     attempt.deal_honestly(3..7);
     attempt.run_round(0..5);
-    let progress = attempt.board.get_progress(0);
+    let progress = attempt.message_set.get_progress(0);
     assert_eq!(
         (progress.stage, progress.late),
         (Stage::Dealings, [5, 6, 7].map(to_index).to_vec())
     );
-    assert_eq!(count_messages(&attempt.board, "proposal"), 0);
+    assert_eq!(count_messages(&attempt.message_set, "proposal"), 0);
     attempt.deal_honestly(2..3);
     attempt.run_round(0..5);
     attempt.finish_attempt();
@@ -62,7 +62,7 @@ fn transcript_with_another_dealer_count_is_refused() {
         let mut attempt = Epoch::create(4).draft_change(0, 0).start_attempt();
         attempt.deal_honestly(0..4);
         let dealings = attempt
-            .board
+            .message_set
             .get_usable_dealings()
             .into_iter()
             .take(count)
@@ -75,10 +75,10 @@ fn transcript_with_another_dealer_count_is_refused() {
         attempt.run_round(1..4);
         let error = TranscriptError::WrongDealerCount { count, expected: 3 };
         assert_eq!(
-            get_offense(&attempt.board, 0),
+            get_offense(&attempt.message_set, 0),
             Some(Offense::InvalidProposal(error))
         );
-        assert_eq!(count_messages(&attempt.board, "approval"), 0);
+        assert_eq!(count_messages(&attempt.message_set, "approval"), 0);
     }
 }
 
@@ -124,7 +124,7 @@ fn approvals_are_invalid_for_any_other_list_of_cards() {
 #[test]
 fn substituted_repeated_and_missing_cards_are_refused() {
     let epoch = Epoch::create(4);
-    let get_error = |edit: &dyn Fn(&mut Vec<MemberCard>)| {
+    let get_error = |edit: &dyn Fn(&mut Vec<ResharingCard>)| {
         let mut draft = epoch.draft_change(0, 0);
         edit(&mut draft.cards);
         draft.create_resharing().unwrap_err().to_string()
@@ -169,7 +169,7 @@ fn member_without_a_card_is_not_awaited() {
     attempt.deal_honestly(0..3);
     attempt
         .ceremony
-        .step_until_idle(&mut attempt.board, 0..3, Default::default());
+        .step_until_idle(&mut attempt.message_set, 0..3, Default::default());
     attempt.finish_attempt();
 }
 
@@ -194,7 +194,7 @@ fn joiner_cannot_deal_and_departing_member_cannot_vote() {
         );
     }
     let result = attempt
-        .board
+        .message_set
         .deal_share(joiner.get_identity(), &attempt.current.shares[0]);
     assert_eq!(result.err(), Some(ResharingError::NotDealer));
 }
@@ -207,13 +207,15 @@ fn false_complaint_and_silence_reveal_nothing_before_or_after_the_decision() {
         if is_late {
             attempt.run_round(0..5);
         }
-        let dealing = attempt.board.get_usable_dealings()[&to_index(7)];
-        let key = attempt.ceremony.disclose_key(&attempt.board, 6, &dealing);
+        let dealing = attempt.message_set.get_usable_dealings()[&to_index(7)];
+        let key = attempt
+            .ceremony
+            .disclose_key(&attempt.message_set, 6, &dealing);
         attempt.insert_message(&sign_complaint(&attempt.ceremony, 6, dealing, key));
         attempt.run_round(0..5);
-        assert!(attempt.board.build_configuration().is_some());
-        assert_eq!(list_cheaters(&attempt.board), [6]);
-        assert_eq!(count_messages(&attempt.board, "reveal"), 0);
+        assert!(attempt.message_set.build_configuration().is_some());
+        assert_eq!(list_cheaters(&attempt.message_set), [6]);
+        assert_eq!(count_messages(&attempt.message_set, "reveal"), 0);
     }
 }
 
@@ -223,9 +225,9 @@ fn cheated_absentee_gets_its_share_and_only_the_cheater_is_exposed() {
     attempt.deal_dishonestly(0, 0, 5..7);
     attempt.deal_honestly(1..3);
     attempt.run_round(0..5);
-    let decided = attempt.board.build_configuration().unwrap();
+    let decided = attempt.message_set.build_configuration().unwrap();
     attempt.run_round(5..7);
-    let result = attempt.ceremony.members[6].compute_share(&attempt.board);
+    let result = attempt.ceremony.members[6].compute_share(&attempt.message_set);
     assert_eq!(result.err(), Some(Obstacle::MissingShare(to_index(7))));
     attempt.run_round(0..5);
     assert_eq!(*attempt.finish_attempt().configuration, decided);
@@ -238,7 +240,13 @@ fn cheated_absentee_gets_its_share_and_only_the_cheater_is_exposed() {
 fn dealing_copied_with_a_stolen_identity_key_discloses_no_share() {
     let mut attempt = Epoch::create(4).draft_change(0, 0).start_attempt();
     attempt.deal_honestly(0..1);
-    let original = attempt.board.dealings.values().next().unwrap().clone();
+    let original = attempt
+        .message_set
+        .dealings
+        .values()
+        .next()
+        .unwrap()
+        .clone();
     let mut copy = Dealing::clone(&original.dealing);
     for share in &mut copy.shares {
         share.ciphertext[0] ^= 1;
@@ -252,7 +260,7 @@ fn dealing_copied_with_a_stolen_identity_key_discloses_no_share() {
     attempt.deal_honestly(1..4);
     attempt.run_round(0..4);
     let mut disclosed_count = 0;
-    for message in attempt.board.messages.values() {
+    for message in attempt.message_set.messages.values() {
         if let Body::Review(review) = &message.body {
             disclosed_count += (review.complaints.iter())
                 .filter_map(|complaint| original.verify_disclosure(message.author, &complaint.key))

@@ -239,8 +239,11 @@ impl Rehearsal {
             format!("--directory . --channel {channel} --digest {digest}")
         })?;
         let all_ids = [&self.current_ids[..], &self.joiner_ids].concat();
+        // `approve` has just checked the epoch, and the data directories may be on other hosts.
         step_until_complete(|| {
-            self.run_members("step", &all_ids, |_| format!("--channel {channel} --json"))
+            self.run_members("step", &all_ids, |_| {
+                format!("--channel {channel} --assume-current-epoch --json")
+            })
         })?;
         for name in ["finish", "ready"] {
             self.run_members(name, &self.next_ids, |_| format!("--channel {channel}"))?;

@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 
+use crate::disk_shim::compile_shim;
 use crate::support::{TestNetwork, assert_failure};
 
 #[test]
@@ -30,6 +31,29 @@ fn member_deals_only_for_the_approved_change_of_the_current_epoch() {
         network.assert_member_failure(id, &format!("{step} --digest {digest}"), "is superseded");
     }
     assert_eq!(network.count_dealings("old"), 1);
+}
+
+#[test]
+fn member_without_a_recent_block_does_not_deal() {
+    let mut network = TestNetwork::start(&[]);
+    network.approve_refresh("change");
+    network.stop_validator(3, Signal::KILL);
+    let shim_directory = compile_shim("clock_shim.c");
+    let shim = shim_directory.path().join("shim.so");
+    let output_after_one_minute = network.run_script(&format!(
+        "ln -s 60 clock; CLOCK_LINK=clock LD_PRELOAD={} morrow reconfigure step --channel change --config validator-3/config.toml",
+        shim.display()
+    ));
+    assert!(output_after_one_minute.contains("has no recent block"));
+    network.run_script("rm -r validator-3/data/*");
+    assert!(
+        network
+            .run_members(3..4, "step --channel change")
+            .contains("has no recent block")
+    );
+    assert_eq!(network.count_dealings("change"), 0);
+    network.run_members(3..4, "step --channel change --assume-current-epoch");
+    assert_eq!(network.count_dealings("change"), 1);
 }
 
 #[test]

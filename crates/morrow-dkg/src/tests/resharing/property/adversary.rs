@@ -10,8 +10,8 @@ use rand::seq::SliceRandom;
 
 use super::channel::{Audience, Channel};
 use super::member::{Member, StoredCard};
-use crate::board::get_voters;
 use crate::message::Body;
+use crate::message_set::get_voters;
 use crate::tests::resharing::{create_hostile_dealing, interpolate_secret};
 use crate::transcript::Transcript;
 use crate::{Message, Round};

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::message::Body;
 use crate::tests::random::create_generator;
-use crate::{Board, Message, ProposedChange};
+use crate::{Message, MessageSet, ProposedChange};
 
 /// The members that can ever receive a message, even if others relay it.
 #[derive(Clone, Copy)]
@@ -24,7 +24,7 @@ pub struct Channel {
     pub proposed: ProposedChange,
     pub approvals: Vec<AdminSignature>,
     /// Every message that was ever published.
-    pub archive: Board,
+    pub archive: MessageSet,
     /// The honest next member on which the adversary concentrates.
     pub victim: MemberId,
     pub rng: ChaCha20Rng,
@@ -50,7 +50,7 @@ impl Channel {
         Some(Self {
             proposed,
             approvals,
-            archive: Board::new(Arc::new(roster)),
+            archive: MessageSet::new(Arc::new(roster)),
             victim,
             audiences: BTreeMap::new(),
             drop_probability: [0.0, 0.0, 0.02, 0.1][rng.random_range(0..4)],
@@ -96,20 +96,20 @@ impl Channel {
     }
 
     /// The result shares the archive's cached verdicts, each of which depends on one message only.
-    pub fn build_board(&self, digests: &BTreeSet<Digest>) -> Board {
-        let mut board = Board::new(self.archive.roster.clone());
+    pub fn build_message_set(&self, digests: &BTreeSet<Digest>) -> MessageSet {
+        let mut message_set = MessageSet::new(self.archive.roster.clone());
         for digest in digests {
-            board.insert(self.archive.messages[digest].clone());
+            message_set.insert(self.archive.messages[digest].clone());
         }
-        for (digest, dealing) in &mut board.dealings {
+        for (digest, dealing) in &mut message_set.dealings {
             *dealing = self.archive.dealings[digest].clone();
         }
-        for (digest, transcript) in &mut board.transcripts {
+        for (digest, transcript) in &mut message_set.transcripts {
             let received = &self.archive.transcripts[digest];
             if received.proposal == transcript.proposal {
                 *transcript = received.clone();
             }
         }
-        board
+        message_set
     }
 }

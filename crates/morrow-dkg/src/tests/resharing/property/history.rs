@@ -19,7 +19,7 @@ use super::{Violation, Weakenings};
 use crate::tests::random::{create_generator, set_seed};
 use crate::tests::resharing::Epoch;
 use crate::{
-    MemberCard, MemberSecret, ProposedChange, Resharing, StepOptions, compute_sharing_digest,
+    MemberSecret, ProposedChange, Resharing, ResharingCard, StepOptions, compute_sharing_digest,
 };
 
 const PASSES_PER_ROUND: usize = 8;
@@ -69,7 +69,7 @@ pub fn run_history(seed: u64, weakenings: Weakenings) -> Result<Summary, Violati
     history.check_secrecy()?;
     for Channel { archive, .. } in &history.channels {
         history.summary.attempt_count += 1;
-        history.summary.exposure_count += archive.get_findings().exposures.len();
+        history.summary.exposure_count += archive.get_validation().exposures.len();
         history
             .summary
             .message_digests
@@ -137,7 +137,7 @@ impl History {
     }
 
     /// Returns the index of the change's channel, if a quorum approves it.
-    fn propose_resharing(&mut self, mut change: Change, cards: &[MemberCard]) -> Option<usize> {
+    fn propose_resharing(&mut self, mut change: Change, cards: &[ResharingCard]) -> Option<usize> {
         change.reshares = true;
         change.activation_ms = self.channels.len() as u64;
         let victim = *self.list_honest_ids(&change).choose(&mut self.rng).unwrap();
@@ -202,6 +202,9 @@ impl History {
         let stale_count = self
             .rng
             .random_range(0..=get_fault_count(proposed.change.members.len()));
+        for &id in &ids[..stale_count] {
+            self.members[id].local_epoch.is_recent = false;
+        }
         for &id in &ids[stale_count..] {
             // The operator of any other validator may also have missed the approval.
             if self.rng.random_bool(0.5) {
@@ -212,7 +215,7 @@ impl History {
     }
 
     /// Draws a refresh or the replacement of an honest member, and collects the cards.
-    fn draw_change(&mut self) -> (Change, Vec<MemberCard>) {
+    fn draw_change(&mut self) -> (Change, Vec<ResharingCard>) {
         let mut change = self.current.create_change();
         if self.rng.random_bool(0.3) {
             let removed = change.members.remove(
@@ -312,9 +315,9 @@ impl History {
         for member in &mut self.members[..self.hostile_count] {
             publish_hostile_messages(channel, member, options.round);
             let visible = channel.draw_visible_messages(member.id);
-            let board = member.run_step(channel, visible, options);
-            if let Some(next) = board.get_decided_configuration() {
-                member.store_share(&channel.proposed, &board, &Arc::new(next));
+            let message_set = member.run_step(channel, visible, options);
+            if let Some(next) = message_set.get_decided_configuration() {
+                member.store_share(&channel.proposed, &message_set, &Arc::new(next));
             }
         }
         self.copy_hostile_shares();
@@ -329,9 +332,9 @@ impl History {
     ) {
         let (member, channel) = (&mut self.members[id], &mut self.channels[channel_index]);
         let visible = channel.draw_visible_messages(member.id);
-        let board = member.run_step(channel, visible, options);
-        if runs_finish && let Some(next) = board.build_configuration() {
-            member.store_share(&channel.proposed, &board, &Arc::new(next));
+        let message_set = member.run_step(channel, visible, options);
+        if runs_finish && let Some(next) = message_set.build_configuration() {
+            member.store_share(&channel.proposed, &message_set, &Arc::new(next));
         }
     }
 
@@ -394,8 +397,8 @@ impl History {
                     .filter_map(|&id| self.members[id].stored_messages.get(&digest));
                 let visible = stored.flatten().copied().collect();
                 let member = &mut self.members[id];
-                let board = member.run_step(channel, visible, StepOptions::default());
-                member.store_share(&channel.proposed, &board, &next);
+                let message_set = member.run_step(channel, visible, StepOptions::default());
+                member.store_share(&channel.proposed, &message_set, &next);
                 member.erase_retired_secrets(&next);
             }
         }

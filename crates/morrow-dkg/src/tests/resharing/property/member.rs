@@ -8,16 +8,16 @@ use morrow_types::{AdminSignature, Configuration, MemberId};
 
 use super::Weakenings;
 use super::channel::Channel;
-use crate::board::get_voters;
+use crate::message_set::get_voters;
 use crate::tests::resharing::sign_card;
 use crate::{
-    Board, CardState, MemberCard, MemberSecret, Participant, ProposedChange, Round, ShareStatus,
-    StepOptions,
+    CardState, LocalEpoch, MemberSecret, MessageSet, Participant, ProposedChange, ResharingCard,
+    Round, ShareStatus, StepOptions,
 };
 
 #[derive(Clone)]
 pub struct StoredCard {
-    pub card: MemberCard,
+    pub card: ResharingCard,
     pub secret: MemberSecret,
     state: CardState,
 }
@@ -31,8 +31,7 @@ pub struct Member {
     pub stored_messages: BTreeMap<Digest, BTreeSet<Digest>>,
     pub weakenings: Weakenings,
     approved_digest: Option<Digest>,
-    /// The epoch of the last handover that its validator has received.
-    latest_epoch: u64,
+    pub local_epoch: LocalEpoch,
 }
 
 impl Member {
@@ -45,7 +44,10 @@ impl Member {
             stored_messages: BTreeMap::new(),
             weakenings,
             approved_digest: None,
-            latest_epoch: 0,
+            local_epoch: LocalEpoch {
+                epoch: 0,
+                is_recent: true,
+            },
         }
     }
 
@@ -76,6 +78,7 @@ impl Member {
 
     /// Returns `None` if the change has a card of this member that has served another change.
     pub fn approve_change(&mut self, proposed: &ProposedChange) -> Option<AdminSignature> {
+        self.approved_digest = None;
         if self
             .find_card(proposed)
             .is_some_and(|index| !self.can_use_card(index, proposed))
@@ -98,52 +101,58 @@ impl Member {
         channel: &mut Channel,
         mut visible: BTreeSet<Digest>,
         mut options: StepOptions,
-    ) -> Board {
+    ) -> MessageSet {
         let (proposed, digest) = (&channel.proposed, channel.proposed.compute_digest());
         visible.extend(self.stored_messages.get(&digest).into_iter().flatten());
-        let (mut board, mut messages) = (channel.build_board(&visible), Vec::new());
+        let (mut message_set, mut messages) = (channel.build_message_set(&visible), Vec::new());
         let card_index = self.find_card(proposed);
         if card_index.is_some_and(|index| !self.can_use_card(index, proposed)) {
-            return board;
+            return message_set;
         }
         if let Some((_, share)) = self.find_share(&proposed.current)
             && (proposed
-                .check_dealing(self.latest_epoch, self.approved_digest)
+                .check_dealing(self.local_epoch, self.approved_digest)
                 .is_ok()
                 || self.weakenings.deals_for_any_change)
         {
-            messages.extend(board.deal_share(&self.identity, share).unwrap());
+            messages.extend(message_set.deal_share(&self.identity, share).unwrap());
             messages
                 .iter()
-                .for_each(|dealing| board.insert(dealing.clone()));
+                .for_each(|dealing| message_set.insert(dealing.clone()));
         }
         if let Some(index) = card_index {
             if let state @ CardState::Unused { .. } = &mut self.cards[index].state {
                 *state = CardState::from_change(proposed);
             }
             options.skip_late_approvals |= self.weakenings.accepts_any_answer
-                && has_any_answer_from_everyone(&board, options.round);
-            let participant = self.create_participant(index, &board);
-            messages.extend(participant.step_until_idle(&mut board, options).messages);
+                && has_any_answer_from_everyone(&message_set, options.round);
+            let participant = self.create_participant(index, &message_set);
+            messages.extend(
+                participant
+                    .step_until_idle(&mut message_set, options)
+                    .messages,
+            );
         }
         let stored = self.stored_messages.entry(digest).or_default();
         for message in &messages {
             stored.insert(message.get_digest());
             channel.publish_message(message);
         }
-        board
+        message_set
     }
 
-    /// Stores the member's share of `next`, if `board` yields it.
+    /// Stores the member's share of `next`, if `message_set` yields it.
     pub fn store_share(
         &mut self,
         proposed: &ProposedChange,
-        board: &Board,
+        message_set: &MessageSet,
         next: &Arc<Configuration>,
     ) {
         if self.find_share(next).is_none()
             && let Some(index) = self.find_card(proposed)
-            && let Ok(share) = self.create_participant(index, board).compute_share(board)
+            && let Ok(share) = self
+                .create_participant(index, message_set)
+                .compute_share(message_set)
         {
             self.shares.push((next.clone(), share));
             if let state @ CardState::Bound { .. } = &mut self.cards[index].state {
@@ -154,7 +163,10 @@ impl Member {
 
     /// Does what a validator does once `current` has a durable block.
     pub fn erase_retired_secrets(&mut self, current: &Configuration) {
-        self.latest_epoch = current.change.epoch;
+        self.local_epoch = LocalEpoch {
+            epoch: current.change.epoch,
+            is_recent: true,
+        };
         let status = match (
             current.change.find_member(self.id),
             self.find_share(current),
@@ -188,21 +200,27 @@ impl Member {
         self.weakenings.reuses_cards || self.cards[index].state.can_serve(proposed, has_stepped)
     }
 
-    fn create_participant(&self, card_index: usize, board: &Board) -> Participant {
+    fn create_participant(&self, card_index: usize, message_set: &MessageSet) -> Participant {
         let secret = self.cards[card_index].secret.clone();
-        Participant::with_identity(&board.roster, secret, self.identity.clone()).unwrap()
+        Participant::with_identity(&message_set.roster, secret, self.identity.clone()).unwrap()
     }
 }
 
 /// The naive condition for signing, which `Weakenings::accepts_any_answer` selects.
-fn has_any_answer_from_everyone(board: &Board, round: Round) -> bool {
-    let Some(ballot) = board.iter_approved().find(|ballot| ballot.round == round) else {
+fn has_any_answer_from_everyone(message_set: &MessageSet, round: Round) -> bool {
+    let Some(ballot) = message_set
+        .iter_approved()
+        .find(|ballot| ballot.round == round)
+    else {
         return false;
     };
-    let transcript = &board.transcripts[&ballot.transcript].transcript;
-    board.list_unanswered(ballot).into_iter().all(|member| {
-        let mut exposures = board.get_findings().iter_exposures(transcript);
-        get_voters(&board.approvals, round).contains(member)
-            || exposures.any(|exposure| exposure.complainers.contains(member))
-    })
+    let transcript = &message_set.transcripts[&ballot.transcript].transcript;
+    message_set
+        .list_unanswered(ballot)
+        .into_iter()
+        .all(|member| {
+            let mut exposures = message_set.get_validation().iter_exposures(transcript);
+            get_voters(&message_set.approvals, round).contains(member)
+                || exposures.any(|exposure| exposure.complainers.contains(member))
+        })
 }

@@ -1,4 +1,4 @@
-//! The messages that one party has received, indexed. Two parties' boards can differ.
+//! The messages that one party has received, indexed. Two parties' message sets can differ.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -7,9 +7,9 @@ use morrow_crypto::Digest;
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use crate::dealing::ReceivedDealing;
-use crate::findings::Findings;
 use crate::message::{Ballot, Body};
 use crate::transcript::ReceivedTranscript;
+use crate::validation::ValidationResult;
 use crate::{DealingError, Fault, Message, Roster, Round};
 
 /// The digest of each voter's message, by ballot.
@@ -17,7 +17,7 @@ pub(crate) type Tally = BTreeMap<Ballot, BTreeMap<ValidatorIndex, Digest>>;
 
 /// Authenticated messages, and what follows from them without any secret.
 #[derive(Clone)]
-pub struct Board {
+pub struct MessageSet {
     pub(crate) roster: Arc<Roster>,
     pub(crate) messages: BTreeMap<Digest, Message>,
     /// By message digest.
@@ -29,11 +29,11 @@ pub struct Board {
     pub(crate) proposals: Tally,
     pub(crate) approvals: Tally,
     pub(crate) signatures: Tally,
-    findings: OnceLock<Arc<Findings>>,
+    validation: OnceLock<Arc<ValidationResult>>,
 }
 
-impl Board {
-    /// Returns an empty board.
+impl MessageSet {
+    /// Returns an empty message set.
     pub fn new(roster: Arc<Roster>) -> Self {
         Self {
             roster,
@@ -44,11 +44,11 @@ impl Board {
             proposals: Tally::new(),
             approvals: Tally::new(),
             signatures: Tally::new(),
-            findings: OnceLock::new(),
+            validation: OnceLock::new(),
         }
     }
 
-    /// Adds a message of this board's ceremony. The order and repetitions do not matter.
+    /// Adds a message of this message set's ceremony. The order and repetitions do not matter.
     pub fn insert(&mut self, message: Message) {
         let (author, digest) = (message.author, message.get_digest());
         if self.messages.contains_key(&digest) {
@@ -81,7 +81,7 @@ impl Board {
             Body::Proposal(..) | Body::Reveal(_) | Body::SeedShare(_) => {}
         }
         self.messages.insert(digest, message);
-        self.findings = OnceLock::new();
+        self.validation = OnceLock::new();
     }
 
     /// Returns the roster.
@@ -91,7 +91,7 @@ impl Board {
 
     /// Returns each member that provably broke the protocol, with one proof.
     pub fn get_faults(&self) -> &BTreeMap<ValidatorIndex, Fault> {
-        &self.get_findings().faults
+        &self.get_validation().faults
     }
 
     /// Returns the highest round that an honest member is known to have reached.
@@ -100,8 +100,8 @@ impl Board {
         ballots.last().map_or(0, |ballot| ballot.round)
     }
 
-    pub(crate) fn get_findings(&self) -> &Findings {
-        (self.findings).get_or_init(|| Arc::new(Findings::derive(self)))
+    pub(crate) fn get_validation(&self) -> &ValidationResult {
+        (self.validation).get_or_init(|| Arc::new(ValidationResult::derive(self)))
     }
 
     pub(crate) fn needs_dealing(&self, dealer: ValidatorIndex) -> bool {
@@ -117,7 +117,7 @@ impl Board {
         self.acceptors.get(dealing).copied().unwrap_or_default()
     }
 
-    /// Checks a dealing on this board, unless f + 1 reviews show that an honest member has.
+    /// Checks a dealing in this message set, unless f + 1 reviews show that an honest member has.
     pub(crate) fn check_dealing(&self, digest: &Digest) -> Result<(), DealingError> {
         if self.get_acceptors(digest).len() >= self.roster.get_honest_threshold() {
             return Ok(());

@@ -1,4 +1,4 @@
-//! What a board proves: who cheated, which dealings are exposed, and which seed shares are valid.
+//! What a message set proves: who cheated, which dealings are exposed, and which seed shares are valid.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use morrow_types::{ValidatorIndex, ValidatorSet};
 use crate::genesis::get_seed_statement;
 use crate::message::{Body, Complaint, RevealedShare};
 use crate::transcript::Transcript;
-use crate::{Board, DealingError, Message, TranscriptError};
+use crate::{DealingError, Message, MessageSet, TranscriptError};
 
 /// A violation that no honest member commits and that the channel cannot cause.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,7 +51,7 @@ pub struct Exposure {
 }
 
 #[derive(Default)]
-pub struct Findings {
+pub struct ValidationResult {
     pub faults: BTreeMap<ValidatorIndex, Fault>,
     /// By the dealing's digest.
     pub exposures: BTreeMap<Digest, Exposure>,
@@ -61,36 +61,38 @@ pub struct Findings {
     liars: ValidatorSet,
 }
 
-impl Findings {
-    pub fn derive(board: &Board) -> Self {
-        let mut findings = Self::default();
-        findings.check_equivocations(board);
-        for (digest, dealing) in &board.dealings {
-            if let Err(error) = board.check_dealing(digest) {
+impl ValidationResult {
+    pub fn derive(message_set: &MessageSet) -> Self {
+        let mut validation = Self::default();
+        validation.check_equivocations(message_set);
+        for (digest, dealing) in &message_set.dealings {
+            if let Err(error) = message_set.check_dealing(digest) {
                 let offense = Offense::MalformedDealing(error);
-                findings.blame(dealing.dealer, offense, &[&board.messages[digest]]);
+                validation.blame(dealing.dealer, offense, &[&message_set.messages[digest]]);
             }
         }
-        for message in board.messages.values() {
+        for message in message_set.messages.values() {
             if let Body::Review(review) = &message.body {
                 for complaint in &review.complaints {
-                    findings.check_complaint(board, message, complaint);
+                    validation.check_complaint(message_set, message, complaint);
                 }
             }
         }
-        for message in board.messages.values() {
+        for message in message_set.messages.values() {
             match &message.body {
                 Body::Reveal(shares) => {
                     for share in shares {
-                        findings.check_reveal(board, message, share);
+                        validation.check_reveal(message_set, message, share);
                     }
                 }
-                Body::SeedShare(shares) => findings.check_seed_share(board, message, shares),
+                Body::SeedShare(shares) => {
+                    validation.check_seed_share(message_set, message, shares)
+                }
                 _ => {}
             }
         }
-        findings.check_proposals(board);
-        findings
+        validation.check_proposals(message_set);
+        validation
     }
 
     /// Iterates over the exposed dealings of `transcript`.
@@ -111,9 +113,9 @@ impl Findings {
         });
     }
 
-    fn check_equivocations(&mut self, board: &Board) {
+    fn check_equivocations(&mut self, message_set: &MessageSet) {
         let mut first_messages = BTreeMap::new();
-        for message in board.messages.values() {
+        for message in message_set.messages.values() {
             let (kind, round) = (message.get_kind(), message.get_round());
             if round.is_none() && !matches!(message.body, Body::Dealing(_)) {
                 continue;
@@ -125,9 +127,14 @@ impl Findings {
         }
     }
 
-    fn check_complaint(&mut self, board: &Board, message: &Message, complaint: &Complaint) {
+    fn check_complaint(
+        &mut self,
+        message_set: &MessageSet,
+        message: &Message,
+        complaint: &Complaint,
+    ) {
         let (author, digest) = (message.author, complaint.dealing);
-        let Some(dealing) = board.dealings.get(&digest) else {
+        let Some(dealing) = message_set.dealings.get(&digest) else {
             return;
         };
         let exposure = self.exposures.get(&digest);
@@ -136,7 +143,7 @@ impl Findings {
         {
             return;
         }
-        let (dealer, evidence) = (dealing.dealer, [message, &board.messages[&digest]]);
+        let (dealer, evidence) = (dealing.dealer, [message, &message_set.messages[&digest]]);
         if dealing
             .verify_disclosure(author, &complaint.key)
             .is_none_or(|key| dealing.has_valid_share(author, &key))
@@ -149,18 +156,23 @@ impl Findings {
         self.blame(dealer, Offense::InvalidShare(author), &evidence);
     }
 
-    fn check_reveal(&mut self, board: &Board, message: &Message, revealed: &RevealedShare) {
+    fn check_reveal(
+        &mut self,
+        message_set: &MessageSet,
+        message: &Message,
+        revealed: &RevealedShare,
+    ) {
         let author = message.author;
         let Some(exposure) = self.exposures.get_mut(&revealed.dealing) else {
             return;
         };
         if self.liars.contains(author)
             || exposure.shares.contains_key(&author)
-            || exposure.shares.len() == board.roster.get_quorum()
+            || exposure.shares.len() == message_set.roster.get_quorum()
         {
             return;
         }
-        let dealing = &board.dealings[&revealed.dealing];
+        let dealing = &message_set.dealings[&revealed.dealing];
         match Scalar::from_bytes(&revealed.share).filter(|s| dealing.check_share(author, s)) {
             Some(share) => {
                 exposure.shares.insert(author, share);
@@ -168,17 +180,24 @@ impl Findings {
             }
             None => {
                 self.liars.insert(author);
-                let evidence = [message, &board.messages[&revealed.dealing]];
+                let evidence = [message, &message_set.messages[&revealed.dealing]];
                 self.blame(author, Offense::InvalidReveal(dealing.dealer), &evidence);
             }
         }
     }
 
-    fn check_seed_share(&mut self, board: &Board, message: &Message, shares: &Arc<SignedShares>) {
-        let Some(decision) = board.get_decision() else {
+    fn check_seed_share(
+        &mut self,
+        message_set: &MessageSet,
+        message: &Message,
+        shares: &Arc<SignedShares>,
+    ) {
+        let Some(decision) = message_set.get_decision() else {
             return;
         };
-        let Ok(key_set) = board.transcripts[&decision.transcript].get_key_set(&board.roster) else {
+        let Ok(key_set) =
+            message_set.transcripts[&decision.transcript].get_key_set(&message_set.roster)
+        else {
             return;
         };
         let (author, statement) = (message.author, get_seed_statement(&decision.transcript));
@@ -191,19 +210,19 @@ impl Findings {
         }
     }
 
-    fn check_proposals(&mut self, board: &Board) {
-        let honest_threshold = board.roster.get_honest_threshold();
-        for (ballot, proposers) in &board.proposals {
-            let approval_count = board.approvals.get(ballot).map_or(0, BTreeMap::len);
+    fn check_proposals(&mut self, message_set: &MessageSet) {
+        let honest_threshold = message_set.roster.get_honest_threshold();
+        for (ballot, proposers) in &message_set.proposals {
+            let approval_count = message_set.approvals.get(ballot).map_or(0, BTreeMap::len);
             for (&coordinator, digest) in proposers {
                 if approval_count >= honest_threshold || self.faults.contains_key(&coordinator) {
                     continue;
                 }
-                match board.transcripts[&ballot.transcript].verify(board) {
+                match message_set.transcripts[&ballot.transcript].verify(message_set) {
                     Ok(()) | Err(TranscriptError::MissingDealing(_)) => {}
                     Err(error) => {
                         let offense = Offense::InvalidProposal(error);
-                        self.blame(coordinator, offense, &[&board.messages[digest]]);
+                        self.blame(coordinator, offense, &[&message_set.messages[digest]]);
                     }
                 }
             }

@@ -10,7 +10,7 @@ use crate::{Card, FORMAT_VERSION, RosterError, compute_sharing_digest, hash_valu
 /// whoever assembles the cards cannot substitute an encryption key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct MemberCard {
+pub struct ResharingCard {
     /// The genesis digest.
     pub network: Digest,
     /// The digest of the sharing that the card's ceremony replaces.
@@ -27,7 +27,7 @@ pub struct MemberCard {
     pub keys: Card,
 }
 
-impl MemberCard {
+impl ResharingCard {
     /// Returns a card for the next resharing after `current`. The caller sets `admin_signature`.
     pub fn new(
         current: &Configuration,
