@@ -1,12 +1,13 @@
 //! `config.toml`: the settings of one validator. Protocol parameters are in genesis.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_core::Ticket;
-use morrow_types::read_text_file;
+use morrow_types::{MemberId, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::SealingConfig;
@@ -84,6 +85,9 @@ pub struct ApiTlsConfig {
     pub private_key: PathBuf,
     /// A file for each admitted client, with the certificates that it may use.
     pub clients: Vec<PathBuf>,
+    /// The member that operates a client, by that client's file. Its access ends when it leaves.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub client_members: BTreeMap<PathBuf, MemberId>,
 }
 
 /// The `[http]` table.
@@ -185,6 +189,13 @@ impl Config {
                 self.api.allowed_user_ids.is_none(),
                 "api.allowed_user_ids has no effect with [api.tls]; remove one of them"
             );
+            for path in tls.client_members.keys() {
+                ensure!(
+                    tls.clients.contains(path),
+                    "api.tls.client_members names {}, which is not in api.tls.clients",
+                    path.display()
+                );
+            }
             let (count, max_count) = (tls.clients.len(), Ticket::MAX_CLIENT_COUNT);
             ensure!(
                 (1..=max_count).contains(&count),
@@ -233,6 +244,10 @@ impl Config {
         if let Some(tls) = &mut self.api.tls {
             paths.extend([&mut tls.certificate, &mut tls.private_key]);
             paths.extend(&mut tls.clients);
+            let members = tls.client_members.iter();
+            tls.client_members = members
+                .map(|(path, member)| (directory.join(path), *member))
+                .collect();
         }
         for path in paths {
             *path = directory.join(&path);

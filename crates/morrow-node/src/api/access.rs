@@ -1,6 +1,7 @@
 //! Decides who may use the API, when a client connects and for as long as it stays connected.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use morrow_service::certificates::CertificateReport;
@@ -10,12 +11,14 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+use super::backend::Health;
 use super::local_user::{check_user_lookup, get_socket_user_id};
 use super::tls::TlsSettings;
 use crate::{ApiConfig, Setup};
 
 /// Root can read the data directory, so refusing it would protect nothing.
 const ROOT_USER_ID: u32 = 0;
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
@@ -50,6 +53,7 @@ pub struct Authenticator {
 pub struct Admission {
     pub client_index: usize,
     identity: Identity,
+    health: Arc<dyn Health>,
     policy: watch::Sender<Arc<AccessPolicy>>,
 }
 
@@ -81,7 +85,7 @@ impl AccessPolicy {
         }
     }
 
-    fn find_client_index(&self, identity: &Identity) -> Result<usize> {
+    fn find_client_index(&self, identity: &Identity, health: &dyn Health) -> Result<usize> {
         match (self, identity) {
             (Self::AnyLocalUser, _) => Ok(0),
             (Self::LocalUsers(user_ids), Identity::LocalUser(user_id)) => {
@@ -89,7 +93,14 @@ impl AccessPolicy {
                 Ok(0)
             }
             (Self::Tls(settings), Identity::Certificate(certificate)) => {
-                Ok(settings.clients.find_index(certificate, UnixTime::now())?)
+                let index = settings.clients.find_index(certificate, UnixTime::now())?;
+                if let Some(member) = settings.find_member(index) {
+                    ensure!(
+                        !health.has_member_left(member),
+                        "the client belongs to member {member}, which has left the network"
+                    );
+                }
+                Ok(index)
             }
             _ => bail!("a reload has changed the method of authentication"),
         }
@@ -148,9 +159,14 @@ impl Authenticator {
         }
     }
 
-    pub(super) fn admit_client(&self, identity: Identity) -> Result<Admission> {
+    pub(super) fn admit_client(
+        &self,
+        identity: Identity,
+        health: Arc<dyn Health>,
+    ) -> Result<Admission> {
         Ok(Admission {
-            client_index: self.get_policy().find_client_index(&identity)?,
+            client_index: self.get_policy().find_client_index(&identity, &*health)?,
+            health,
             identity,
             policy: self.policy.clone(),
         })
@@ -158,20 +174,25 @@ impl Authenticator {
 }
 
 impl Admission {
-    /// Returns the reason once a reload has removed the client or its certificate has expired.
+    /// Returns the reason once a reload has removed the client, its certificate has expired, or its
+    /// member has left.
     pub async fn wait_until_revoked(&self) -> anyhow::Error {
         let mut policies = self.policy.subscribe();
         loop {
             match policies
                 .borrow_and_update()
-                .find_client_index(&self.identity)
+                .find_client_index(&self.identity, &*self.health)
             {
                 Ok(index) if index == self.client_index => {}
                 Ok(_) => return anyhow!("the certificate has moved to another client's file"),
                 Err(error) => return error,
             }
-            let result = policies.changed().await;
-            result.expect("the admission holds a sender");
+            let member = (policies.borrow().get_tls_settings())
+                .and_then(|settings| settings.find_member(self.client_index));
+            tokio::select! {
+                result = policies.changed() => result.expect("the admission holds a sender"),
+                () = tokio::time::sleep(MEMBERSHIP_CHECK_INTERVAL), if member.is_some() => {}
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use morrow_types::Height;
+use morrow_types::{Height, MemberId};
 
 use super::client::Client;
 use crate::metrics::Metrics;
@@ -28,6 +28,11 @@ pub trait Health: Send + Sync {
 
     /// Records why no client can use the API, such as an expired certificate.
     fn set_api_problem(&self, problem: Option<&'static str>);
+
+    /// Returns whether a change has removed `member`. Only validators assign clients to members.
+    fn has_member_left(&self, _member: MemberId) -> bool {
+        false
+    }
 }
 
 impl Health for SnapshotCell {
@@ -42,5 +47,11 @@ impl Health for SnapshotCell {
 
     fn set_api_problem(&self, problem: Option<&'static str>) {
         SnapshotCell::set_api_problem(self, problem);
+    }
+
+    fn has_member_left(&self, member: MemberId) -> bool {
+        let snapshot = self.get();
+        let change = &snapshot.membership.configuration.change;
+        member < change.next_member_id && change.find_member(member).is_none()
     }
 }

@@ -16,6 +16,7 @@ use tonic::Status;
 
 use super::Authenticator;
 use super::access::{Admission, Transport, UserRefused};
+use super::backend::Backend;
 use super::call::start_call;
 use super::client::Client;
 use super::quota::Reservation;
@@ -66,11 +67,13 @@ impl Connection {
     pub async fn accept(
         socket: TcpStream,
         authenticator: &Authenticator,
-        clients: &[Arc<Client>],
+        Backend {
+            clients, health, ..
+        }: &Backend,
     ) -> Result<Self> {
         set_write_timeout(&socket, 2 * clients[0].timeout)?;
         let (transport, identity) = authenticator.identify_client(socket).await?;
-        let admission = match authenticator.admit_client(identity) {
+        let admission = match authenticator.admit_client(identity, health.clone()) {
             Err(error) if error.is::<UserRefused>() => {
                 refuse_calls(transport, &error.to_string()).await;
                 return Err(error);

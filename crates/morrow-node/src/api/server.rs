@@ -55,7 +55,7 @@ pub fn serve_routes(
         let shared = shared.clone();
         async move {
             let (backend, authenticator, routes) = &*shared;
-            let connection = Connection::accept(socket, authenticator, &backend.clients).await?;
+            let connection = Connection::accept(socket, authenticator, backend).await?;
             tokio::spawn(connection.serve(routes.clone()));
             Ok(())
         }

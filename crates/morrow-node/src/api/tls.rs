@@ -1,11 +1,13 @@
 //! Mutual TLS for the API, with a list of admitted client certificates.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_service::certificates::{CertificateFile, CertificateReport};
 use morrow_service::tls::TlsServer;
+use morrow_types::MemberId;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -21,6 +23,7 @@ use crate::ApiTlsConfig;
 pub struct TlsSettings {
     pub server: TlsServer,
     pub clients: Arc<ListedClients>,
+    members: BTreeMap<PathBuf, MemberId>,
 }
 
 impl TlsSettings {
@@ -38,7 +41,17 @@ impl TlsSettings {
             clients.clone(),
             &["h2"],
         )?;
-        Ok(Self { server, clients })
+        Ok(Self {
+            server,
+            clients,
+            members: config.client_members.clone(),
+        })
+    }
+
+    /// Returns the member that operates the client at `client_index`.
+    pub fn find_member(&self, client_index: usize) -> Option<MemberId> {
+        let file = self.clients.files.get(client_index)?.as_ref()?;
+        self.members.get(&file.path).copied()
     }
 
     pub fn check_certificates(&self) -> CertificateReport {

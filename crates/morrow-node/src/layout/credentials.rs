@@ -22,6 +22,7 @@ pub fn get_server_paths() -> ApiTlsConfig {
         certificate: "api.pem".into(),
         private_key: "api.key".into(),
         clients: vec!["clients/development.pem".into()],
+        client_members: Default::default(),
     }
 }
 

@@ -66,6 +66,7 @@ impl AccessArguments {
                 certificate,
                 private_key,
                 clients: self.allow_client.clone(),
+                client_members: Default::default(),
             }),
         }))
     }

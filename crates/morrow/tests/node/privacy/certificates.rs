@@ -253,3 +253,33 @@ fn check_refuses_an_authority_as_the_server_certificate() {
     tls.write_file("api.key", &tls.authority.key().serialize_pem());
     assert_failure(&run_check(&tls.network), 1, "CA:FALSE");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_of_a_removed_member_is_disconnected_and_refused() {
+    let mut tls = TlsNetwork::initialize();
+    let [remaining_client, removed_client] = [2, 3].map(|id| {
+        let (certificate, connector) = tls.create_client(YEAR);
+        let path = format!("clients/member-{id}.pem");
+        tls.write_file(&path, &certificate);
+        tls.network.edit_config(0, |config| {
+            let settings = config.api.tls.as_mut().unwrap();
+            settings.clients.push(path.clone().into());
+            settings
+                .client_members
+                .insert(path.into(), morrow_types::MemberId(id));
+        });
+        connector
+    });
+    let network = &mut tls.network;
+    network.start_validators(0..VALIDATOR_COUNT);
+    let stream = open_block_stream(&removed_client).await;
+    network.write_file("joiners", "127.0.0.1\n");
+    network.read_output(
+        "reconfigure rehearse --directory . --add 1 --remove 3 --hosts joiners --no-submit",
+    );
+    network.spawn(4, network.create_validator_command(4));
+    network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
+    wait_until_closed(stream).await;
+    assert!(removed_client.get_status().await.is_err());
+    remaining_client.get_status().await.unwrap();
+}
