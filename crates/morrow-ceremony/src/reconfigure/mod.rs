@@ -32,4 +32,6 @@ pub use self::ready::Readiness;
 pub use self::signatures::read_signature_file;
 pub use self::status::{ChangeStatus, read_change_status};
 pub use self::step::{StepRequest, step_resharing};
-pub use self::submit::{SkippedMembers, submit_change, wait_until_active};
+pub use self::submit::{
+    SkippedMembers, create_timeout_error, list_unprepared_members, poll_activation, submit_change,
+};

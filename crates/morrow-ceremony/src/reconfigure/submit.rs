@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use morrow_types::{Configuration, MemberId, Package, SkipList};
+use anyhow::{Context, Result, anyhow, ensure};
+use morrow_types::{Configuration, EpochMember, MemberId, Package, SkipList};
 
 use super::change_file::{INCOMPLETE_MESSAGE, load_pending_change, read_outcome};
 use super::description::format_members;
@@ -73,47 +73,74 @@ pub fn submit_change(
     Ok(package.configuration)
 }
 
-/// Waits until the epoch of `next` has a durable block.
-pub fn wait_until_active(
+/// Returns whether the epoch of `next` has a durable block within `timeout`.
+pub fn poll_activation(
     network: &RunningNetwork,
     next: &Configuration,
     timeout: Duration,
-) -> Result<()> {
+) -> Result<bool> {
     let start = Instant::now();
     while !has_durable_block(network, next)? {
         if start.elapsed() > timeout {
-            let pending = describe_pending_package(network, next)?.unwrap_or_default();
-            bail!(
-                "epoch {} has no durable block after {} s. {pending}",
-                next.change.epoch,
-                timeout.as_secs()
-            );
+            return Ok(false);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(())
+    Ok(true)
 }
 
-/// Says whom the handover waits for, or returns `None` if no validator holds the package.
-pub fn describe_pending_package(
+/// Returns the error for an epoch that has no durable block after `timeout`.
+pub fn create_timeout_error(
+    network: &RunningNetwork,
+    next: &Configuration,
+    timeout: Duration,
+) -> anyhow::Error {
+    let pending = describe_pending_package(network, next)
+        .ok()
+        .flatten()
+        .unwrap_or_default();
+    anyhow!(
+        "epoch {} has no durable block after {} s. {pending}",
+        next.change.epoch,
+        timeout.as_secs()
+    )
+}
+
+/// Returns the members that the handover waits for, or `None` if no validator holds a package.
+pub fn list_unprepared_members<'a>(
+    network: &RunningNetwork,
+    next: &'a Configuration,
+) -> Result<Option<Vec<&'a EpochMember>>> {
+    let answers = network.call_validators(async |connector| connector.get_membership().await)?;
+    let digest = next.compute_digest();
+    // A validator holds one package per skip list, and any of them suffices.
+    let mut lists = Vec::from_iter(answers.into_iter().filter_map(|answer| {
+        let packages = answer
+            .packages
+            .into_iter()
+            .filter(|package| package.digest[..] == digest.0);
+        packages
+            .map(|package| package.unprepared)
+            .min_by_key(Vec::len)
+    }));
+    // The median ignores a validator that is disconnected from the others.
+    lists.sort_by_key(Vec::len);
+    Ok(lists.get(lists.len() / 2).map(|ids| {
+        let members = next.change.members.iter();
+        members
+            .filter(|member| ids.contains(&member.id.0.into()))
+            .collect()
+    }))
+}
+
+pub(super) fn describe_pending_package(
     network: &RunningNetwork,
     next: &Configuration,
 ) -> Result<Option<String>> {
-    let answers = network.call_validators(async |connector| connector.get_membership().await)?;
-    let digest = next.compute_digest();
-    let package = answers
-        .into_iter()
-        .flat_map(|answer| answer.packages)
-        .find(|package| package.digest[..] == digest.0);
-    Ok(package.map(|package| {
-        let unprepared = next
-            .change
-            .members
-            .iter()
-            .filter(|member| package.unprepared.contains(&member.id.0.into()));
+    Ok(list_unprepared_members(network, next)?.map(|members| {
         format!(
             "The change is submitted. Validators that are not prepared: {}",
-            format_members(&Vec::from_iter(unprepared))
+            format_members(&members)
         )
     }))
 }

@@ -3,30 +3,33 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_api::{NODES_FILE_NAME, NodeList};
-use morrow_ceremony::reconfigure::{RunningNetwork, load_change};
+use morrow_ceremony::reconfigure::{
+    RunningNetwork, SkippedMembers, create_timeout_error, list_unprepared_members, load_change,
+    poll_activation, submit_change,
+};
 use morrow_ceremony::{format_json, replace_file};
 use morrow_node::{
     CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, Host, get_validator_directory, read_hosts_file,
     write_development_joiner,
 };
-use morrow_types::{Change, MAX_VALIDATORS, MIN_VALIDATORS, MemberId, get_fault_count, get_quorum};
+use morrow_types::{Change, MAX_VALIDATORS, MIN_VALIDATORS, MemberId, get_fault_count};
 use rayon::prelude::*;
 
 use crate::commands::dkg::rehearse::{run_command, step_until_complete};
 use crate::output::{UsageError, print_line};
 
-/// How long the user has to start the joiners that the next quorum needs.
-const JOINER_START_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the user has to start the next members' validators.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Run every member's steps on a running development network, each in its own process
 ///
 /// Without --add and --remove it refreshes the shares. It updates DIR, and returns once the new epoch
-/// has a durable block. If that takes joiners and nobody starts them, it runs them until then.
+/// has a durable block. After 15 s it skips up to f members whose validators are not prepared. If more
+/// are missing, it runs the joiners until that block.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The network directory, from `init` or `dkg rehearse`
@@ -120,7 +123,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "Copy each validator-I/epochs and each joiner's directory to its host, start the joiners, and run `morrow reconfigure submit`.",
         );
     }
-    rehearsal.activate_change(arguments.timeout)?;
+    rehearsal.activate_change(&network, Duration::from_secs(arguments.timeout.into()))?;
     nodes
         .nodes
         .retain(|node| rehearsal.next_ids.contains(&node.index.0));
@@ -251,34 +254,62 @@ impl Rehearsal {
         Ok(())
     }
 
-    fn activate_change(&self, timeout_seconds: u32) -> Result<()> {
-        let mut command = self.create_command(&format!(
-            "reconfigure submit --directory . --channel {} --wait {timeout_seconds}",
-            self.channel
-        ))?;
-        let (sender, receiver) = mpsc::channel();
-        std::thread::spawn(move || sender.send(run_command(&mut command).map(drop)));
-        if self.next_ids.len() - self.joiner_ids.len() >= get_quorum(self.next_ids.len()) {
-            return receiver.recv()?;
-        }
-        tracing::info!(joiners = ?self.joiner_ids, "the next quorum needs the joiners' validators");
-        if let Ok(result) = receiver.recv_timeout(JOINER_START_TIMEOUT) {
-            return result;
-        }
-        tracing::warn!(
-            "running the joiners until the first durable block; blocks then stop until you start them"
-        );
-        let joiners: Vec<Child> = self
-            .joiner_ids
-            .iter()
-            .map(|&id| self.spawn_validator(id))
-            .collect::<Result<_>>()?;
-        let result = receiver.recv()?;
+    fn activate_change(&self, network: &RunningNetwork, timeout: Duration) -> Result<()> {
+        let mut joiners = Vec::new();
+        let result = self.submit_until_active(network, timeout, &mut joiners);
         for mut joiner in joiners {
             // `wait` closes standard input, which stops the validator.
             joiner.wait()?;
         }
         result
+    }
+
+    /// After each deadline, skips up to f late members, or else starts the `joiners`.
+    fn submit_until_active(
+        &self,
+        network: &RunningNetwork,
+        timeout: Duration,
+        joiners: &mut Vec<Child>,
+    ) -> Result<()> {
+        let (channel, start) = (self.directory.join(&self.channel), Instant::now());
+        let next = submit_change(network, &channel, &SkippedMembers::Listed(Vec::new()))?;
+        while !poll_activation(
+            network,
+            &next,
+            PREPARATION_TIMEOUT.min(timeout.saturating_sub(start.elapsed())),
+        )? {
+            if start.elapsed() >= timeout {
+                return Err(create_timeout_error(network, &next, timeout));
+            }
+            let late_members = list_unprepared_members(network, &next)?.unwrap_or_default();
+            let late_ids = Vec::from_iter(late_members.iter().map(|member| member.id));
+            if (1..=get_fault_count(self.next_ids.len())).contains(&late_ids.len()) {
+                let ids = Vec::from_iter(late_ids.iter().map(ToString::to_string)).join(",");
+                tracing::warn!(
+                    members = ids,
+                    "skipping the members whose validators are not prepared"
+                );
+                self.run_members("skip", &self.next_ids, |_| {
+                    format!("--channel {} --members {ids}", self.channel)
+                })?;
+                // This fails if the late members have meanwhile prepared and the change is active.
+                if let Err(error) =
+                    submit_change(network, &channel, &SkippedMembers::Listed(late_ids))
+                {
+                    tracing::warn!("{error:#}");
+                }
+            } else if joiners.is_empty()
+                && late_ids.iter().any(|id| self.joiner_ids.contains(&id.0))
+            {
+                tracing::warn!(
+                    "running the joiners until the first durable block; blocks then stop until you start them"
+                );
+                for &id in &self.joiner_ids {
+                    joiners.push(self.spawn_validator(id)?);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The process exits at once if the user has started this validator, which locks its directory.

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use morrow_ceremony::reconfigure::{SkippedMembers, submit_change, wait_until_active};
+use morrow_ceremony::reconfigure::{
+    SkippedMembers, create_timeout_error, poll_activation, submit_change,
+};
 use morrow_types::MemberId;
 
 use super::{open_network, parse_member_id};
@@ -42,6 +44,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Some(seconds) = arguments.wait else {
         return Ok(());
     };
-    wait_until_active(&network, &next, Duration::from_secs(seconds.into()))?;
+    let timeout = Duration::from_secs(seconds.into());
+    if !poll_activation(&network, &next, timeout)? {
+        return Err(create_timeout_error(&network, &next, timeout));
+    }
     print_line(format_args!("Epoch {epoch} has a durable block."))
 }

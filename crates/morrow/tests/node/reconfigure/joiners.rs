@@ -91,3 +91,16 @@ fn joiner_writes_a_new_card_after_a_failed_attempt() {
     activate_change(&mut network, "retry");
     (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
 }
+
+#[test]
+fn rehearsal_skips_a_joiner_that_starts_afterwards() {
+    let mut network = TestNetwork::start(&[]);
+    let output = network.run_client("reconfigure rehearse --directory . --add 1 --timeout 90");
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && log.contains("Skipping validator-4 (member 4)"),
+        "{log}"
+    );
+    network.start_validators(JOINER..JOINER + 1);
+    network.wait_for_metric(JOINER, "morrow_voting", 1.0);
+}
