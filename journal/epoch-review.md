@@ -42,7 +42,9 @@ were replayed under that id, whichever identity had sent them. They are now drop
 
 For forks, repeated transfers and uncertified blocks, the code of the boundary's rules 3, 4 and 7 agreed with [the description](../docs/epochs.md#the-boundary). No new scenario was written for them.
 
-## Remaining risks
+## Risks that this review left
+
+Several were worse than stated here. [Key custody](key-custody.md) and [key erasure](key-erasure.md) close all but the fifth.
 
 - No validator erases `cards/`. A member that never runs `finish` keeps a secret that yields that sharing's share. A spare card's secret also holds a copy of the identity key.
 - A `finish` that is interrupted and never repeated can leave a key file without `configuration.json`, which is not erased.

@@ -3,7 +3,7 @@
 use morrow_node::SealingConfig;
 use serde_json::json;
 
-use crate::support::{TestNetwork, assert_failure};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 #[track_caller]
 fn assert_refusal(network: &TestNetwork, line: &str, code: i32, expected: &str) {
@@ -172,6 +172,9 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
         format!("\u{feff}{}", text.replace('\n', "\r\n")),
     );
     network.read_output("reconfigure submit --directory . --channel b --wait 90");
+    wait_until("the cancelled change's card secret is erased", || {
+        !network.list_secret_files(0).contains("used-")
+    });
     assert_refusal(
         &network,
         "submit --directory . --channel b",
