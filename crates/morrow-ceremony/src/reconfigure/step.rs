@@ -1,10 +1,11 @@
 //! One step of a member in a resharing.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, StepOptions};
+use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, Stage, StepOptions};
 use morrow_types::MemberId;
 
 use super::addresses::publish_addresses;
@@ -16,6 +17,10 @@ use crate::channel::Channel;
 use crate::member_directory::{MemberDirectory, MemberState};
 use crate::report::{Report, describe_tolerance};
 use crate::step::advance_member;
+
+/// How long a needed dealing waits for a validator that has just started or entered the epoch.
+const RECENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The operator's decisions for one step.
 pub struct StepRequest {
@@ -97,12 +102,11 @@ pub fn step_resharing(
     });
     let (mut dealing_kind, mut refusal) = (None, None);
     if let Some(dealing) = dealing.transpose()?.flatten() {
-        let local = LocalEpoch {
-            epoch: change.latest_epoch,
-            is_recent: request.assumes_current_epoch
-                || store.has_recent_block(&proposed.current.change)?,
+        let timeout = match state.message_set.get_progress(request.options.round).stage {
+            Stage::Dealings => RECENT_BLOCK_TIMEOUT,
+            _ => Duration::ZERO,
         };
-        refusal = proposed.check_dealing(local, approved_digest).err();
+        refusal = find_refusal(store, &change, approved_digest, request, timeout)?;
         if refusal.is_none() {
             dealing_kind = Some(dealing.get_kind());
             state.store_messages(vec![dealing])?;
@@ -126,6 +130,30 @@ pub fn step_resharing(
         );
     }
     Ok(report)
+}
+
+/// Returns why this member may not deal, after waiting up to `timeout` for a recent block.
+fn find_refusal(
+    store: &KeyStore,
+    change: &LocalChange,
+    approved_digest: Option<Digest>,
+    request: &StepRequest,
+    timeout: Duration,
+) -> Result<Option<DealingRefusal>> {
+    let (proposed, start) = (&change.proposed, Instant::now());
+    loop {
+        let local = LocalEpoch {
+            epoch: change.latest_epoch,
+            is_recent: request.assumes_current_epoch
+                || store.has_recent_block(&proposed.current.change)?,
+        };
+        match proposed.check_dealing(local, approved_digest) {
+            Err(DealingRefusal::StaleValidator) if start.elapsed() < timeout => {
+                std::thread::sleep(POLL_INTERVAL)
+            }
+            result => return Ok(result.err()),
+        }
+    }
 }
 
 fn describe_refusal(refusal: &DealingRefusal) -> String {

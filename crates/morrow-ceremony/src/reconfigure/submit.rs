@@ -113,16 +113,9 @@ pub fn list_unprepared_members<'a>(
 ) -> Result<Option<Vec<&'a EpochMember>>> {
     let answers = network.call_validators(async |connector| connector.get_membership().await)?;
     let digest = next.compute_digest();
-    // A validator holds one package per skip list, and any of them suffices.
-    let mut lists = Vec::from_iter(answers.into_iter().filter_map(|answer| {
-        let packages = answer
-            .packages
-            .into_iter()
-            .filter(|package| package.digest[..] == digest.0);
-        packages
-            .map(|package| package.unprepared)
-            .min_by_key(Vec::len)
-    }));
+    let packages = answers.into_iter().flat_map(|answer| answer.packages);
+    let packages = packages.filter(|package| package.digest[..] == digest.0);
+    let mut lists = Vec::from_iter(packages.map(|package| package.unprepared));
     // The median ignores a validator that is disconnected from the others.
     lists.sort_by_key(Vec::len);
     Ok(lists.get(lists.len() / 2).map(|ids| {
