@@ -13,6 +13,7 @@ struct Ceremony {
     secrets: Arc<EpochSecrets>,
     /// The members that do not have their share yet, or have erased it.
     without_share: Vec<MemberId>,
+    has_erased_share: bool,
 }
 
 impl Ceremony {
@@ -45,6 +46,7 @@ impl Ceremonies {
         self.lock().push(Ceremony {
             secrets: Arc::new(secrets),
             without_share,
+            has_erased_share: false,
         });
     }
 
@@ -70,6 +72,26 @@ impl Ceremonies {
             .clone()
     }
 
+    pub fn has_share(&self, member: MemberId, configuration: &Configuration) -> bool {
+        let sharing_seed = self
+            .get_secrets(|other| other == configuration)
+            .sharing_seed;
+        self.lock().iter().any(|ceremony| {
+            ceremony.secrets.sharing_seed == sharing_seed && ceremony.is_held_by(member)
+        })
+    }
+
+    /// Returns the latest epoch whose share a member has erased in favor of a later one.
+    pub fn find_latest_erased_epoch(&self) -> Option<u64> {
+        let ceremonies = self.lock();
+        let erased = ceremonies
+            .iter()
+            .filter(|ceremony| ceremony.has_erased_share);
+        erased
+            .map(|ceremony| ceremony.secrets.configuration.change.epoch)
+            .max()
+    }
+
     /// Returns whether `member` holds a share of a configuration after `epoch` that lists `peer`.
     pub fn has_later_peer(&self, member: MemberId, epoch: u64, peer: MemberId) -> bool {
         self.lock().iter().any(|ceremony| {
@@ -88,10 +110,7 @@ pub(crate) struct MemberKeyring {
 impl Keyring for MemberKeyring {
     fn load_keys(&self, configuration: &Configuration) -> Option<EpochKeys> {
         let secrets = self.ceremonies.get_secrets(|other| other == configuration);
-        let has_share = self.ceremonies.lock().iter().any(|ceremony| {
-            ceremony.secrets.sharing_seed == secrets.sharing_seed
-                && ceremony.is_held_by(self.member)
-        });
+        let has_share = self.ceremonies.has_share(self.member, configuration);
         let index = configuration
             .change
             .find_index(self.member)
@@ -108,6 +127,8 @@ impl Keyring for MemberKeyring {
         for ceremony in self.ceremonies.lock().iter_mut() {
             if current.retires_sharing(&ceremony.secrets.configuration) {
                 ceremony.without_share.push(self.member);
+                ceremony.has_erased_share |=
+                    ceremony.secrets.configuration.change.epoch < current.change.epoch;
             }
         }
     }

@@ -30,6 +30,7 @@ mod time;
 mod trace;
 mod twin;
 mod violation;
+mod weak_boundary;
 mod weakening;
 mod workload;
 

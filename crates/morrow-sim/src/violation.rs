@@ -55,6 +55,9 @@ pub enum Check {
     FalseWhole,
     FalseSafeToStop,
     TooFewHolders,
+    UnpreparedHandover,
+    EarlyErasure,
+    DisclosedBlock,
     WrongSeed,
     DifferentLeaders,
     HostileLeadership,
@@ -109,6 +112,9 @@ impl Check {
             | Self::EarlyPruning
             | Self::FalseWhole
             | Self::FalseSafeToStop
+            | Self::UnpreparedHandover
+            | Self::EarlyErasure
+            | Self::DisclosedBlock
             | Self::TooFewHolders => Promise::P2,
             Self::WrongSeed
             | Self::DifferentLeaders

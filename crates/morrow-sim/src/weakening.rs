@@ -62,6 +62,18 @@ pub enum Weakening {
     EarlyHandover,
     /// A validator that lost its state votes in the next epoch as if it had not
     ForgottenEpoch,
+    /// A validator votes for a handover that no honest member reports
+    UnreportedHandover,
+    /// A member counts as prepared once it holds the package
+    UncheckedPreparation,
+    /// Each epoch starts with an empty duplicate window
+    ForgottenWindow,
+    /// The seed of genesis elects the first leader of every epoch
+    GenesisSeed,
+    /// A member erases its share as soon as it has loaded the next one
+    ErasureAtPreparation,
+    /// Every connected peer may read every block
+    UnrestrictedReads,
 }
 
 impl Weakening {
@@ -86,6 +98,7 @@ impl Weakening {
                 rules.get_next_parent = |_, proposal| (proposal.view, proposal.compute_digest())
             }
             Self::EarlyHandover => rules.max_uncertified_blocks = u64::MAX,
+            Self::ForgottenWindow => rules.get_window_time_ms = |_| u64::MAX / 2,
             Self::ForgottenEpoch => rules.is_loss_resolved = |_, _| true,
             _ => {}
         }

@@ -16,11 +16,18 @@ pub(crate) struct SyncedRecords {
     pub restored: Restored,
     /// Whether this run has synced a vote floor, which records a loss of state for later runs.
     pub has_vote_floor: bool,
+    /// Whether the latest vote floor is absent, or marks a loss of state.
+    pub has_lost_votes: bool,
 }
 
 impl SyncedRecords {
     /// Starts from what a start restored, all of which is synced.
     pub fn new(restored: &Restored) -> Self {
+        let vote_floor = restored
+            .log
+            .iter()
+            .rfind(|record| matches!(record, LogRecord::VoteFloor(_)));
+        let has_lost_votes = !matches!(vote_floor, Some(LogRecord::VoteFloor(Some(_))));
         let restored = Restored {
             log: restored.log.clone(),
             checkpoint: restored.checkpoint.clone(),
@@ -32,6 +39,7 @@ impl SyncedRecords {
         Self {
             restored,
             has_vote_floor: false,
+            has_lost_votes,
         }
     }
 
@@ -43,7 +51,9 @@ impl SyncedRecords {
                     .retain(|record| record.get_view() >= Some(floor));
             }
             LogRecord::Proposal(_) | LogRecord::Certificate(_) => self.restored.log.push(record),
-            LogRecord::VoteFloor(_) => self.has_vote_floor = true,
+            LogRecord::VoteFloor(floor) => {
+                (self.has_vote_floor, self.has_lost_votes) = (true, floor.is_none())
+            }
             LogRecord::Vote(_) => {}
         }
     }

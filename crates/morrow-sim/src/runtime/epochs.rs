@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use morrow_core::{PackageStatus, PeerTable};
 use morrow_types::{
-    AdminSignature, Change, Configuration, Envelope, EpochMember, Handover, LanePolicy, MemberId,
-    Message, Network, Package, SkipList, ValidatorIndex, get_fault_count,
+    AdminSignature, Change, Configuration, Envelope, EpochMember, Handover, Height, LanePolicy,
+    LogHeader, MemberId, Message, Network, Package, SkipList, ValidatorIndex, get_fault_count,
 };
 
 use super::World;
@@ -33,7 +33,16 @@ pub(super) struct Epochs {
     networks: Vec<Network>,
     entered_at: Micros,
     /// The packages for the next epoch, without a skip list.
-    packages: Vec<Package>,
+    pub packages: Vec<Package>,
+    /// The highest sequenced block when those packages were made.
+    pub submission_height: Height,
+    /// The next members that have since been able to vote and to serve the log.
+    pub able_members: BTreeSet<MemberId>,
+    /// The members on any skip list of those packages.
+    pub skipped_members: BTreeSet<MemberId>,
+    sequenced_height: Height,
+    /// The latest epoch whose members have sequenced a block.
+    pub sequenced_epoch: u64,
 }
 
 impl Epochs {
@@ -44,7 +53,17 @@ impl Epochs {
             networks: vec![keys.network],
             entered_at: 0,
             packages: Vec::new(),
+            submission_height: Height(0),
+            able_members: BTreeSet::new(),
+            skipped_members: BTreeSet::new(),
+            sequenced_height: Height(0),
+            sequenced_epoch: 0,
         }
+    }
+
+    pub fn observe_sequenced(&mut self, header: &LogHeader) {
+        self.sequenced_height = self.sequenced_height.max(header.height);
+        self.sequenced_epoch = self.sequenced_epoch.max(header.view.minus(1).get_epoch());
     }
 
     pub fn get_latest(&self) -> &Arc<Configuration> {
@@ -130,6 +149,7 @@ impl<'a> World<'a, '_> {
     /// Observes a handover that any validator writes.
     pub(super) fn observe_handover(&mut self, handover: &Handover) {
         if handover.get_epoch() == self.epochs.configurations.len() as u64 {
+            self.check_preparation(&handover.configuration.change);
             self.epochs
                 .configurations
                 .push(handover.configuration.clone());
@@ -146,6 +166,7 @@ impl<'a> World<'a, '_> {
 
     /// Submits the next change until it is active. Returns false if that has taken over `timeout`.
     pub(super) fn run_operators(&mut self, timeout: Micros) -> bool {
+        self.check_erasures();
         let epoch = self.epochs.get_latest().change.epoch;
         if epoch > 0 {
             if self.now < self.epochs.entered_at + LATE_SHARE_DELAY {
@@ -162,6 +183,7 @@ impl<'a> World<'a, '_> {
             return true;
         };
         if self.epochs.packages.is_empty() {
+            self.epochs.submission_height = self.epochs.sequenced_height;
             let variants = 0..=u64::from(change.has_rival);
             self.epochs.packages = variants
                 .map(|variant| self.create_package(change, variant))
@@ -175,6 +197,9 @@ impl<'a> World<'a, '_> {
         }
         for mut package in self.epochs.packages.clone() {
             package.skip_list = self.sign_skip_list(&package.configuration, &skipped);
+            self.epochs
+                .skipped_members
+                .extend(&package.skip_list.members);
             if let Some(&process) = self.random.choice(&members) {
                 self.submit_package(process, package);
             }

@@ -13,6 +13,7 @@ use crate::ceremonies::MemberKeyring;
 use crate::random::derive_seed;
 use crate::scenario::Role;
 use crate::twin::Twin;
+use crate::weak_boundary::create_manager;
 use crate::weakening::Weakening;
 
 impl World<'_, '_> {
@@ -39,12 +40,12 @@ impl World<'_, '_> {
                 .unwrap_or_default(),
         };
         let now = state.read_clocks(self.now);
-        let manager = EpochManager::new(setup, restored, now);
         let machine: Box<dyn Machine> = match state.role {
             Role::Byzantine if !scenario.changes.is_empty() => {
+                let manager = EpochManager::new(setup, restored, now);
                 Box::new(BoundaryAttacker::new(manager, self.keys.genesis.clone()))
             }
-            _ => Box::new(manager),
+            _ => create_manager(scenario.weaken, setup, restored, now),
         };
         DiskGate::new(machine, now)
     }

@@ -1,13 +1,19 @@
 //! The changes of members and keys that a scenario schedules, and the `reconfigure` scenario.
 
 use morrow_adversary::Behavior;
-use morrow_types::{MIN_VALIDATORS, get_fault_count, get_quorum};
+use morrow_types::{MAX_ID_LEAD_MS, MIN_VALIDATORS, get_fault_count, get_quorum};
 use serde::{Deserialize, Serialize};
 
 use super::schedule::ScheduleBuilder;
 use super::validate::check_range;
 use super::{Fault, FaultKind, LinkFault, Scenario, ScenarioError};
 use crate::random::draw_subset;
+
+/// In a fifth of the draws, joiners arrive after the founders have pruned their first blocks.
+const SHORT_LIFETIME_MS: u64 = 20_000;
+const SHORT_RETENTION_MS: u64 = SHORT_LIFETIME_MS + MAX_ID_LEAD_MS;
+/// Storage prunes whole segments, which takes this much longer than the retention period.
+const FIRST_PRUNING_MS: u64 = SHORT_RETENTION_MS + 30_000;
 
 /// One reconfiguration. Operators submit it shortly before `at_ms`, once the previous one is active.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,9 +77,15 @@ impl Scenario {
                     morrow_types::LANE_RATE_CAPS,
                 )?;
             }
+            let holder_count = get_quorum(members.len()) as u64 - removed_count;
             members.retain(|id| !change.removed.contains(id));
             members.extend(next_id..next_id + change.join_count);
             next_id += change.join_count;
+            check_range(
+                "f after a change",
+                get_fault_count(members.len()) as u64,
+                0..=holder_count - 1,
+            )?;
             check_range(
                 "the number of members after a change",
                 members.len() as u64,
@@ -84,7 +96,8 @@ impl Scenario {
     }
 }
 
-/// Draws one to four changes. At most f validators of the smallest epoch are ever faulty.
+/// Draws one to four changes, and more if growth needs them.
+/// At most f validators of the smallest epoch are ever faulty.
 pub(super) fn generate_reconfigure(builder: &mut ScheduleBuilder) {
     builder.enable_retries();
     let min_count = draw_changes(builder);
@@ -129,16 +142,23 @@ pub(super) fn generate_reconfigure(builder: &mut ScheduleBuilder) {
 fn draw_changes(builder: &mut ScheduleBuilder) -> usize {
     let (scenario, random) = (&mut builder.scenario, &mut builder.random);
     let total_count = scenario.validators as u16;
-    let mut next_id = random.u16((total_count / 2).max(MIN_VALIDATORS as u16)..=total_count);
+    let mut next_id = random.u16((total_count / 3).max(MIN_VALIDATORS as u16)..=total_count);
     let (mut members, mut min_count) = (Vec::from_iter(0..next_id), usize::from(next_id));
     let mut at_ms = 0;
-    for remaining_count in (0..random.u8(1..=4)).rev() {
+    if random.u8(..5) == 0 {
+        scenario.protocol.transfer_lifetime_ms = SHORT_LIFETIME_MS;
+        scenario.protocol.retention_ms = Some(SHORT_RETENTION_MS);
+        at_ms = FIRST_PRUNING_MS;
+    }
+    let min_change_count = random.usize(1..=4);
+    while scenario.changes.len() < min_change_count || next_id < total_count {
         at_ms += random.u64(2_500..5_000);
-        let unused_count = total_count - next_id;
-        let join_count = if remaining_count == 0 {
-            unused_count
+        // A network can double in one change.
+        let max_join_count = (total_count - next_id).min(members.len() as u16);
+        let join_count = if scenario.changes.len() + 1 >= min_change_count {
+            max_join_count
         } else {
-            random.u16(..=unused_count)
+            random.u16(..=max_join_count)
         };
         let max_count = get_fault_count(members.len())
             .min(members.len() + usize::from(join_count) - MIN_VALIDATORS);

@@ -1,0 +1,81 @@
+//! Checks what a handover waits for, when shares are erased, and what departed members can read.
+
+use morrow_core::Machine;
+use morrow_types::{Change, LogHeader, MemberId};
+
+use super::World;
+use crate::scenario::Role;
+use crate::violation::Check;
+
+/// A member that follows the log is never this many blocks behind.
+const MAX_PREPARED_LAG: u64 = 32;
+
+impl World<'_, '_> {
+    /// Records whether `process`, which announces its claims, could in fact vote in the next epoch
+    /// and serve the log.
+    pub(super) fn observe_epoch_status(&mut self, process: u16) {
+        let (state, epochs) = (&self.processes[usize::from(process)], &mut self.epochs);
+        let Some(instance) = state
+            .instance
+            .as_ref()
+            .filter(|_| !epochs.packages.is_empty())
+        else {
+            return;
+        };
+        let status = instance.machine.get_status(state.read_clocks(self.now));
+        if !state.synced.has_lost_votes
+            && status.durable_height.plus(MAX_PREPARED_LAG) >= epochs.submission_height
+            && (epochs.ceremonies).has_share(status.index, &epochs.packages[0].configuration)
+        {
+            epochs.able_members.insert(status.index);
+        }
+    }
+
+    /// Checks that `next` has waited for every honest member that no quorum has skipped.
+    pub(super) fn check_preparation(&mut self, next: &Change) {
+        let epochs = &mut self.epochs;
+        let excused = [&mut epochs.able_members, &mut epochs.skipped_members].map(std::mem::take);
+        let is_missing = |id: &MemberId| {
+            self.processes[id.as_usize()].role == Role::Honest
+                && !excused.iter().any(|ids| ids.contains(id))
+        };
+        if let Some(id) = next.iter_member_ids().find(is_missing) {
+            let message = format!(
+                "epoch {} began although member {id} was neither prepared nor skipped",
+                next.epoch
+            );
+            (self.checkers.violations).add(self.now, Check::UnpreparedHandover, message);
+        }
+    }
+
+    /// Checks that no share is erased before a later epoch has sequenced a block.
+    pub(super) fn check_erasures(&mut self) {
+        let erased_epoch = self.epochs.ceremonies.find_latest_erased_epoch();
+        if let Some(epoch) = erased_epoch.filter(|epoch| *epoch >= self.epochs.sequenced_epoch) {
+            let message =
+                format!("a share of epoch {epoch} was erased before a later epoch had a block");
+            (self.checkers.violations).add(self.now, Check::EarlyErasure, message);
+        }
+    }
+
+    /// Checks that `recipient` had not left before the block with `header` was made.
+    pub(super) fn check_block_recipient(
+        &mut self,
+        process: u16,
+        recipient: MemberId,
+        header: &LogHeader,
+    ) {
+        // A handover's view belongs to the epoch after the one that made it.
+        let change = &self.epochs.configurations[header.view.minus(1).get_epoch() as usize].change;
+        if self.processes[usize::from(process)].role == Role::Honest
+            && recipient < change.next_member_id
+            && change.find_index(recipient).is_none()
+        {
+            let message = format!(
+                "validator {process} sent block {} of epoch {} to departed member {recipient}",
+                header.height, change.epoch
+            );
+            (self.checkers.violations).add(self.now, Check::DisclosedBlock, message);
+        }
+    }
+}
