@@ -88,7 +88,7 @@ impl World<'_, '_> {
             started_at: self.now,
             timer: Micros::MAX,
             has_new_records: false,
-            busy_worker_counts: [0; 3],
+            busy_worker_counts: [0; 4],
             waiting_jobs: Default::default(),
             storage: Storage::new(vote_log, blocks),
             has_writeback: false,

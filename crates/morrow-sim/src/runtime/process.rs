@@ -26,7 +26,7 @@ pub(super) struct Instance {
     /// Whether a record may be waiting for an idle log.
     pub has_new_records: bool,
     /// By priority, which has its own pool of threads.
-    pub busy_worker_counts: [usize; 3],
+    pub busy_worker_counts: [usize; 4],
     /// Jobs that wait for a worker, by priority.
     pub waiting_jobs: [VecDeque<Job>; 4],
     pub storage: Storage,
