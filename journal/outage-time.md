@@ -44,6 +44,19 @@ lagging network of 0.2.0 needs no migration. It costs 8 bytes a proposal.
   machine, and a hypervisor that hides a pause from both clocks still causes a step.
 - The simulator's log checker forgot transfers by block time, so a jump of months made it report a correct receipt as `wrong-answer`. It now uses the earlier of block time and the true time.
 
+## Results
+
+Four real processes ran under a shifted wall clock, were killed, and started again with this version. Both released `verify` commands accepted each new receipt.
+
+| The earlier network | Error of the first new receipt |
+|---|---|
+| 0.2.0, lagging by 1,140 s after an outage, with an early id | Under 1 s. The early id kept its receipt. |
+| 0.2.0, during an unconfirmed wrong step of a day | Under 1 s. The early id kept its receipt. |
+| 0.1.0, down for 1,140 s | Under 1 s |
+| Either release, 8 h ahead at its first block | 8 h. An id of block time was ordered. |
+
+600 simulated runs of `clock-step` and `chaos`, with 4 to 10 validators, broke no promise.
+
 ## The clock state stays in `lane_indexes`
 
 A field of its own was considered and left. Released observers and `morrow submit` hash the `lane_indexes` of a streamed block and compare the result with

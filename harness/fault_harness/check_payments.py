@@ -59,6 +59,7 @@ def check_expiry(
     results: list[Result], faults: list[Fault], genesis: Genesis, report: Report
 ) -> None:
     """Block time is at most one step budget ahead of the true time and a restart's offset."""
+    min_age_seconds = (genesis.transfer_lifetime_ms - genesis.step_budget_ms) / 1000
     for result in results:
         if result["status"] != "expired":
             continue
