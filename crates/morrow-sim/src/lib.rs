@@ -48,7 +48,10 @@ pub use scenario::{
     FaultKind, LinkFault, LoadSettings, LogKind, MachineSettings, NetworkSettings,
     ProtocolSettings, Scenario, ScenarioError, ScheduledChange, Sharing, list_scenarios,
 };
-pub use search::{Evaluation, SearchOptions, list_search_behaviors, search_strategies};
+pub use search::{
+    Candidate, Evaluation, Objective, Scores, SearchOptions, list_search_behaviors,
+    search_strategies,
+};
 pub use shrink::{Shrunk, shrink};
 pub use sweep::{SweepControl, SweepSummary, get_current_scenario, sweep};
 pub use trace::{Detail, TraceSink};

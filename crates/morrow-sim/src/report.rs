@@ -59,6 +59,8 @@ pub struct Report {
     pub views_to_finalize: BTreeMap<u64, u64>,
     /// The share of the durable blocks that no honest validator proposed.
     pub hostile_block_percent: f64,
+    /// The same for the blocks after stabilization.
+    pub stable_hostile_block_percent: f64,
     /// What the run cost the honest validators.
     pub resources: Resources,
     /// What happened, and how often.

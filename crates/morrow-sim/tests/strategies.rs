@@ -6,7 +6,9 @@ use std::num::NonZero;
 
 use common::{generate, run_without_violation, sweep_without_violation};
 use morrow_adversary::{Behavior, Parameter, Strategy};
-use morrow_sim::{Check, Report, Scenario, SearchOptions, Weakening, run, search_strategies};
+use morrow_sim::{
+    Check, Objective, Report, Scenario, SearchOptions, Weakening, run, search_strategies,
+};
 
 const HEADER: &str =
     "validators = 7\nviews = 40\nbyzantine = [1, 2]\n[strategy]\nformat_version = 1\n";
@@ -25,6 +27,8 @@ fn create_options(
     thread_count: usize,
 ) -> SearchOptions {
     SearchOptions {
+        objective: Objective::Latency,
+        max_fault_count: 0,
         behaviors: behaviors.to_vec(),
         generation_count,
         population_size: NonZero::new(12).unwrap(),
@@ -198,7 +202,10 @@ fn search_result_replays_and_does_not_depend_on_the_thread_count() {
     let behaviors = [Behavior::CensorLate, Behavior::WithholdPartial];
     let [serial, parallel] = [1, 4].map(|thread_count| {
         let mut next_seed = base.seed;
-        let options = create_options(&behaviors, 2, thread_count);
+        let options = SearchOptions {
+            max_fault_count: 2,
+            ..create_options(&behaviors, 2, thread_count)
+        };
         let best = search_strategies(&base, &options, |_, best| {
             assert!(best.seeds.start >= next_seed);
             next_seed = best.seeds.end;
@@ -208,13 +215,19 @@ fn search_result_replays_and_does_not_depend_on_the_thread_count() {
         best
     });
     assert_eq!(
-        serial.latency_ms.get_percentiles(),
-        parallel.latency_ms.get_percentiles()
+        serial.merge_latencies().get_percentiles(),
+        parallel.merge_latencies().get_percentiles()
     );
-    let text = serial.to_scenario(&base).to_toml();
-    assert_eq!(text, parallel.to_scenario(&base).to_toml());
+    let text = serial.to_scenario(&base, Objective::Latency).to_toml();
+    assert_eq!(
+        text,
+        parallel.to_scenario(&base, Objective::Latency).to_toml()
+    );
     let replay = run_without_violation(&Scenario::from_toml(&text).unwrap());
-    assert_eq!(replay.trace_hash, serial.worst_run.trace_hash);
+    assert_eq!(
+        replay.trace_hash,
+        serial.get_worst_run(Objective::Latency).trace_hash
+    );
 }
 
 /// The search has no other behavior to switch to, so only a mutation can raise the p99.
@@ -232,7 +245,7 @@ fn search_advances_an_attack_that_starts_after_the_run() {
         ..base.clone()
     });
     let [initial, found] =
-        [initial.latency_ms, best.latency_ms].map(|latency| latency.get_percentiles().p99);
+        [initial.latency_ms, best.merge_latencies()].map(|latency| latency.get_percentiles().p99);
     assert!(found > initial + 50.0, "p99 went from {initial} to {found}");
 }
 
@@ -242,6 +255,8 @@ fn search_returns_the_first_strategy_that_breaks_a_promise() {
     base.weaken = Some(Weakening::NoGuard);
     let options = create_options(&[Behavior::SplitVoteSilent], 3, 4);
     let best = search_strategies(&base, &options, |_, _| {}).unwrap();
-    let violations = run(&best.to_scenario(&base)).unwrap().violations;
+    let violations = run(&best.to_scenario(&base, Objective::Latency))
+        .unwrap()
+        .violations;
     assert_eq!(violations[0].check, Check::FiveViews);
 }

@@ -54,6 +54,8 @@ pub(crate) struct LogChecker<'a> {
     /// Those that a later durable block can have.
     pub(super) honest_proposals: BTreeSet<(View, Digest)>,
     pub hostile_block_count: u64,
+    pub stable_block_count: u64,
+    pub stable_hostile_block_count: u64,
 }
 
 impl<'a> LogChecker<'a> {
@@ -74,6 +76,8 @@ impl<'a> LogChecker<'a> {
             has_fork: false,
             honest_proposals: BTreeSet::new(),
             hostile_block_count: 0,
+            stable_block_count: 0,
+            stable_hostile_block_count: 0,
         }
     }
 
@@ -147,7 +151,12 @@ impl<'a> LogChecker<'a> {
         }
         let proposal = (header.view, header.proposal);
         self.honest_proposals = self.honest_proposals.split_off(&proposal);
-        self.hostile_block_count += u64::from(!self.honest_proposals.contains(&proposal));
+        let hostile_count = u64::from(!self.honest_proposals.contains(&proposal));
+        self.hostile_block_count += hostile_count;
+        if now >= self.stabilization {
+            self.stable_block_count += 1;
+            self.stable_hostile_block_count += hostile_count;
+        }
         self.durable_height = self.durable_height.max(header.height);
         self.block_time_ms = self.block_time_ms.max(header.timestamp_ms);
         if let Err(error) = block

@@ -12,6 +12,42 @@ const FAULT_PHASE_PERCENT: u64 = 60;
 /// Bounds the schedule of a very long run.
 const MAX_FAULT_PHASE_MS: u64 = 3_600_000;
 
+/// Draws a restart or a partition of honest validators, which starts within the nominal length of
+/// `scenario`. Their number is often at a threshold of the protocol.
+pub(crate) fn draw_outage(random: &mut Rng, scenario: &Scenario) -> Fault {
+    let (honest, fault_count) = (scenario.list_honest(), get_fault_count(scenario.validators));
+    let counts = [
+        1,
+        fault_count,
+        fault_count + 1,
+        random.usize(1..=honest.len()),
+    ];
+    let count = counts[random.usize(..counts.len())];
+    let nominal_ms = scenario.get_nominal_duration_ms().min(MAX_FAULT_PHASE_MS);
+    let (kind, max_duration_ms) = match random.u8(..4) {
+        0 => (FaultKind::Crash {}, 2_000),
+        1 => (
+            FaultKind::PowerLoss {
+                after_steps: None,
+                after_message: None,
+            },
+            2_000,
+        ),
+        _ => (
+            FaultKind::Partition {
+                one_way: random.u8(..3) == 0,
+            },
+            nominal_ms / 2,
+        ),
+    };
+    Fault {
+        at_ms: random.u64(..=nominal_ms * FAULT_PHASE_PERCENT / 100),
+        duration_ms: 20 + random.u64(..=max_duration_ms),
+        validators: draw_subset(random, &honest, count),
+        kind,
+    }
+}
+
 pub(super) struct ScheduleBuilder {
     pub scenario: Scenario,
     pub random: Rng,

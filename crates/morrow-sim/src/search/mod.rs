@@ -1,21 +1,23 @@
-//! An evolutionary search for the adversary's strategy with the highest p99 latency.
+//! An evolutionary search for the worst combination of hostile behaviors, restarts and partitions.
 //!
-//! The strategies of one generation run on the same seeds, so they meet the same leaders. No seed is
-//! used in two generations, so a strategy cannot survive by fitting one of them.
+//! The candidates of one generation run on the same seeds, so they meet the same leaders. No seed is
+//! used in two generations, so a candidate cannot survive by fitting one of them.
 
+mod candidate;
 mod mutation;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
-use std::ops::Range;
 
-use morrow_adversary::{Behavior, Strategy, StrategyError};
+use morrow_adversary::{Behavior, StrategyError};
+use strum::VariantArray;
 
+pub use self::candidate::{Candidate, Evaluation, Objective, Scores};
 use self::mutation::Mutator;
 use crate::adversary::create_strategy;
 use crate::random::create_stream;
-use crate::{Distribution, Report, Scenario, ScenarioError, SweepControl, sweep};
+use crate::{Scenario, ScenarioError, SweepControl, sweep};
 
 /// One in this many strategies of a population survives.
 const SURVIVOR_RATIO: usize = 4;
@@ -30,6 +32,10 @@ const MAX_ATTEMPT_COUNT: usize = 16;
 /// The extent of a search. The result does not depend on `thread_count`.
 #[derive(Clone, Debug)]
 pub struct SearchOptions {
+    /// Selects the result. The best candidate for each other objective survives too.
+    pub objective: Objective,
+    /// The limit on the restarts and partitions that the search adds.
+    pub max_fault_count: u8,
     /// The behaviors that the search combines.
     pub behaviors: Vec<Behavior>,
     /// The number of generations after the first, which runs each behavior alone.
@@ -40,44 +46,6 @@ pub struct SearchOptions {
     pub seed_count: NonZero<u16>,
     /// The number of runs at once.
     pub thread_count: NonZero<usize>,
-}
-
-/// The runs of one strategy on a range of seeds.
-#[derive(Clone, Debug)]
-pub struct Evaluation {
-    /// The strategy.
-    pub strategy: Strategy,
-    /// The seeds of the runs.
-    pub seeds: Range<u64>,
-    /// Over all transfers of all runs.
-    pub latency_ms: Distribution,
-    /// The run with the highest p99, among those with a violation if there is one.
-    pub worst_run: Report,
-}
-
-impl Evaluation {
-    /// Returns the scenario that replays `worst_run`. `base` is the scenario that was searched.
-    pub fn to_scenario(&self, base: &Scenario) -> Scenario {
-        create_scenario(base, &self.strategy, self.worst_run.seed)
-    }
-
-    fn has_violation(&self) -> bool {
-        !self.worst_run.violations.is_empty()
-    }
-
-    fn add_runs(&mut self, latency_ms: &Distribution, worst_run: &Report) {
-        self.latency_ms.merge(latency_ms);
-        let to_key = |run: &Report| (compute_fitness(run, &run.latency_ms), run.seed);
-        if to_key(worst_run) > to_key(&self.worst_run) {
-            self.worst_run = worst_run.clone();
-        }
-    }
-}
-
-/// A broken promise outranks any latency, because a transfer without a receipt has no latency.
-fn compute_fitness(run: &Report, latency_ms: &Distribution) -> (bool, u64) {
-    let p99_micros = latency_ms.get_percentiles().p99 * 1_000.0;
-    (!run.violations.is_empty(), p99_micros as u64)
 }
 
 /// Returns the behaviors that a strategy can combine and that are quick to simulate.
@@ -100,23 +68,30 @@ pub fn search_strategies(
     mut observe: impl FnMut(u16, &Evaluation),
 ) -> Result<Evaluation, ScenarioError> {
     base.validate()?;
-    let mut population = vec![base.get_strategy().ok_or(ScenarioError::NoAdversary)?];
+    let mut population = vec![
+        base.get_strategy()
+            .ok_or(ScenarioError::NoAdversary)?
+            .into(),
+    ];
     for behavior in &options.behaviors {
         if *behavior == Behavior::Silent {
             return Err(StrategyError::CombinedSilence.into());
         }
         insert_distinct(
             &mut population,
-            create_strategy(*behavior, base.byzantine.len()),
+            create_strategy(*behavior, base.byzantine.len()).into(),
         );
     }
     let mut mutator = Mutator {
         random: create_stream(base.seed, "search"),
         behaviors: &options.behaviors,
+        base,
+        max_fault_count: options.max_fault_count.into(),
         view_count: base.views.try_into().unwrap_or(u32::MAX),
     };
     let mut evaluator = Evaluator {
         base,
+        objective: options.objective,
         thread_count: options.thread_count.get(),
         // Leaves room for every later seed.
         next_seed: base.seed % (1 << 62),
@@ -126,14 +101,29 @@ pub fn search_strategies(
     // A strategy with rare long stalls loses every generation whose seeds have none. So the first
     // survivors and each later winner remain parents, and enter the final selection.
     let mut archive = Vec::new();
+    let single_behaviors = population.clone();
     for generation in 0..=options.generation_count {
         if generation == 1 {
             add_combinations(&mut population, &options.behaviors);
         }
         if generation > 0 {
             add_offspring(&mut population, &archive, population_size, &mut mutator);
+            // A behavior that is harmless alone has no offspring, yet may be the worst after a fault.
+            for candidate in single_behaviors
+                .iter()
+                .filter(|_| options.max_fault_count > 0)
+            {
+                let faults = vec![mutator.draw_fault()];
+                insert_distinct(
+                    &mut population,
+                    Candidate {
+                        faults,
+                        ..candidate.clone()
+                    },
+                );
+            }
         }
-        let mut ranking = evaluator.rank_strategies(&population, seed_count)?;
+        let mut ranking = evaluator.rank_candidates(&population, seed_count)?;
         evaluator.refine_ranking(&mut ranking, seed_count)?;
         observe(generation, &ranking[0]);
         if ranking[0].has_violation() {
@@ -146,50 +136,68 @@ pub fn search_strategies(
     extend_distinct(&mut population, &archive);
     let seed_count = seed_count * CONFIRMATION_SEED_FACTOR;
     let best = evaluator
-        .rank_strategies(&population, seed_count)?
+        .rank_candidates(&population, seed_count)?
         .remove(0);
     if best.has_violation() {
         return Ok(best);
     }
     Ok(evaluator
-        .rank_strategies(&[best.strategy], seed_count)?
+        .rank_candidates(&[best.candidate], seed_count)?
         .remove(0))
 }
 
-fn sort_by_fitness(evaluations: &mut [Evaluation]) {
+fn sort_by_fitness(evaluations: &mut [Evaluation], objective: Objective) {
     // The sort is stable, so a mutation that changes no result does not displace its parent.
-    evaluations.sort_by_key(|entry| Reverse(compute_fitness(&entry.worst_run, &entry.latency_ms)));
+    evaluations.sort_by_cached_key(|entry| Reverse(entry.compute_fitness(objective)));
 }
 
-fn select_survivors(ranking: Vec<Evaluation>, count: usize) -> Vec<Strategy> {
+/// Returns the best `count` of `ranking`, and the best one for each objective.
+fn select_survivors(ranking: Vec<Evaluation>, count: usize) -> Vec<Candidate> {
     let mut niche_sizes: BTreeMap<BTreeSet<Behavior>, usize> = BTreeMap::new();
-    let is_admitted = |strategy: &Strategy| {
-        let leaders = strategy.phases.iter().flat_map(|phase| &phase.leaders);
+    let is_admitted = |candidate: &&Candidate| {
+        let leaders = candidate
+            .strategy
+            .phases
+            .iter()
+            .flat_map(|phase| &phase.leaders);
         let size = niche_sizes.entry(leaders.copied().collect()).or_default();
         *size += 1;
         *size <= MAX_NICHE_SIZE
     };
-    let strategies = ranking.into_iter().map(|evaluation| evaluation.strategy);
-    strategies.filter(is_admitted).take(count).collect()
+    let candidates = ranking.iter().map(|evaluation| &evaluation.candidate);
+    let mut survivors = candidates
+        .filter(is_admitted)
+        .take(count)
+        .cloned()
+        .collect();
+    for objective in Objective::VARIANTS {
+        if let Some(best) = ranking
+            .iter()
+            .min_by_key(|entry| Reverse(entry.compute_fitness(*objective)))
+        {
+            insert_distinct(&mut survivors, best.candidate.clone());
+        }
+    }
+    survivors
 }
 
-/// Adds the best strategy with each of `behaviors` beside it. Few of them help, so random mutations
+/// Adds the best candidate with each of `behaviors` beside it. Few of them help, so random mutations
 /// would take many generations to find one.
-fn add_combinations(population: &mut Vec<Strategy>, behaviors: &[Behavior]) {
+fn add_combinations(population: &mut Vec<Candidate>, behaviors: &[Behavior]) {
     for behavior in behaviors {
-        let mut strategy = population[0].clone();
-        for phase in &mut strategy.phases {
+        let mut candidate = population[0].clone();
+        for phase in &mut candidate.strategy.phases {
             phase.lanes.push(*behavior);
         }
-        if strategy.validate().is_ok() {
-            insert_distinct(population, strategy);
+        if candidate.strategy.validate().is_ok() {
+            insert_distinct(population, candidate);
         }
     }
 }
 
 fn add_offspring(
-    population: &mut Vec<Strategy>,
-    archive: &[Strategy],
+    population: &mut Vec<Candidate>,
+    archive: &[Candidate],
     size: usize,
     mutator: &mut Mutator,
 ) {
@@ -200,81 +208,82 @@ fn add_offspring(
             return;
         }
         let child = mutator.create_offspring(&parents);
-        if child.validate().is_ok() {
+        if child.strategy.validate().is_ok() {
             insert_distinct(population, child);
         }
     }
 }
 
-fn extend_distinct(population: &mut Vec<Strategy>, strategies: &[Strategy]) {
-    for strategy in strategies {
-        insert_distinct(population, strategy.clone());
+fn extend_distinct(population: &mut Vec<Candidate>, candidates: &[Candidate]) {
+    for candidate in candidates {
+        insert_distinct(population, candidate.clone());
     }
 }
 
-fn insert_distinct(population: &mut Vec<Strategy>, strategy: Strategy) {
-    if !population.contains(&strategy) {
-        population.push(strategy);
-    }
-}
-
-fn create_scenario(base: &Scenario, strategy: &Strategy, seed: u64) -> Scenario {
-    Scenario {
-        name: "search".to_owned(),
-        seed,
-        behavior: None,
-        strategy: Some(strategy.clone()),
-        ..base.clone()
+fn insert_distinct(population: &mut Vec<Candidate>, candidate: Candidate) {
+    if !population.contains(&candidate) {
+        population.push(candidate);
     }
 }
 
 struct Evaluator<'a> {
     base: &'a Scenario,
+    objective: Objective,
     thread_count: usize,
     next_seed: u64,
 }
 
 impl Evaluator<'_> {
-    /// Runs each of the distinct `strategies` on `seed_count` unused seeds, and sorts the best first.
-    fn rank_strategies(
+    /// Runs each of `candidates` on the same `seed_count` unused seeds, and keeps their order.
+    fn evaluate_candidates(
         &mut self,
-        strategies: &[Strategy],
+        candidates: &[Candidate],
         seed_count: u64,
     ) -> Result<Vec<Evaluation>, ScenarioError> {
         let seeds = self.next_seed..self.next_seed + seed_count;
         self.next_seed = seeds.end;
-        let create_run = |index: u64| {
-            let strategy = &strategies[(index / seed_count) as usize];
-            Ok(create_scenario(
-                self.base,
-                strategy,
-                seeds.start + index % seed_count,
-            ))
+        let create_runs = |candidate: &Candidate| -> Vec<_> {
+            (seeds
+                .clone()
+                .map(|seed| candidate.to_scenario(self.base, seed)))
+            .collect()
         };
-        let mut evaluations: Vec<Option<Evaluation>> = vec![None; strategies.len()];
-        let run_indexes = 0..strategies.len() as u64 * seed_count;
+        let scenarios: Vec<_> = candidates.iter().flat_map(create_runs).collect();
+        let mut reports = BTreeMap::new();
         sweep(
-            run_indexes,
+            0..scenarios.len() as u64,
             self.thread_count,
-            create_run,
+            |index| Ok(scenarios[index as usize].clone()),
             |scenario, report, _| {
-                let is_run = |strategy| scenario.strategy.as_ref() == Some(strategy);
-                let index = strategies
-                    .iter()
-                    .position(is_run)
-                    .expect("each run has one of the strategies");
-                let evaluation = evaluations[index].get_or_insert_with(|| Evaluation {
-                    strategy: strategies[index].clone(),
-                    seeds: seeds.clone(),
-                    latency_ms: Distribution::default(),
-                    worst_run: report.clone(),
-                });
-                evaluation.add_runs(&report.latency_ms, report);
+                reports.insert(
+                    scenarios.iter().position(|other| other == scenario),
+                    report.clone(),
+                );
                 SweepControl::Continue
             },
         )?;
-        let mut ranking: Vec<_> = evaluations.into_iter().flatten().collect();
-        sort_by_fitness(&mut ranking);
+        assert_eq!(
+            reports.len(),
+            scenarios.len(),
+            "the candidates are distinct"
+        );
+        let mut reports = reports.into_values();
+        let create_evaluation = |candidate: &Candidate| Evaluation {
+            candidate: candidate.clone(),
+            seeds: seeds.clone(),
+            runs: reports.by_ref().take(seed_count as usize).collect(),
+        };
+        Ok(candidates.iter().map(create_evaluation).collect())
+    }
+
+    /// Like [`Self::evaluate_candidates`], with the best first.
+    fn rank_candidates(
+        &mut self,
+        candidates: &[Candidate],
+        seed_count: u64,
+    ) -> Result<Vec<Evaluation>, ScenarioError> {
+        let mut ranking = self.evaluate_candidates(candidates, seed_count)?;
+        sort_by_fitness(&mut ranking, self.objective);
         Ok(ranking)
     }
 
@@ -286,20 +295,13 @@ impl Evaluator<'_> {
     ) -> Result<(), ScenarioError> {
         let count = ranking.len().div_ceil(2);
         let better_half = &mut ranking[..count];
-        let strategies: Vec<_> = better_half
-            .iter()
-            .map(|entry| entry.strategy.clone())
-            .collect();
-        for extra in self.rank_strategies(&strategies, seed_count)? {
-            for entry in better_half
-                .iter_mut()
-                .filter(|entry| entry.strategy == extra.strategy)
-            {
-                entry.seeds.end = extra.seeds.end;
-                entry.add_runs(&extra.latency_ms, &extra.worst_run);
-            }
+        let candidates = Vec::from_iter(better_half.iter().map(|entry| entry.candidate.clone()));
+        let extras = self.evaluate_candidates(&candidates, seed_count)?;
+        for (entry, extra) in better_half.iter_mut().zip(extras) {
+            entry.seeds.end = extra.seeds.end;
+            entry.runs.extend(extra.runs);
         }
-        sort_by_fitness(better_half);
+        sort_by_fitness(better_half, self.objective);
         Ok(())
     }
 }

@@ -1,7 +1,11 @@
-//! Derives new strategies from good ones.
+//! Derives new candidates from good ones.
 
 use fastrand::Rng;
 use morrow_adversary::{Behavior, Parameter, Phase, Strategy};
+
+use super::Candidate;
+use crate::scenario::draw_outage;
+use crate::{Fault, Scenario};
 
 const MAX_PHASE_COUNT: usize = 4;
 /// The limit on each of a phase's two lists of behaviors.
@@ -10,6 +14,8 @@ const MAX_MUTATION_COUNT: usize = 3;
 
 pub(super) struct Mutator<'a> {
     pub random: Rng,
+    pub base: &'a Scenario,
+    pub max_fault_count: usize,
     /// The behaviors that a mutation can add.
     pub behaviors: &'a [Behavior],
     /// The length of a run, which bounds the phases and the start view.
@@ -17,25 +23,50 @@ pub(super) struct Mutator<'a> {
 }
 
 impl Mutator<'_> {
-    /// `parents` is not empty, and has the best strategy first.
-    pub fn create_offspring(&mut self, parents: &[Strategy]) -> Strategy {
+    /// `parents` is not empty, and has the best candidate first.
+    pub fn create_offspring(&mut self, parents: &[Candidate]) -> Candidate {
         let mut child = self.select_parent(parents).clone();
         if self.random.u8(..3) == 0 {
             let other = self.select_parent(parents);
-            self.recombine_strategies(&mut child, other);
+            self.recombine_strategies(&mut child.strategy, &other.strategy);
+            if self.random.bool() {
+                child.faults.clone_from(&other.faults);
+            }
         }
         for _ in 0..self.random.usize(1..=MAX_MUTATION_COUNT) {
-            self.mutate_strategy(&mut child);
+            match self.max_fault_count > 0 && self.random.u8(..4) == 0 {
+                true => self.mutate_faults(&mut child.faults),
+                false => self.mutate_strategy(&mut child.strategy),
+            }
         }
-        let read = list_read_parameters(&child);
-        child.parameters.retain(|parameter, value| {
+        let read = list_read_parameters(&child.strategy);
+        child.strategy.parameters.retain(|parameter, value| {
             read.contains(parameter) && *value != parameter.get_default()
         });
         child
     }
 
+    pub fn draw_fault(&mut self) -> Fault {
+        draw_outage(&mut self.random, self.base)
+    }
+
+    /// Adds, removes or replaces one fault, or only its validators or its duration.
+    fn mutate_faults(&mut self, faults: &mut Vec<Fault>) {
+        let fault = self.draw_fault();
+        if faults.is_empty() || (faults.len() < self.max_fault_count && self.random.bool()) {
+            return faults.push(fault);
+        }
+        let index = self.random.usize(..faults.len());
+        match self.random.u8(..4) {
+            0 => faults[index].validators = fault.validators,
+            1 => faults[index].duration_ms = fault.duration_ms,
+            2 => faults[index] = fault,
+            _ => drop(faults.remove(index)),
+        }
+    }
+
     /// Holds a tournament of two.
-    fn select_parent<'s>(&mut self, parents: &'s [Strategy]) -> &'s Strategy {
+    fn select_parent<'s>(&mut self, parents: &'s [Candidate]) -> &'s Candidate {
         let [first, second] = [(); 2].map(|()| self.random.usize(..parents.len()));
         &parents[first.min(second)]
     }
@@ -147,17 +178,28 @@ mod tests {
     fn offspring_are_valid_and_vary_every_choice() {
         let mut behaviors = Behavior::ALL.to_vec();
         behaviors.retain(|behavior| !matches!(behavior, Behavior::Silent | Behavior::Mixed));
+        let base = Scenario::generate("censor", 0, 7, 100).unwrap();
         let mut mutator = Mutator {
+            base: &base,
+            max_fault_count: 3,
             random: Rng::with_seed(0),
             behaviors: &behaviors,
             view_count: 100,
         };
-        let mut strategies = vec![Strategy::from(Behavior::Censor); 2];
+        let mut candidates = vec![Candidate::from(Strategy::from(Behavior::Censor)); 2];
         for index in 0..20_000 {
-            let child = mutator.create_offspring(&strategies[index..]);
-            child.validate().unwrap();
-            strategies.push(child);
+            let child = mutator.create_offspring(&candidates[index..]);
+            child.to_scenario(&base, 0).validate().unwrap();
+            candidates.push(child);
         }
+        let fault_lists = candidates.iter().map(|candidate| &candidate.faults);
+        assert_eq!(
+            BTreeSet::from_iter(fault_lists.clone().map(Vec::len)),
+            (0..=3).collect()
+        );
+        let kinds = BTreeSet::from_iter(fault_lists.flatten().map(|fault| fault.kind.get_name()));
+        assert_eq!(kinds, ["crash", "partition", "power-loss"].into());
+        let strategies = Vec::from_iter(candidates.into_iter().map(|candidate| candidate.strategy));
         let parameters: BTreeSet<_> = strategies
             .iter()
             .flat_map(|strategy| strategy.parameters.keys())

@@ -5,17 +5,17 @@ use std::num::NonZero;
 use clap::builder::ArgPredicate;
 use morrow_adversary::Behavior;
 use morrow_sim::{
-    Evaluation, Scenario, SearchOptions, get_current_scenario, list_search_behaviors,
+    Evaluation, Objective, Scenario, SearchOptions, get_current_scenario, list_search_behaviors,
     search_strategies,
 };
 use serde_json::json;
 
-use super::selection::{Overrides, Source, to_usage_error};
+use super::selection::{Overrides, Source, parse_variant, to_usage_error};
 use super::sweep::print_progress;
 use crate::commands::attack::create_behavior_parser;
 use crate::output::{print_json, print_line};
 
-/// Searches the adversary's strategies for the highest p99, and prints a scenario file.
+/// Searches for the worst combination of attacks, restarts and partitions, and prints a scenario file.
 /// Exits with 1 if that scenario breaks a promise
 #[derive(clap::Args)]
 #[command(mut_arg("views", |argument| set_search_default(argument, "200").help("The number of views of each run [default: 200, or the scenario's]")))]
@@ -36,6 +36,12 @@ pub struct Arguments {
     /// The behaviors to combine, separated by commas [default: all but silent, mixed and saturate-lanes]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = create_behavior_parser(), hide_possible_values = true)]
     behaviors: Option<Vec<Behavior>>,
+    /// What to maximize on the stable network: the p99, the hostile share of blocks or the longest gap between blocks
+    #[arg(long, value_parser = parse_variant::<Objective>(), default_value_t = Objective::Latency)]
+    objective: Objective,
+    /// The limit on the restarts and partitions that the search adds to a run
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    max_faults: u8,
     /// The number of generations after the first, which runs each behavior alone
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     generations: u16,
@@ -67,6 +73,8 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .create_scenario(arguments.seed, arguments.validators, &arguments.overrides)
         .map_err(to_usage_error)?;
     let options = SearchOptions {
+        objective: arguments.objective,
+        max_fault_count: arguments.max_faults,
         behaviors: arguments
             .behaviors
             .clone()
@@ -83,13 +91,14 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let print_generation = |generation, best: &Evaluation| {
         let total = arguments.generations;
         print_progress(&format!(
-            "generation {generation} of {total}: latency ms {}",
-            best.latency_ms
+            "generation {generation} of {total}: latency ms {}; {}",
+            best.merge_latencies(),
+            best.compute_scores()
         ));
     };
     let best = search_strategies(&base, &options, print_generation).map_err(to_usage_error)?;
-    print_result(&base, &best, arguments.json)?;
-    match best.worst_run.violations.first() {
+    print_result(&base, &best, arguments)?;
+    match best.get_worst_run(arguments.objective).violations.first() {
         Some(violation) => anyhow::bail!("the scenario breaks a promise: {violation}"),
         None => Ok(()),
     }
@@ -104,24 +113,27 @@ fn print_scenario_on_panic() {
     }));
 }
 
-fn print_result(base: &Scenario, best: &Evaluation, is_json: bool) -> anyhow::Result<()> {
-    let (seeds, run) = (&best.seeds, &best.worst_run);
-    let text = best.to_scenario(base).to_toml();
-    if is_json {
+fn print_result(base: &Scenario, best: &Evaluation, arguments: &Arguments) -> anyhow::Result<()> {
+    let (seeds, run) = (&best.seeds, best.get_worst_run(arguments.objective));
+    let text = best.to_scenario(base, arguments.objective).to_toml();
+    if arguments.json {
         return print_json(&json!({
             "scenario_file": text,
-            "strategy": best.strategy,
+            "strategy": best.candidate.strategy,
+            "faults": best.candidate.faults,
+            "scores": best.compute_scores(),
             "first_seed": seeds.start,
             "runs": seeds.end - seeds.start,
-            "latency_ms": best.latency_ms,
+            "latency_ms": best.merge_latencies(),
             "worst_run": run,
         }));
     }
     print_line(format_args!(
-        "# Seeds {} to {}: latency ms {}\n# This seed, the worst of them: latency ms {}\n# Trace hash: {}\n{}",
+        "# Seeds {} to {}: latency ms {}\n# On the stable network: {}\n# This seed, the worst of them: latency ms {}\n# Trace hash: {}\n{}",
         seeds.start,
         seeds.end - 1,
-        best.latency_ms,
+        best.merge_latencies(),
+        best.compute_scores(),
         run.latency_ms,
         run.trace_hash,
         text.trim_end()
