@@ -16,6 +16,7 @@ mod adversary;
 mod behaviors;
 mod coalition;
 mod combiner;
+mod costly_messages;
 mod deadlines;
 mod false_answers;
 mod lane;

@@ -8,7 +8,8 @@ use fastrand::Rng;
 use morrow_core::{Input, Now, Output, elect_committee};
 use morrow_crypto::{Digest, Forger, Verifier, hash_parts};
 use morrow_types::{
-    Certificate, Message, Network, Subject, Transfer, ValidatorIndex, ValidatorSet, View, Vote,
+    Certificate, Configuration, Message, Network, Subject, Transfer, ValidatorIndex, ValidatorSet,
+    View, Vote,
 };
 
 use crate::account::Account;
@@ -21,6 +22,7 @@ const MAX_DELAYED_MESSAGES: usize = 4_096;
 
 pub(crate) struct Member {
     pub network: Network,
+    pub configuration: Arc<Configuration>,
     pub index: ValidatorIndex,
     pub deadlines: Deadlines,
     pub account: Account,
@@ -51,9 +53,10 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(setup: MemberSetup, now: Now) -> Self {
+    pub fn new(setup: MemberSetup, configuration: Arc<Configuration>, now: Now) -> Self {
         Self {
             network: setup.config.network,
+            configuration,
             index: setup.config.index,
             deadlines: Deadlines::new(&setup.timing),
             account: Account::new(&setup.config.seed, setup.sign_message),

@@ -9,6 +9,7 @@ use morrow_crypto::{
 use morrow_types::{Change, Configuration, Genesis, Network, TransferRef, get_quorum};
 
 use crate::random::derive_seed;
+use crate::weak_components::WeakVerifier;
 use crate::{Crypto, Scenario, Weakening};
 
 type EpochDealer = dyn Fn(Change, Option<[u8; 32]>) -> EpochSecrets + Send + Sync;
@@ -106,10 +107,16 @@ fn create_verifiers<C: Curve>(
     create_key_set: impl Fn() -> KeySet<C>,
 ) -> (Arc<dyn Verifier>, Arc<dyn Verifier>) {
     let strict_verifier: Arc<dyn Verifier> = Arc::new(create_key_set());
-    let verifier = match weakening.and_then(Weakening::to_crypto_weakening) {
+    let mut verifier = match weakening.and_then(Weakening::to_crypto_weakening) {
         Some(weakening) => Arc::new(create_key_set().weaken(weakening)),
         None => strict_verifier.clone(),
     };
+    if let Some(weakening) = weakening {
+        verifier = Arc::new(WeakVerifier {
+            verifier,
+            weakening,
+        });
+    }
     (verifier, strict_verifier)
 }
 

@@ -31,6 +31,7 @@ mod trace;
 mod twin;
 mod violation;
 mod weak_boundary;
+mod weak_components;
 mod weakening;
 mod workload;
 

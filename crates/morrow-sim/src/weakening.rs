@@ -1,7 +1,9 @@
 //! Naive designs that replace one defence each, to show that its attack is real.
 
-use morrow_core::{BoundaryRules, Config, LaneLimits, Timing, Validator};
-use morrow_types::{Network, ValidatorIndex};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use morrow_core::{BoundaryRules, Config, LaneLimits, ManagerSetup, Timing, Validator};
+use morrow_types::{Network, Restored, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::local_skip_list::LocalSkipList;
@@ -32,6 +34,38 @@ pub enum Weakening {
     UnverifiedInterpolation,
     /// A failed batch is halved until the invalid shares are found
     Bisection,
+    /// A peer's certificate is accepted without verification
+    UnverifiedCertificates,
+    /// No transfer's signature is verified
+    UnverifiedTransfers,
+    /// A block orders an id of any age
+    UnlimitedLifetime,
+    /// The duplicate window is not restored after a restart
+    VolatileWindow,
+    /// A duplicate submission is dropped without an answer
+    UnansweredDuplicates,
+    /// A submission that storage does not hold yet is answered as expired, and ordered all the same
+    EagerExpiry,
+    /// A durable block reaches the driver without its transfers
+    TruncatedBlocks,
+    /// Validators serve no stored blocks
+    NoBlockService,
+    /// Members do not tell each other that they are prepared for a change
+    NoEpochStatus,
+    /// Each report repeats all earlier ones
+    CumulativeReports,
+    /// Invalid input is dropped without naming its sender
+    NoAttribution,
+    /// A leader that times out is named as an offender
+    BlamedTimeouts,
+    /// Every running validator reports that it is whole and safe to stop
+    RunningMeansWhole,
+    /// Storage keeps only the blocks of the duplicate window, whatever the retention period
+    WindowRetention,
+    /// Every data directory is a copy of validator 0's
+    ClonedDataDirectory,
+    /// Validators draw randomness from outside the run
+    AmbientRandomness,
     /// A certificate needs 2f + 1 shares instead of n - f
     #[serde(rename = "quorum-2f-plus-1")]
     #[strum(serialize = "quorum-2f-plus-1")]
@@ -87,6 +121,21 @@ impl Weakening {
         if self == Self::LocalSkipList {
             let list = LocalSkipList::new(config.network, config.index, timing.skip_views);
             validator.replace_skip_list(Box::new(list));
+        }
+    }
+
+    /// Changes what a process starts with, if that is this weakening's seam.
+    pub(crate) fn weaken_start(self, setup: &mut ManagerSetup, restored: &mut Restored) {
+        static START_COUNT: AtomicU64 = AtomicU64::new(0);
+        match self {
+            Self::VolatileWindow => {
+                (restored.window.iter_mut()).for_each(|block| block.keys.clear())
+            }
+            Self::AmbientRandomness => {
+                let count = START_COUNT.fetch_add(1, Ordering::Relaxed);
+                setup.seed[..8].copy_from_slice(&count.to_le_bytes());
+            }
+            _ => {}
         }
     }
 

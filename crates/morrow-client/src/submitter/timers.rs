@@ -167,7 +167,10 @@ impl<C> Submitter<C> {
             if self.is_awaited(&attempt) {
                 let is_evicted = attempt.sent_at < self.links[validator.as_usize()].evicted_before;
                 let is_stale = now >= attempt.sent_at + STALE_FACTOR * self.config.attempt_timeout;
+                let is_expired = is_stale && now > self.pending[&attempt.tag].expires_at;
                 let action = match is_silent {
+                    // A validator answers an expired id from storage, so its copy adds no load to a lane.
+                    _ if is_expired && self.budgets.bulk.take_token() => RetryAction::ResendOne,
                     _ if is_evicted && (is_stale || self.budgets.bulk.take_token()) => {
                         RetryAction::ResendOne
                     }

@@ -334,3 +334,35 @@ fn slow_client_clock_confirms_an_expiry_and_suspends_nobody() {
     assert_eq!(script.outcome, Some(Outcome::Expired));
     assert_eq!(script.submitter.get_statistics().suspension_count, 0);
 }
+
+#[test]
+fn expired_backlog_of_an_unresponsive_validator_moves_within_seconds() {
+    let mut script = Script::new(|config| config.timeout = Duration::MAX);
+    let network = script.log.network;
+    let created_ms = START_UNIX_MS - network.parameters.transfer_lifetime_ms + 5_000;
+    for number in 0..4_000 {
+        script.submit(sign_transfer(&network, created_ms, number));
+    }
+    let mut expired_count = 0;
+    while let Some(deadline) = script.submitter.get_deadline() {
+        script.now = deadline;
+        script.submitter.handle(deadline, Input::Tick);
+        while let Some(output) = script.submitter.poll_output(deadline) {
+            match output {
+                Output::Send {
+                    to: ValidatorIndex(0),
+                    ..
+                } => {}
+                Output::Send { to: from, tag, .. } => {
+                    let answer = Answer::Expired;
+                    (script.submitter).handle(deadline, Input::Answer { from, tag, answer });
+                }
+                Output::Done { outcome, .. } => {
+                    expired_count += usize::from(outcome == Outcome::Expired)
+                }
+            }
+        }
+    }
+    assert_eq!(expired_count, 4_000);
+    assert!(script.now < Duration::from_secs(10), "{:?}", script.now);
+}

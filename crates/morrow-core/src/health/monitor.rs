@@ -125,6 +125,10 @@ impl HealthMonitor {
         self.peers[peer.as_usize()].claim = Some((self.input_at.monotonic, claim));
     }
 
+    pub fn remove_claim(&mut self, peer: ValidatorIndex) {
+        self.peers[peer.as_usize()].claim = None;
+    }
+
     /// Records `claim` as the answer to the query that this run sent at `queried_at`.
     pub fn record_answer(
         &mut self,

@@ -80,32 +80,8 @@ impl<'a> SignalChecker<'a> {
                 .max(observation.status.network_height.0)
         });
         self.tip_height = tip_heights.fold(self.tip_height, u64::max);
-        let first_height = self.get_first_required();
-        for Observation {
-            started_at,
-            blocks,
-            status,
-        } in observations
-        {
-            let index = status.index;
-            if blocks.first_height > first_height {
-                let message = format!(
-                    "validator {index} pruned the blocks below height {}, expected at most {first_height}",
-                    blocks.first_height
-                );
-                violations.add(now, Check::EarlyPruning, message);
-            }
-            let last_height = self.get_settled_height(oldest_time.max(*started_at));
-            match find_gap(&blocks.heights, first_height, last_height) {
-                None => self.whole_times[index.as_usize()] = now,
-                Some(height) if status.is_whole => {
-                    let message = format!(
-                        "validator {index} reports is_whole, and its disk lacks height {height}"
-                    );
-                    violations.add(now, Check::FalseWhole, message);
-                }
-                Some(_) => {}
-            }
+        for observation in observations {
+            self.check_validator(now, observation, violations);
         }
 
         let whole_count = self
@@ -125,6 +101,41 @@ impl<'a> SignalChecker<'a> {
                 to_milliseconds(oldest_time),
             );
             violations.add(now, Check::FalseSafeToStop, message);
+        }
+    }
+
+    /// Checks one validator: in each sample, and when it stops, because its peers may believe a claim
+    /// that it made since the last sample.
+    pub fn check_validator(
+        &mut self,
+        now: Micros,
+        observation: &Observation,
+        violations: &mut Violations,
+    ) {
+        let Observation {
+            started_at,
+            blocks,
+            status,
+        } = observation;
+        let (index, first_height) = (status.index, self.get_first_required());
+        if blocks.first_height > first_height {
+            let message = format!(
+                "validator {index} pruned the blocks below height {}, expected at most {first_height}",
+                blocks.first_height
+            );
+            violations.add(now, Check::EarlyPruning, message);
+        }
+        let last_height =
+            self.get_settled_height(now.saturating_sub(self.max_signal_lag).max(*started_at));
+        match find_gap(&blocks.heights, first_height, last_height) {
+            None => self.whole_times[index.as_usize()] = now,
+            Some(height) if status.is_whole => {
+                let message = format!(
+                    "validator {index} reports is_whole, and its disk lacks height {height}"
+                );
+                violations.add(now, Check::FalseWhole, message);
+            }
+            Some(_) => {}
         }
     }
 

@@ -42,6 +42,7 @@ impl World<'_, '_> {
         checkers.holders.check_holders(
             self.now,
             proposal,
+            checkers.views.highest_finalized_view,
             &disks,
             required_count,
             &mut checkers.violations,

@@ -6,6 +6,7 @@ use super::World;
 use super::block_store::{BlockStore, SharedView};
 use super::process::Instance;
 use super::storage::{self, Storage};
+use crate::Weakening;
 use crate::check::SyncedRecords;
 use crate::scenario::Role;
 use crate::time::Micros;
@@ -17,7 +18,11 @@ impl World<'_, '_> {
         let processes = 0..self.processes.len() as u16;
         for process in processes.clone() {
             let state = &self.processes[usize::from(process)];
-            morrow_storage::initialize(state.disk.clone(), &self.keys.network, state.validator)
+            let owner = match self.scenario.weaken {
+                Some(Weakening::ClonedDataDirectory) => self.processes[0].validator,
+                _ => state.validator,
+            };
+            morrow_storage::initialize(state.disk.clone(), &self.keys.network, owner)
                 .expect("an empty simulated disk can be initialized");
             self.create_instance(process);
         }
@@ -34,6 +39,7 @@ impl World<'_, '_> {
     }
 
     pub(super) fn stop_process(&mut self, process: u16, cause: &str) {
+        self.sample_before_stop(process);
         let state = &mut self.processes[usize::from(process)];
         if state.instance.take().is_none() {
             return;

@@ -14,13 +14,14 @@ use crate::random::derive_seed;
 use crate::scenario::Role;
 use crate::twin::Twin;
 use crate::weak_boundary::create_manager;
+use crate::weak_components::WeakMachine;
 use crate::weakening::Weakening;
 
 impl World<'_, '_> {
-    pub(super) fn create_machine(&self, process: u16, restored: Restored) -> DiskGate {
+    pub(super) fn create_machine(&self, process: u16, mut restored: Restored) -> DiskGate {
         let (scenario, state) = (self.scenario, &self.processes[usize::from(process)]);
         let start = u64::from(process) << 16 | u64::from(state.epoch);
-        let setup = ManagerSetup {
+        let mut setup = ManagerSetup {
             network: self.keys.network,
             member: MemberId::from_address(state.validator),
             seed: derive_seed(scenario.seed, "validator", start),
@@ -39,14 +40,20 @@ impl World<'_, '_> {
                 .map(Weakening::to_boundary_rules)
                 .unwrap_or_default(),
         };
+        if let Some(weakening) = scenario.weaken {
+            weakening.weaken_start(&mut setup, &mut restored);
+        }
         let now = state.read_clocks(self.now);
-        let machine: Box<dyn Machine> = match state.role {
+        let mut machine: Box<dyn Machine> = match state.role {
             Role::Byzantine if !scenario.changes.is_empty() => {
                 let manager = EpochManager::new(setup, restored, now);
                 Box::new(BoundaryAttacker::new(manager, self.keys.genesis.clone()))
             }
             _ => create_manager(scenario.weaken, setup, restored, now),
         };
+        if let Some(weakening) = scenario.weaken {
+            machine = Box::new(WeakMachine::new(machine, weakening));
+        }
         DiskGate::new(machine, now)
     }
 

@@ -54,18 +54,29 @@ impl World<'_, '_> {
         }
     }
 
+    /// Takes the last sample of `process`, which is about to stop.
+    pub(super) fn sample_before_stop(&mut self, process: u16) {
+        if self.list_honest_members().contains(&process)
+            && let Some(observation) = self.observe_validator(process)
+        {
+            let checkers = &mut self.checkers;
+            (checkers.signals).check_validator(self.now, &observation, &mut checkers.violations);
+        }
+    }
+
+    fn observe_validator(&self, process: u16) -> Option<Observation> {
+        let instance = self.processes[usize::from(process)].instance.as_ref()?;
+        Some(Observation {
+            started_at: instance.started_at,
+            blocks: instance.storage.blocks.list_blocks(),
+            status: self.get_status(process)?,
+        })
+    }
+
     fn observe_validators(&self) -> Vec<Observation> {
-        let observe_validator = |process: u16| {
-            let instance = self.processes[usize::from(process)].instance.as_ref()?;
-            Some(Observation {
-                started_at: instance.started_at,
-                blocks: instance.storage.blocks.list_blocks(),
-                status: self.get_status(process)?,
-            })
-        };
-        self.list_honest_members()
-            .into_iter()
-            .filter_map(observe_validator)
+        let members = self.list_honest_members().into_iter();
+        members
+            .filter_map(|process| self.observe_validator(process))
             .collect()
     }
 }

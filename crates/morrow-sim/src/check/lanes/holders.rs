@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use morrow_types::{BatchId, Network, Proposal, Restored};
+use morrow_types::{BatchId, Network, Proposal, Restored, View};
 
 use crate::check::Violations;
 use crate::time::Micros;
@@ -39,10 +39,14 @@ impl HolderChecker {
     }
 
     /// Checks that `required_count` of `disks` hold each batch of `proposal`, or a block past it.
+    ///
+    /// An ancestor that the block of `finalized_view` has expired is exempt: validators report its child
+    /// without it. Only a proposal of an earlier view counts it, and that one can no longer join the chain.
     pub fn check_holders(
         &mut self,
         now: Micros,
         proposal: &Proposal,
+        finalized_view: View,
         disks: &[&Restored],
         required_count: usize,
         violations: &mut Violations,
@@ -57,7 +61,9 @@ impl HolderChecker {
         let expired_index = proposal.get_expired_index(&self.network);
         for tip in proposal.cut.iter().filter(|tip| tip.index > expired_index) {
             let lane = tip.lane.as_usize();
-            let lowest_index = self.proposed_indexes[lane].max(expired_index);
+            let lowest_index = self.proposed_indexes[lane]
+                .max(expired_index)
+                .max(self.network.get_expired_index(finalized_view));
             self.proposed_indexes[lane] = lowest_index.max(tip.index);
             let get_parent = |id: &BatchId| {
                 Some(holders.get(id)?.1).filter(|parent| parent.index > lowest_index)
@@ -77,5 +83,55 @@ impl HolderChecker {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_types::{HashedBatch, ProposalVersion, ValidatorIndex, get_first_index};
+
+    use super::*;
+    use crate::Scenario;
+    use crate::keys::Keys;
+
+    #[test]
+    fn ancestor_needs_holders_until_a_finalized_block_expires_it() {
+        let network = Keys::new(&Scenario::generate("honest", 0, 4, 1).unwrap()).network;
+        let create_batch = |parent, view| {
+            HashedBatch::new(parent, get_first_index(view), Default::default()).batch
+        };
+        let parent = create_batch(BatchId::create_root(ValidatorIndex(2)), View(10));
+        let expiry_view = (10..)
+            .map(View)
+            .find(|view| network.get_expired_index(*view) >= parent.id.index)
+            .unwrap();
+        let child = create_batch(parent.id, expiry_view);
+        let proposal = Proposal {
+            version: ProposalVersion::V3,
+            view: View(20),
+            parent_view: View(19),
+            parent: network.id,
+            timestamp_ms: 0,
+            witnessed_ms: 0,
+            seed: network.initial_seed,
+            cut: vec![child.id],
+        };
+        let [owner, peer, other] =
+            [vec![parent, child.clone()], vec![child], Vec::new()].map(|batches| Restored {
+                batches,
+                ..Restored::default()
+            });
+        let count_violations = |finalized_view, disks: [&Restored; 3]| {
+            let (mut checker, mut violations) =
+                (HolderChecker::new(&network), Violations::default());
+            checker.check_holders(0, &proposal, finalized_view, &disks, 3, &mut violations);
+            violations.list.len()
+        };
+        assert_eq!(
+            count_violations(expiry_view.minus(1), [&owner, &peer, &peer]),
+            1
+        );
+        assert_eq!(count_violations(expiry_view, [&owner, &peer, &peer]), 0);
+        assert_eq!(count_violations(expiry_view, [&owner, &peer, &other]), 1);
     }
 }

@@ -1,0 +1,174 @@
+//! The weakenings that replace a part of a validator from outside: its verifier, the computation of
+//! its blocks, or what it outputs and reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_core::{
+    AbandonCause, BodyInput, BodyOutput, Event, Input, JobCache, Machine, MemberInput,
+    MemberOutput, Now, Output, Status, ViewStage, VotingState,
+};
+use morrow_crypto::{
+    CertificateVerifier, CombinedSignature, ShareJob, ShareOutcome, SignedMessage, SignedShares,
+    Statement, Verifier,
+};
+use morrow_types::{
+    BatchId, BlockBody, DurableBlock, Envelope, MerkleTree, Message, Network, Offense,
+};
+
+use crate::Weakening;
+
+/// Skips the verification that `weakening` names.
+pub(crate) struct WeakVerifier {
+    pub verifier: Arc<dyn Verifier>,
+    pub weakening: Weakening,
+}
+
+impl CertificateVerifier for WeakVerifier {
+    fn verify_certificate(&self, statement: &Statement, signature: &CombinedSignature) -> bool {
+        self.weakening == Weakening::UnverifiedCertificates
+            || self.verifier.verify_certificate(statement, signature)
+    }
+}
+
+impl Verifier for WeakVerifier {
+    fn verify_signatures(&self, items: &[SignedMessage], entropy: [u8; 32]) -> bool {
+        self.weakening == Weakening::UnverifiedTransfers
+            || self.verifier.verify_signatures(items, entropy)
+    }
+
+    fn check_shares(&self, job: ShareJob) -> ShareOutcome {
+        self.verifier.check_shares(job)
+    }
+
+    fn verify_shares(&self, signer: u16, statement: &Statement, shares: &SignedShares) -> bool {
+        self.verifier.verify_shares(signer, statement, shares)
+    }
+
+    fn verify_identity(&self, signer: u16, statement: &Statement, shares: &SignedShares) -> bool {
+        self.verifier.verify_identity(signer, statement, shares)
+    }
+}
+
+/// [`Weakening::UnlimitedLifetime`].
+pub(crate) struct UnlimitedLifetime;
+
+impl JobCache for UnlimitedLifetime {
+    fn build_body(&mut self, network: &Network, input: BodyInput) -> BodyOutput {
+        let mut network = *network;
+        network.parameters.transfer_lifetime_ms = u32::MAX.into();
+        input.build_body(&network)
+    }
+}
+
+/// Changes the outputs or the status of `machine` as `weakening` says.
+pub(crate) struct WeakMachine {
+    machine: Box<dyn Machine>,
+    weakening: Weakening,
+    added_outputs: Vec<MemberOutput>,
+    reported_ids: Vec<BatchId>,
+}
+
+impl WeakMachine {
+    pub fn new(machine: Box<dyn Machine>, weakening: Weakening) -> Self {
+        Self {
+            machine,
+            weakening,
+            added_outputs: Vec::new(),
+            reported_ids: Vec::new(),
+        }
+    }
+
+    /// Returns whether `output` reaches the driver.
+    fn weaken_output(&mut self, output: &mut MemberOutput) -> bool {
+        use Weakening::*;
+        match (self.weakening, output) {
+            (UnansweredDuplicates, Output::Lookup { .. })
+            | (NoBlockService, Output::ServeBlock { .. })
+            | (NoAttribution, Output::Event(Event::Offense { .. })) => return false,
+            (NoEpochStatus, Output::Broadcast(message) | Output::Send { message, .. }) => {
+                return !matches!(message.message, Message::EpochStatus(_));
+            }
+            (
+                CumulativeReports,
+                Output::Broadcast(Envelope {
+                    message: Message::Report(report),
+                    ..
+                }),
+            ) => {
+                self.reported_ids.extend(&report.held);
+                Arc::make_mut(report).held.clone_from(&self.reported_ids);
+            }
+            (
+                BlamedTimeouts,
+                Output::Event(Event::View {
+                    stage:
+                        ViewStage::Abandoned {
+                            proposer,
+                            cause: AbandonCause::Timeout(_) | AbandonCause::Inactive,
+                            ..
+                        },
+                    ..
+                }),
+            ) => {
+                self.added_outputs.push(Output::Event(Event::Offense {
+                    validator: *proposer,
+                    offense: Offense::InvalidBlock,
+                }));
+            }
+            (TruncatedBlocks, Output::Durable { block, .. }) => {
+                *block = Arc::new(truncate_block(block))
+            }
+            _ => {}
+        }
+        true
+    }
+}
+
+fn truncate_block(block: &DurableBlock) -> DurableBlock {
+    DurableBlock {
+        certified: block.certified,
+        lane_indexes: block.lane_indexes.clone(),
+        body: BlockBody {
+            parts: Vec::new(),
+            keys: Vec::new(),
+            tree: MerkleTree::new(Vec::new()),
+        },
+        finality: None,
+    }
+}
+
+impl Machine for WeakMachine {
+    fn handle(&mut self, now: Now, input: MemberInput) {
+        if let (Weakening::EagerExpiry, Input::Submit(submissions)) = (self.weakening, &input) {
+            let lookups = submissions
+                .iter()
+                .cloned()
+                .map(|(ticket, transfer)| Output::Lookup { ticket, transfer });
+            self.added_outputs.extend(lookups);
+        }
+        self.machine.handle(now, input);
+    }
+
+    fn poll_output(&mut self) -> Option<MemberOutput> {
+        while let Some(mut output) = self.machine.poll_output() {
+            if self.weaken_output(&mut output) {
+                return Some(output);
+            }
+        }
+        self.added_outputs.pop()
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.machine.get_deadline()
+    }
+
+    fn get_status(&self, now: Now) -> Status {
+        let mut status = self.machine.get_status(now);
+        if self.weakening == Weakening::RunningMeansWhole {
+            (status.is_whole, status.voting) = (true, VotingState::Voting);
+            status.healthy_peer_count = status.members.len() - 1;
+        }
+        status
+    }
+}
