@@ -22,7 +22,7 @@ pub enum Promise {
 }
 
 /// A property that every run checks. `docs/simulator.md` says when each one fails, and
-/// `tests/weakenings.rs` compiles only if it names a weakening under which each one does.
+/// `tests/checks.rs` compiles only if it names a weakening under which each one does.
 #[derive(
     Clone,
     Copy,

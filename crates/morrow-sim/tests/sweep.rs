@@ -49,6 +49,7 @@ fn chaos_injects_every_fault_and_reaches_every_outcome() {
         ("delayed_messages", counters.delayed_messages),
         ("duplicated_messages", counters.duplicated_messages),
         ("unsynced_records", counters.unsynced_records),
+        ("handovers", counters.handovers),
         ("restarts", counters.restarts),
         ("state_losses", counters.state_losses),
         ("guarded_views", counters.guarded_views),

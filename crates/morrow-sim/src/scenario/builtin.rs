@@ -1,7 +1,7 @@
 //! The named scenarios. The seed picks the faulty validators and the fault schedule.
 
 use morrow_adversary::Behavior;
-use morrow_types::MAX_MEMO_BYTES;
+use morrow_types::{MAX_MEMO_BYTES, get_fault_count};
 use serde::Serialize;
 
 use super::schedule::ScheduleBuilder;
@@ -86,7 +86,7 @@ const GENERATORS: [(&str, &str, Generator); 14] = [
     ),
     (
         "chaos",
-        "the seed picks the adversary, the faults, the load and the pace",
+        "the seed picks the adversary, the faults, member changes, the load and the pace",
         generate_chaos,
     ),
 ];
@@ -173,7 +173,11 @@ fn generate_disk_rollback(builder: &mut ScheduleBuilder) {
 /// can mask the bugs that another would expose.
 fn generate_chaos(builder: &mut ScheduleBuilder) {
     draw_chaos_settings(builder);
-    let victims = assign_chaos_roles(builder);
+    let min_member_count = match builder.random.u8(..4) {
+        0 => super::change::draw_changes(builder),
+        _ => builder.scenario.validators,
+    };
+    let victims = assign_chaos_roles(builder, get_fault_count(min_member_count));
     if !builder.scenario.twins.is_empty() {
         builder.add_twin_partitions();
     }
@@ -221,26 +225,21 @@ fn draw_chaos_settings(builder: &mut ScheduleBuilder) {
     }
 }
 
-/// Splits at most f validators among the faulty roles, and returns those that will lose state.
-fn assign_chaos_roles(builder: &mut ScheduleBuilder) -> Vec<u16> {
-    let fault_count = builder.get_fault_count();
+/// Splits at most `fault_count` validators among the faulty roles, and returns those that will lose state.
+fn assign_chaos_roles(builder: &mut ScheduleBuilder, fault_count: usize) -> Vec<u16> {
     let count = [fault_count, builder.random.usize(..=fault_count)][builder.random.usize(..2)];
     let roles = draw_subset(&mut builder.random, &[0, 0, 0, 1, 2, 3, 3], 2);
-    let behaviors: Vec<_> = Behavior::ALL
-        .iter()
-        .filter(|behavior| behavior.is_drawable())
-        .collect();
     let mut victims = Vec::new();
     for validator in builder.draw_honest(count) {
         match roles[builder.random.usize(..2)] {
-            0 if !behaviors.is_empty() => builder.scenario.byzantine.push(validator),
+            0 => builder.scenario.byzantine.push(validator),
             1 => builder.scenario.twins.push(validator),
             2 => builder.scenario.crashed.push(validator),
             _ => victims.push(validator),
         }
     }
     if !builder.scenario.byzantine.is_empty() {
-        let behavior = builder.random.choice(behaviors);
+        let behavior = builder.random.choice(Behavior::ALL);
         builder.scenario.behavior = behavior.map(Behavior::to_string);
     }
     victims

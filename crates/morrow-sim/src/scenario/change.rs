@@ -139,7 +139,7 @@ pub(super) fn generate_reconfigure(builder: &mut ScheduleBuilder) {
 }
 
 /// Returns the number of members in the smallest epoch.
-fn draw_changes(builder: &mut ScheduleBuilder) -> usize {
+pub(super) fn draw_changes(builder: &mut ScheduleBuilder) -> usize {
     let (scenario, random) = (&mut builder.scenario, &mut builder.random);
     let total_count = scenario.validators as u16;
     let mut next_id = random.u16((total_count / 3).max(MIN_VALIDATORS as u16)..=total_count);
