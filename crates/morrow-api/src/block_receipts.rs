@@ -1,7 +1,7 @@
 //! Many receipts from one block, with the shared parts of their Merkle paths sent once.
 
 use morrow_crypto::Digest;
-use morrow_types::{CertifiedHeader, DurableBlock, Transfer};
+use morrow_types::{CertifiedHeader, DurableBlock, Transfer, count_shared_siblings};
 use prost::Message;
 
 use crate::convert::{FULL_MESSAGE_BYTES, check_limit, decode_certified, decode_path, encode_path};
@@ -45,18 +45,14 @@ fn encode_entries(
     let mut previous_path = Vec::new();
     for submission in submissions.iter().take(MAX_MESSAGE_ENTRIES) {
         let path = block.body.tree.get_path(submission.position as usize);
-        let pairs = path.iter().rev().zip(previous_path.iter().rev());
-        let shared_count = pairs.take_while(|(left, right)| left == right).count();
         let ordered = block.body.get(submission.position);
         let different = ordered.filter(|ordered| *ordered != submission.submitted.to_ref());
         let entry = proto::ReceiptEntry {
             tag: submission.tag,
-            position: submission.position,
-            path_prefix: encode_path(&path[..path.len() - shared_count]),
-            shared_sibling_count: shared_count as u32,
             transfer: different
                 .map(|ordered| ordered.to_transfer().to_bytes())
                 .unwrap_or_default(),
+            ..encode_entry(submission.position, &path, &previous_path)
         };
         byte_count += entry.encoded_len();
         entries.push(entry);
@@ -66,6 +62,21 @@ fn encode_entries(
         }
     }
     entries
+}
+
+/// Returns an entry without a tag or a transfer. `previous_path` is that of the entry before it.
+pub(crate) fn encode_entry(
+    position: u32,
+    path: &[Digest],
+    previous_path: &[Digest],
+) -> proto::ReceiptEntry {
+    let shared_count = count_shared_siblings(path, previous_path);
+    proto::ReceiptEntry {
+        position,
+        path_prefix: encode_path(&path[..path.len() - shared_count]),
+        shared_sibling_count: shared_count as u32,
+        ..Default::default()
+    }
 }
 
 /// Returns the header and each tag's inclusion, with its whole path.

@@ -51,6 +51,20 @@ struct StreamResponseOutline {
     results: ListOutline,
 }
 
+/// `ListTransfersResponse`, whose blocks decode as one, because the field is not repeated here.
+#[derive(Message)]
+struct ListingOutline {
+    #[prost(message, required, tag = "1")]
+    blocks: BlockReceiptsOutline,
+}
+
+impl BoundedMessage for proto::ListTransfersResponse {
+    fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+        let block_count = ListOutline::decode(bytes)?.entries.len();
+        Ok(block_count.max(ListingOutline::decode(bytes)?.blocks.entries.len()))
+    }
+}
+
 impl BoundedMessage for proto::SubmitStreamRequest {
     fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
         Ok(ListOutline::decode(bytes)?.entries.len())
@@ -67,6 +81,7 @@ impl BoundedMessage for proto::SubmitStreamResponse {
 impl BoundedMessage for proto::SubmitRequest {}
 impl BoundedMessage for proto::TransferResult {}
 impl BoundedMessage for proto::GetReceiptRequest {}
+impl BoundedMessage for proto::ListTransfersRequest {}
 impl BoundedMessage for proto::StreamBlocksRequest {}
 impl BoundedMessage for proto::BlockChunk {}
 impl BoundedMessage for proto::GetStatusRequest {}
@@ -124,6 +139,16 @@ mod tests {
                 certified: None,
                 entries: vec![proto::ReceiptEntry::default(); count],
             };
+            for blocks in [
+                vec![Default::default(), receipts.clone()],
+                vec![Default::default(); count],
+            ] {
+                let listing = proto::ListTransfersResponse {
+                    blocks,
+                    ..Default::default()
+                };
+                assert_eq!(is_accepted(listing), count == MAX_MESSAGE_ENTRIES);
+            }
             let responses = [
                 Response::Results(proto::TaggedResults { results }),
                 Response::Receipts(receipts),

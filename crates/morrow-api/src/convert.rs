@@ -57,7 +57,10 @@ pub(crate) fn check_limit(
     Ok(())
 }
 
-fn decode_array<const N: usize>(field: &'static str, bytes: &[u8]) -> Result<[u8; N], DecodeError> {
+pub(crate) fn decode_array<const N: usize>(
+    field: &'static str,
+    bytes: &[u8],
+) -> Result<[u8; N], DecodeError> {
     bytes.try_into().map_err(|_| DecodeError::WrongLength {
         field,
         actual: bytes.len(),
@@ -290,7 +293,7 @@ impl From<proto::Heartbeat> for proto::SubmitStreamResponse {
 
 /// A message is closed once its entries reach this size. The rest of the limit is enough for one
 /// more entry, the framing and a header.
-pub(crate) const FULL_MESSAGE_BYTES: usize = MAX_RESPONSE_BYTES / 2;
+pub const FULL_MESSAGE_BYTES: usize = MAX_RESPONSE_BYTES / 2;
 
 /// Encodes tagged answers as stream messages within the limits.
 pub fn encode_results(

@@ -10,6 +10,8 @@ mod block_receipts;
 mod codec;
 #[cfg(feature = "grpc")]
 mod convert;
+#[cfg(feature = "grpc")]
+mod listing;
 mod nodes;
 
 use std::time::Duration;
@@ -20,7 +22,7 @@ pub use block_receipts::{OrderedSubmission, decode_block_receipts, encode_block_
 #[cfg(feature = "grpc")]
 pub use codec::BoundedMessage;
 #[cfg(feature = "grpc")]
-pub use convert::{DecodeError, encode_results};
+pub use convert::{DecodeError, FULL_MESSAGE_BYTES, encode_results};
 pub use nodes::{
     ClientCredentials, NODES_FILE_NAME, NODES_FORMAT_VERSION, Node, NodeList, NodeListError,
 };
@@ -44,6 +46,8 @@ pub const MAX_RESPONSE_BYTES: usize = 2 * 1024 * 1024;
 pub const MAX_MESSAGE_ENTRIES: usize = 4096;
 /// The most siblings in a Merkle path, because positions have 32 bits.
 pub const MAX_PATH_LENGTH: usize = 32;
+/// How long `ListTransfers` waits for the first block of its range.
+pub const MAX_LISTING_WAIT: Duration = Duration::from_secs(1);
 /// The time between heartbeats on a submit stream.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The `validator_index` in an observer's status. No validator has it, so no client counts an

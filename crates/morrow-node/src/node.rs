@@ -277,6 +277,10 @@ impl Starter<'_> {
         let (checker, directory) = (reader.clone(), self.setup.config.data_directory.clone());
         let maintain = move || checker.maintain_storage(&directory);
         (self.supervisor).spawn("disk-check", ThreadClass::Data, maintain)?;
+        let indexer = reader.clone();
+        (self.supervisor).spawn("sender-index", ThreadClass::Background, move || {
+            indexer.index_senders()
+        })?;
         let mib_per_second = self.setup.config.limits.scrub_mib_per_second;
         if mib_per_second > 0 {
             let scrub = move || reader.scrub_blocks(mib_per_second);

@@ -75,6 +75,10 @@ impl SnapshotCell {
         Arc::make_mut(&mut self.0.lock()).api_problem = problem;
     }
 
+    pub fn set_finalized_height(&self, height: morrow_types::Height) {
+        Arc::make_mut(&mut self.0.lock()).status.finalized_height = height;
+    }
+
     pub fn set_read_stalled(&self, is_stalled: bool) {
         Arc::make_mut(&mut self.0.lock()).is_read_stalled = is_stalled;
     }

@@ -56,6 +56,7 @@ pub(crate) enum FrameKind {
     Finality = 9,
     BlockHead = 10,
     Epoch = 11,
+    SenderPage = 12,
 }
 
 /// A byte range of a segment. Files other than segments use the number 0.

@@ -87,6 +87,15 @@ impl TreePage {
             .then_some(page)
     }
 
+    /// Returns the extents of the page's group at `group_index`.
+    pub fn list_group_extents(&self, group_index: usize) -> Vec<Extent> {
+        self.iter_extents()
+            .filter_map(|(index, extent)| {
+                (index / GROUP_TRANSFERS == group_index).then_some(extent)
+            })
+            .collect()
+    }
+
     /// Iterates over the extents, each with the index in the page of its first transfer.
     pub fn iter_extents(&self) -> impl Iterator<Item = (usize, Extent)> {
         self.extents.iter().scan(0, |next_index, extent| {

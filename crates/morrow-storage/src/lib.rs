@@ -29,6 +29,7 @@ mod recovery;
 mod retention;
 mod salvage;
 mod scrub;
+mod sender_index;
 mod store;
 mod vote_log;
 
@@ -48,4 +49,5 @@ pub use options::{Options, SpaceLevel};
 pub use reader::BlockReader;
 pub use recovery::ReplayReport;
 pub use scrub::ScrubCursor;
+pub use sender_index::{Listing, ListingQuery, SenderIndexer};
 pub use vote_log::VoteLog;

@@ -52,12 +52,8 @@ pub(crate) fn read_receipt(
 
 fn read_group(store: &Store, summary: &PageSummary, group_index: usize) -> Result<LoadedGroup> {
     let page = store.read_tree_page(summary)?;
-    let extents: Vec<_> = page
-        .iter_extents()
-        .filter_map(|(index, extent)| (index / GROUP_TRANSFERS == group_index).then_some(extent))
-        .collect();
-    let transfers = TransferList::decode(store.read_extents(&extents)?.into())
-        .map_err(|_| to_damage_error(summary.tree_page))?;
+    let transfers =
+        store.read_transfers(summary.tree_page, &page.list_group_extents(group_index))?;
     let tree = MerkleTree::new(transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect());
     let is_group_valid = page.group_roots.get(group_index) == Some(&tree.get_root());
     let page_tree = MerkleTree::new(page.group_roots);

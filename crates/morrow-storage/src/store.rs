@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
-use morrow_types::{Batch, BatchId, Height, MerkleTree, Network};
+use morrow_types::{Batch, BatchId, Height, MerkleTree, Network, TransferList};
 
 use crate::cache::Cache;
 use crate::catalog::Catalog;
@@ -15,6 +15,7 @@ use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
 use crate::layout::{BlockHead, Extent, KEY_ENTRY_BYTES, PageSummary, TreePage};
 use crate::manifest::get_segment_name;
 use crate::receipt::LoadedGroup;
+use crate::sender_index::SenderIndex;
 use crate::{Options, StorageError};
 
 /// The limit on the file descriptors of readers.
@@ -42,6 +43,7 @@ pub(crate) struct Store {
     /// By tree page and index in that page.
     pub groups: Cache<(Location, usize), Arc<LoadedGroup>>,
     files: Cache<FileId, File>,
+    pub senders: SenderIndex,
 }
 
 impl Store {
@@ -54,6 +56,7 @@ impl Store {
             heads: Cache::new(options.cache_bytes / 2),
             groups: Cache::new(options.cache_bytes / 2),
             files: Cache::new(MAX_OPEN_FILES),
+            senders: SenderIndex::default(),
         }
     }
 
@@ -217,6 +220,12 @@ impl Store {
                 parent_index,
             })
         })
+    }
+
+    /// Reads the transfers of `extents`, which the tree page at `location` lists.
+    pub fn read_transfers(&self, location: Location, extents: &[Extent]) -> Result<TransferList> {
+        TransferList::decode(self.read_extents(extents)?.into())
+            .map_err(|_| to_damage_error(location))
     }
 
     /// Returns the verified bytes of `extents`, with one read for each adjacent run.

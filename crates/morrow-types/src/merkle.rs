@@ -125,3 +125,9 @@ fn fold_path(
     }
     siblings.next().is_none().then_some(node)
 }
+
+/// Returns the number of last siblings that two paths of one tree have in common.
+pub fn count_shared_siblings(left: &[Digest], right: &[Digest]) -> usize {
+    let pairs = left.iter().rev().zip(right.iter().rev());
+    pairs.take_while(|(left, right)| left == right).count()
+}

@@ -9,6 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use morrow_api::proto;
+use morrow_storage::{BlockReader, StorageError};
 use morrow_types::{BlockChunk, Height};
 use prometheus::IntCounter;
 use tokio::sync::{OnceCell, Semaphore, watch};
@@ -106,14 +107,7 @@ impl BlockSource {
         mut cursor: Cursor,
     ) -> Result<(proto::BlockChunk, Cursor), Status> {
         let height = cursor.get_height();
-        let mut stored_height = self.stored_height.clone();
-        if stored_height
-            .wait_for(|stored| *stored >= height)
-            .await
-            .is_err()
-        {
-            return Err(Status::unavailable("the validator is stopping"));
-        }
+        self.wait_for_block(height).await?;
         let chunk = self.get_chunk(client, cursor.chunk).await?;
 
         let (transfers, start) = (&chunk.transfers, cursor.sent_count);
@@ -168,6 +162,27 @@ impl BlockSource {
         self: &Arc<Self>,
         (height, position): ChunkKey,
     ) -> Result<Arc<BlockChunk>, Status> {
+        let read = move |blocks: &BlockReader| {
+            Ok(blocks.read_chunk(height, position)?.map(|chunk| {
+                let byte_count = chunk.transfers.as_bytes().len();
+                (Arc::new(chunk), byte_count)
+            }))
+        };
+        (self.run_read(read).await).ok_or_else(|| self.describe_missing_block(height))
+    }
+
+    pub async fn wait_for_block(&self, height: Height) -> Result<(), Status> {
+        let mut stored_height = self.stored_height.clone();
+        let result = stored_height.wait_for(|stored| *stored >= height).await;
+        (result.map(drop)).map_err(|_| Status::unavailable("the validator is stopping"))
+    }
+
+    /// Runs `read` within the limits on concurrent reads and on bytes a second. It returns a value
+    /// and the number of bytes that it has read, or `None` if a block is unavailable.
+    pub async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&BlockReader) -> Result<Option<(T, usize)>, StorageError> + Send + 'static,
+    ) -> Option<T> {
         let permit = self.reads.clone().acquire_owned().await;
         let delay = self.limiter.lock().get_delay(Instant::now());
         if !delay.is_zero() {
@@ -177,17 +192,15 @@ impl BlockSource {
         let source = self.clone();
         let read = move || {
             let _permit = permit;
-            let chunk = (source.reader).read(|blocks| blocks.read_chunk(height, position))??;
-            let byte_count = chunk.transfers.as_bytes().len();
+            let (value, byte_count) = source.reader.read(read)??;
             (source.limiter.lock()).charge(Instant::now(), READ_COST + byte_count);
             source.read_bytes.inc_by(byte_count as u64);
-            Some(Arc::new(chunk))
+            Some(value)
         };
-        let chunk = tokio::task::spawn_blocking(read).await.ok().flatten();
-        chunk.ok_or_else(|| self.describe_missing_block(height))
+        tokio::task::spawn_blocking(read).await.ok().flatten()
     }
 
-    fn describe_missing_block(&self, height: Height) -> Status {
+    pub fn describe_missing_block(&self, height: Height) -> Status {
         let first_height = self.reader.blocks.get_first_height();
         if height < first_height {
             let message = format!("block {height} was pruned; the first height is {first_height}");

@@ -7,6 +7,7 @@ mod blocks;
 mod call;
 mod client;
 mod connection;
+mod listing;
 mod local_user;
 mod lookup;
 mod membership;

@@ -15,6 +15,7 @@ use super::Authenticator;
 use super::backend::{Backend, Health};
 use super::blocks::BlockSource;
 use super::client::Client;
+use super::listing::list_transfers;
 use super::lookup::Lookups;
 use super::membership::find_handover;
 use super::server::{create_routes, serve_routes};
@@ -85,6 +86,13 @@ impl Validator for ReadOnlyService {
     ) -> RpcResult<proto::TransferResult> {
         let answer = find_receipt(&self.lookups, request).await?;
         Ok(Response::new(answer.into()))
+    }
+
+    async fn list_transfers(
+        &self,
+        request: Request<proto::ListTransfersRequest>,
+    ) -> RpcResult<proto::ListTransfersResponse> {
+        list_transfers(&self.blocks, request, self.state.network.id, OBSERVER_INDEX).await
     }
 
     async fn stream_blocks(

@@ -13,6 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::Api;
 use super::blocks::BlockSource;
 use super::client::Client;
+use super::listing::list_transfers;
 use super::lookup::{Lookups, Query};
 use super::membership::encode_ids;
 use super::session::{Results, Session};
@@ -57,6 +58,19 @@ impl Validator for Service {
         let answer = find_receipt(&self.0.lookups, request).await?;
         self.0.results.record(&answer);
         Ok(Response::new(answer.into()))
+    }
+
+    async fn list_transfers(
+        &self,
+        request: Request<proto::ListTransfersRequest>,
+    ) -> RpcResult<proto::ListTransfersResponse> {
+        list_transfers(
+            &self.0.blocks,
+            request,
+            self.0.network_id,
+            self.0.index.0.into(),
+        )
+        .await
     }
 
     async fn stream_blocks(
@@ -138,7 +152,7 @@ pub fn open_block_stream(
     ))
 }
 
-fn get_client<T>(request: &Request<T>) -> Result<Arc<Client>, Status> {
+pub fn get_client<T>(request: &Request<T>) -> Result<Arc<Client>, Status> {
     let client = request.extensions().get().cloned();
     client.ok_or_else(|| Status::unauthenticated("the connection has no client"))
 }

@@ -92,6 +92,10 @@ impl Replica {
         supervisor.spawn("disk-check", ThreadClass::Data, move || {
             checker.maintain_storage(&directory)
         })?;
+        let indexer = reader.clone();
+        supervisor.spawn("sender-index", ThreadClass::Background, move || {
+            indexer.index_senders()
+        })?;
         let scrub = move || reader.scrub_blocks(Limits::default().scrub_mib_per_second);
         supervisor.spawn("scrub", ThreadClass::Background, scrub)?;
         let replica = Self {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use morrow_core::Input;
-use morrow_storage::{BlockReader, ScrubCursor, SpaceLevel, StorageError};
+use morrow_storage::{BlockReader, ScrubCursor, SenderIndexer, SpaceLevel, StorageError};
 use morrow_types::Height;
 
 use super::read_monitor::ReadMonitor;
@@ -16,6 +16,8 @@ use crate::driver::InputSender;
 use crate::metrics::Metrics;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Each update indexes up to 262,144 older transfers, so this limits their reads to about 90 MB/s.
+const INDEX_INTERVAL: Duration = Duration::from_millis(500);
 const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Without this pause, a short history would be scrubbed continuously.
@@ -37,7 +39,11 @@ impl Reader {
         &self,
         operation: impl FnOnce(&BlockReader) -> Result<T, StorageError>,
     ) -> Option<T> {
-        match self.monitor.track_read(|| operation(&self.blocks)) {
+        self.report_failure(self.monitor.track_read(|| operation(&self.blocks)))
+    }
+
+    fn report_failure<T>(&self, result: Result<T, StorageError>) -> Option<T> {
+        match result {
             Ok(value) => return Some(value),
             Err(StorageError::Damaged(height)) => {
                 if self.logged_damage.swap(height.0, Ordering::Relaxed) != height.0 {
@@ -70,6 +76,16 @@ impl Reader {
                 true => SCRUB_PASS_INTERVAL,
                 false => SCRUB_STEP_INTERVAL,
             });
+        }
+    }
+
+    /// Keeps the sender index current. A failure only makes listings slower, so it is not fatal.
+    pub fn index_senders(&self) -> ! {
+        let mut indexer = SenderIndexer::new(&self.blocks);
+        loop {
+            // A merge can take seconds on a healthy disk, so the monitor of reads does not time it.
+            self.report_failure(indexer.update_index());
+            std::thread::sleep(INDEX_INTERVAL);
         }
     }
 

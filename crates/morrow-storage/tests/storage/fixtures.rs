@@ -124,6 +124,12 @@ fn check_fixtures(format_version: u32, version: ProposalVersion) {
     for block in &chain.blocks {
         check_block(&opened.reader, block).unwrap();
     }
+    morrow_storage::SenderIndexer::new(&opened.reader)
+        .update_index()
+        .unwrap();
+    for transfer in chain.blocks.iter().flat_map(|block| block.body.iter()) {
+        crate::senders::check_listing(&opened.reader, &chain, transfer.get_sender(), 1);
+    }
     let archive = read_file(&disk, ARCHIVE_NAME);
     assert_eq!(verify(&archive, &create_verifier()).unwrap().len(), 3);
 }

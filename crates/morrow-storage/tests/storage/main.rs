@@ -11,4 +11,5 @@ mod memory_disk;
 mod model;
 mod power_loss;
 mod retention;
+mod senders;
 mod votes;

@@ -566,6 +566,124 @@ class ReceiptEntry(_message.Message):
 Global___ReceiptEntry: _TypeAlias = ReceiptEntry  # noqa: Y015
 
 @_typing.final
+class LogPosition(_message.Message):
+    """A point between two transfers of the log."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HEIGHT_FIELD_NUMBER: _builtins.int
+    POSITION_FIELD_NUMBER: _builtins.int
+    height: _builtins.int
+    """The block of the transfer that follows, from 1."""
+    position: _builtins.int
+    """That transfer's position in the block, from 0. It may exceed the block's last position."""
+    def __init__(
+        self,
+        *,
+        height: _builtins.int = ...,
+        position: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["height", b"height", "position", b"position"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LogPosition: _TypeAlias = LogPosition  # noqa: Y015
+
+@_typing.final
+class ListTransfersRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SENDER_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    END_FIELD_NUMBER: _builtins.int
+    IS_COUNT_ONLY_FIELD_NUMBER: _builtins.int
+    WAITS_FOR_BLOCK_FIELD_NUMBER: _builtins.int
+    sender: _builtins.bytes
+    """The sender's Ed25519 public key."""
+    is_count_only: _builtins.bool
+    """Whether to omit `blocks` and `certified` from the response."""
+    waits_for_block: _builtins.bool
+    """Whether to wait up to 1 s for the block at `start`, if the log ends before it."""
+    @_builtins.property
+    def start(self) -> Global___LogPosition:
+        """The start of the range. Without it, the start of the log."""
+
+    @_builtins.property
+    def end(self) -> Global___LogPosition:
+        """The end of the range. Without it, the end of the log."""
+
+    def __init__(
+        self,
+        *,
+        sender: _builtins.bytes = ...,
+        start: Global___LogPosition | None = ...,
+        end: Global___LogPosition | None = ...,
+        is_count_only: _builtins.bool = ...,
+        waits_for_block: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "start", b"start"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "is_count_only", b"is_count_only", "sender", b"sender", "start", b"start", "waits_for_block", b"waits_for_block"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListTransfersRequest: _TypeAlias = ListTransfersRequest  # noqa: Y015
+
+@_typing.final
+class ListTransfersResponse(_message.Message):
+    """All of the sender's transfers from the request's `start` up to this `end`."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    BLOCKS_FIELD_NUMBER: _builtins.int
+    TRANSFER_COUNT_FIELD_NUMBER: _builtins.int
+    END_FIELD_NUMBER: _builtins.int
+    CERTIFIED_FIELD_NUMBER: _builtins.int
+    IS_LAST_FIELD_NUMBER: _builtins.int
+    NETWORK_ID_FIELD_NUMBER: _builtins.int
+    VALIDATOR_INDEX_FIELD_NUMBER: _builtins.int
+    transfer_count: _builtins.int
+    """The number of transfers."""
+    is_last: _builtins.bool
+    """Whether `end` follows the validator's latest block."""
+    network_id: _builtins.bytes
+    """The genesis digest."""
+    validator_index: _builtins.int
+    """The validator's member id."""
+    @_builtins.property
+    def blocks(self) -> _containers.RepeatedCompositeFieldContainer[Global___BlockReceipts]:
+        """In log order, with at most 4,096 entries in all. Each entry has its transfer, and tag 0."""
+
+    @_builtins.property
+    def end(self) -> Global___LogPosition:
+        """The start of the next page."""
+
+    @_builtins.property
+    def certified(self) -> Global___CertifiedHeader:
+        """The header of the block before `end.height`, if the validator stores it."""
+
+    def __init__(
+        self,
+        *,
+        blocks: _abc.Iterable[Global___BlockReceipts] | None = ...,
+        transfer_count: _builtins.int = ...,
+        end: Global___LogPosition | None = ...,
+        certified: Global___CertifiedHeader | None = ...,
+        is_last: _builtins.bool = ...,
+        network_id: _builtins.bytes = ...,
+        validator_index: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["certified", b"certified", "end", b"end"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["blocks", b"blocks", "certified", b"certified", "end", b"end", "is_last", b"is_last", "network_id", b"network_id", "transfer_count", b"transfer_count", "validator_index", b"validator_index"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListTransfersResponse: _TypeAlias = ListTransfersResponse  # noqa: Y015
+
+@_typing.final
 class StreamBlocksRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 

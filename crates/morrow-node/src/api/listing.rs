@@ -1,0 +1,58 @@
+//! `ListTransfers`, which shares the disk budget of block streams.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use morrow_api::{FULL_MESSAGE_BYTES, MAX_LISTING_WAIT, MAX_MESSAGE_ENTRIES, proto};
+use morrow_crypto::Digest;
+use morrow_storage::{BlockReader, ListingQuery};
+use morrow_types::Height;
+use tokio::time::timeout;
+use tonic::{Request, Response, Status};
+
+use super::blocks::BlockSource;
+use super::service::{RpcResult, get_client};
+
+/// `network_id` and `validator_index` name this process in the response.
+pub async fn list_transfers(
+    blocks: &Arc<BlockSource>,
+    request: Request<proto::ListTransfersRequest>,
+    network_id: Digest,
+    validator_index: u32,
+) -> RpcResult<proto::ListTransfersResponse> {
+    let (client, request) = (get_client(&request)?, request.into_inner());
+    let (sender, range) = request.parse()?;
+    let start = range.start;
+    if start.height == Height(0) || range.is_empty() {
+        let message = "start.height must be at least 1, and start must precede end";
+        return Err(Status::invalid_argument(message));
+    }
+    let query = ListingQuery {
+        sender,
+        range,
+        max_receipt_count: match request.is_count_only {
+            true => 0,
+            false => MAX_MESSAGE_ENTRIES,
+        },
+        full_page_bytes: FULL_MESSAGE_BYTES,
+    };
+    // After the timeout the page is empty, and has the latest header.
+    if request.waits_for_block
+        && let Ok(result) = timeout(MAX_LISTING_WAIT, blocks.wait_for_block(start.height)).await
+    {
+        result?;
+    }
+    let _permit = client.block_reads.acquire().await;
+    let read_page = move |blocks: &BlockReader| {
+        let listing = blocks.list_transfers(&query)?;
+        Ok(Some((listing.page, listing.read_bytes)))
+    };
+    let page = blocks.run_read(read_page).await;
+    let page = page.filter(|page| page.end > start || page.is_last);
+    let page = page.ok_or_else(|| blocks.describe_missing_block(start.height))?;
+    Ok(Response::new(proto::ListTransfersResponse {
+        network_id: Bytes::copy_from_slice(&network_id.0),
+        validator_index,
+        ..page.into()
+    }))
+}

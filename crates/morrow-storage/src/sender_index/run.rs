@@ -1,0 +1,148 @@
+//! A file with the sorted entries of consecutive blocks.
+//!
+//! Its frames are pages of [`PAGE_ENTRIES`] entries, and then one shorter page. The file's length
+//! therefore gives the number of entries, and a truncated file has no valid last page.
+
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+
+use super::entry::{ENTRY_BYTES, Entry};
+use crate::StorageError;
+use crate::directory::{Directory, File};
+use crate::error::Result;
+use crate::frame::{FRAME_HEADER_BYTES, FrameKind, Location, read_frame};
+use crate::log_file::{FIRST_FRAME_OFFSET, LogFile};
+
+const PAGE_ENTRIES: u32 = 256;
+const PAGE_FRAME_BYTES: u32 = FRAME_HEADER_BYTES as u32 + PAGE_ENTRIES * ENTRY_BYTES as u32;
+const FIRST_PAYLOAD_OFFSET: u32 = FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES as u32;
+/// About 2 MB. A sync of more would delay the syncs of votes and blocks on the same disk.
+const PAGES_PER_SYNC: u32 = 512;
+pub(super) const RUN_NAME_PREFIX: &str = "senders-";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Run {
+    pub first_height: u64,
+    pub last_height: u64,
+    pub entry_count: u32,
+}
+
+impl Run {
+    /// Durably creates the file of `entries`, which are ascending.
+    pub fn create(
+        directory: &Directory,
+        heights: RangeInclusive<u64>,
+        mut entries: impl Iterator<Item = Result<Entry>>,
+    ) -> Result<Self> {
+        let mut run = Self {
+            first_height: *heights.start(),
+            last_height: *heights.end(),
+            entry_count: 0,
+        };
+        let (name, salt) = (run.get_name(), run.get_checksum_salt());
+        LogFile::create(directory, &name, salt, 0, |file| {
+            let mut page = Vec::with_capacity(PAGE_ENTRIES as usize);
+            loop {
+                page.clear();
+                for entry in entries.by_ref().take(PAGE_ENTRIES as usize) {
+                    page.push(entry?.encode());
+                }
+                file.append(FrameKind::SenderPage, &[page.as_flattened()])?;
+                run.entry_count += page.len() as u32;
+                if page.len() < PAGE_ENTRIES as usize {
+                    return Ok(());
+                }
+                if run
+                    .entry_count
+                    .is_multiple_of(PAGES_PER_SYNC * PAGE_ENTRIES)
+                {
+                    file.sync()?;
+                }
+            }
+        })?;
+        Ok(run)
+    }
+
+    /// Returns `None` if `name`, the file's header or its length is not that of a run.
+    pub fn load(directory: &Directory, name: &str) -> Result<Option<Self>> {
+        let (Some((first_height, last_height)), Some(file)) =
+            (parse_run_name(name), directory.open_file(name)?)
+        else {
+            return Ok(None);
+        };
+        let length = u32::try_from(file.get_length()?).ok();
+        let Some(length) = length.and_then(|bytes| bytes.checked_sub(FIRST_PAYLOAD_OFFSET)) else {
+            return Ok(None);
+        };
+        let last_page_count = length % PAGE_FRAME_BYTES / ENTRY_BYTES as u32;
+        let is_valid = last_page_count < PAGE_ENTRIES && directory.check_header(&file)?;
+        Ok(is_valid.then_some(Self {
+            first_height,
+            last_height,
+            entry_count: length / PAGE_FRAME_BYTES * PAGE_ENTRIES + last_page_count,
+        }))
+    }
+
+    pub fn get_name(self) -> String {
+        let (first, last) = (self.first_height, self.last_height);
+        format!("{RUN_NAME_PREFIX}{first:010}-{last:010}.bin")
+    }
+
+    /// Returns the number of pages that a binary search reads.
+    pub fn count_search_reads(self) -> usize {
+        self.count_pages().ilog2() as usize + 1
+    }
+
+    /// Iterates over the entries from `first` on, or over all of them.
+    pub fn iter_entries(
+        self,
+        directory: &Directory,
+        first: Option<Entry>,
+    ) -> Result<impl Iterator<Item = Result<Entry>> + use<>> {
+        let name = self.get_name();
+        let file = directory.open_file(&name)?;
+        let file = file.ok_or(StorageError::DamagedFile {
+            file: name,
+            offset: 0,
+        })?;
+        let (mut low, mut high) = (0, first.map_or(0, |_| self.count_pages() - 1));
+        while low < high {
+            let middle = u32::midpoint(low, high);
+            match self.read_page(&file, middle)?.pop() < first {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        let pages = (low..self.count_pages()).map(move |index| self.read_page(&file, index));
+        Ok((pages.flatten_ok()).filter_ok(move |entry| Some(*entry) >= first))
+    }
+
+    fn count_pages(self) -> u32 {
+        self.entry_count / PAGE_ENTRIES + 1
+    }
+
+    /// Frame checksums cover this value, so a file is invalid under the name of other heights.
+    fn get_checksum_salt(self) -> u32 {
+        crc32fast::hash(self.get_name().as_bytes())
+    }
+
+    fn read_page(self, file: &File, index: u32) -> Result<Vec<Entry>> {
+        let entry_count = PAGE_ENTRIES.min(self.entry_count - index * PAGE_ENTRIES);
+        let location = Location {
+            segment: self.get_checksum_salt(),
+            offset: FIRST_PAYLOAD_OFFSET + index * PAGE_FRAME_BYTES,
+            length: entry_count * ENTRY_BYTES as u32,
+        };
+        read_frame(file, FrameKind::SenderPage, location, |payload| {
+            Some(payload.as_chunks().0.iter().map(Entry::decode).collect())
+        })
+    }
+}
+
+fn parse_run_name(name: &str) -> Option<(u64, u64)> {
+    let heights = name.strip_prefix(RUN_NAME_PREFIX)?.strip_suffix(".bin")?;
+    let (first, last) = heights.split_once('-')?;
+    Some((first.parse().ok()?, last.parse().ok()?))
+        .filter(|(first, last)| (1..=*last).contains(first) && *last < u64::MAX)
+}

@@ -1,0 +1,257 @@
+//! The sender index, and listings with and without it.
+
+use std::ops::Range;
+
+use morrow_crypto::{PublicKey, Signature};
+use morrow_storage::{
+    BlockReader, Disk, Listing, ListingQuery, MemoryDisk, Opened, Options, SenderIndexer,
+};
+use morrow_types::{DataRecord, Height, LogPosition, Receipt, TransferFields, TransferId};
+
+use crate::chain::*;
+
+const BUSY: PublicKey = PublicKey([1; 32]);
+const RARE: PublicKey = PublicKey([2; 32]);
+const UNUSED: PublicKey = PublicKey([3; 32]);
+/// The index cannot tell this sender from [`RARE`].
+const COLLIDING: PublicKey = {
+    let mut bytes = RARE.0;
+    bytes[31] = 0;
+    PublicKey(bytes)
+};
+
+fn create_options(retention_ms: Option<u64>) -> Options {
+    Options {
+        retention_ms,
+        sender_run_entries: 64,
+        sender_run_blocks: 4,
+        ..create_small_options()
+    }
+}
+
+/// Adds a block with 20 new senders, and then a transfer of each of `senders`.
+fn add_block(chain: &mut Chain, senders: &[PublicKey]) -> Vec<DataRecord> {
+    let create_transfer = |(sender, serial): (&PublicKey, u8)| {
+        let fields = TransferFields {
+            id: TransferId::new(chain.now_ms, &[serial; 10]),
+            sender: *sender,
+            receiver: UNUSED,
+            amount: 1,
+            currency: "EUR".parse().unwrap(),
+            memo: Vec::new(),
+        };
+        fields
+            .sign_with(&chain.network, |_| Signature([3; 64]))
+            .unwrap()
+    };
+    let transfers: Vec<_> = senders.iter().zip(0..).map(create_transfer).collect();
+    vec![
+        chain.add_batch(0, 21, 0),
+        chain.add_transfers(1, &transfers),
+        chain.add_block(10_000),
+    ]
+}
+
+/// [`RARE`] pays in every 50th block.
+fn add_mixed_block(chain: &mut Chain) -> Vec<DataRecord> {
+    let index = chain.blocks.len();
+    let first = [COLLIDING, RARE][usize::from(index % 50 == 9)];
+    add_block(
+        chain,
+        &[
+            vec![first; usize::from(index % 25 == 9)],
+            vec![BUSY; 1 + index % 40],
+        ]
+        .concat(),
+    )
+}
+
+fn write_indexed_blocks(opened: &mut Opened, chain: &mut Chain, block_count: usize) {
+    let mut indexer = SenderIndexer::new(&opened.reader);
+    for _ in 0..block_count {
+        write_records(opened, &add_mixed_block(chain));
+        indexer.update_index().unwrap();
+    }
+}
+
+fn complete_index(reader: &BlockReader) {
+    let mut indexer = SenderIndexer::new(reader);
+    (0..150).for_each(|_| indexer.update_index().unwrap());
+}
+
+fn list_page(
+    reader: &BlockReader,
+    sender: PublicKey,
+    range: Range<LogPosition>,
+    max_receipt_count: usize,
+) -> Listing {
+    let query = ListingQuery {
+        sender,
+        range,
+        max_receipt_count,
+        full_page_bytes: 1 << 20,
+    };
+    reader.list_transfers(&query).unwrap()
+}
+
+fn count_from(reader: &BlockReader, sender: PublicKey, height: u64) -> Listing {
+    list_page(
+        reader,
+        sender,
+        LogPosition::from_height(Height(height))..LogPosition::END,
+        0,
+    )
+}
+
+/// Returns the receipts from `height` on, or the height at which the listing stops.
+fn list_receipts(
+    reader: &BlockReader,
+    sender: PublicKey,
+    height: u64,
+) -> Result<Vec<Receipt>, u64> {
+    let (mut start, mut receipts) = (LogPosition::from_height(Height(height)), Vec::new());
+    loop {
+        let page = list_page(reader, sender, start..LogPosition::END, 40).page;
+        let counted = list_page(reader, sender, start..page.end, 0).page;
+        assert!(page.receipts.len() <= 40);
+        assert_eq!(
+            (counted.transfer_count, counted.end),
+            (page.receipts.len() as u64, page.end)
+        );
+        receipts.extend(page.receipts);
+        match page.is_last {
+            true => return Ok(receipts),
+            false if page.end == start => return Err(start.height.0),
+            false => start = page.end,
+        }
+    }
+}
+
+#[track_caller]
+pub fn check_listing(reader: &BlockReader, chain: &Chain, sender: PublicKey, height: u64) {
+    let expected: Vec<_> = (chain.blocks[height as usize - 1..].iter())
+        .flat_map(|block| (0..).map_while(|position| block.get_receipt(position)))
+        .filter(|receipt| receipt.transfer.to_ref().get_sender() == sender)
+        .collect();
+    assert!(
+        list_receipts(reader, sender, height) == Ok(expected),
+        "{sender} from {height}"
+    );
+}
+
+fn check_all_senders(reader: &BlockReader, chain: &Chain) {
+    for sender in [BUSY, RARE, COLLIDING, UNUSED] {
+        check_listing(reader, chain, sender, 1);
+    }
+}
+
+fn list_runs(disk: &MemoryDisk) -> Vec<String> {
+    let mut names = disk.list_files().unwrap();
+    names.retain(|name| name.starts_with("senders-"));
+    names
+}
+
+#[test]
+fn listing_is_complete_with_any_state_of_the_index_and_cheap_with_a_whole_one() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_options(None)).unwrap();
+    (0..150).for_each(|_| write_records(&mut opened, &add_mixed_block(&mut chain)));
+    check_all_senders(&opened.reader, &chain);
+    let unindexed_bytes = count_from(&opened.reader, RARE, 1).read_bytes;
+    for _ in 0..5 {
+        write_indexed_blocks(&mut opened, &mut chain, 30);
+        check_all_senders(&opened.reader, &chain);
+        opened = open_disk(&disk, create_options(None)).unwrap();
+    }
+    complete_index(&opened.reader);
+    check_all_senders(&opened.reader, &chain);
+    assert!(list_runs(&disk).len() < 32);
+    assert!(count_from(&opened.reader, RARE, 1).read_bytes < unindexed_bytes / 8);
+}
+
+#[test]
+fn missing_block_ends_the_listing_until_it_is_fetched() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_options(None)).unwrap();
+    write_indexed_blocks(&mut opened, &mut chain, 9);
+    add_mixed_block(&mut chain);
+    write_indexed_blocks(&mut opened, &mut chain, 80);
+    assert_eq!(list_receipts(&opened.reader, UNUSED, 1), Err(10));
+    write_records(&mut opened, &[chain.fetch_block(10)]);
+    check_all_senders(&opened.reader, &chain);
+    complete_index(&opened.reader);
+    check_all_senders(&opened.reader, &chain);
+}
+
+#[test]
+fn damaged_or_truncated_run_hides_no_transfer_and_is_rebuilt() {
+    let (original, mut chain) = (create_disk(), Chain::new(create_network()));
+    write_indexed_blocks(
+        &mut open_disk(&original, create_options(None)).unwrap(),
+        &mut chain,
+        70,
+    );
+    let name = list_runs(&original).remove(0);
+    let bytes = read_file(&original, &name);
+    assert!(bytes.len() > 3 * 3597, "the run has fewer than three pages");
+    // The first frame starts at offset 58, and a full one has 3,597 bytes.
+    for offset in (0..bytes.len()).step_by(1499).chain([58 + 3597, 71 + 3597]) {
+        let mut flipped = bytes.clone();
+        flipped[offset] ^= 1;
+        for damaged in [&flipped[..], &bytes[..offset]] {
+            let disk = original.take_durable_snapshot();
+            write_file(&disk, &name, damaged);
+            let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+            let mut indexer = SenderIndexer::new(&reader);
+            indexer.update_index().unwrap();
+            for transfer in chain.get_block(1).body.iter() {
+                check_listing(&reader, &chain, transfer.get_sender(), 1);
+            }
+            (0..40).for_each(|_| indexer.update_index().unwrap());
+            assert!(
+                count_from(&reader, UNUSED, 1).read_bytes < 200_000,
+                "offset {offset}"
+            );
+        }
+    }
+}
+
+#[test]
+fn pruned_blocks_matter_only_to_the_senders_that_paid_in_them() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let options = create_options(Some(0));
+    write_indexed_blocks(&mut open_disk(&disk, options).unwrap(), &mut chain, 200);
+    let reader = open_disk(&disk, options).unwrap().reader;
+    complete_index(&reader);
+    let first_height = reader.get_first_height().0;
+    assert!(first_height > 180);
+    check_listing(&reader, &chain, UNUSED, 1);
+    check_listing(&reader, &chain, BUSY, first_height);
+    // The last transfer with the prefix of RARE is at height 185.
+    check_listing(&reader, &chain, RARE, 186);
+    for height in 1..=160 {
+        assert!(list_receipts(&reader, RARE, height).is_err(), "{height}");
+    }
+    let range = LogPosition::from_height(Height(1))..LogPosition::from_height(Height(11));
+    assert_ne!(
+        list_page(&reader, RARE, range.clone(), 0).page.end,
+        range.end
+    );
+}
+
+#[test]
+fn flood_of_new_senders_does_not_defeat_retention() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let options = Options {
+        sender_run_entries: 4,
+        ..create_options(Some(0))
+    };
+    let mut opened = open_disk(&disk, options).unwrap();
+    write_indexed_blocks(&mut opened, &mut chain, 400);
+    let byte_count: usize = list_runs(&disk)
+        .iter()
+        .map(|it| read_file(&disk, it).len())
+        .sum();
+    assert!(byte_count < 40_000, "{byte_count}");
+    assert_eq!(list_receipts(&opened.reader, UNUSED, 1), Err(1));
+}
