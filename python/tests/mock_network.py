@@ -115,6 +115,8 @@ class MockNetwork:
             MockValidator(index, self.log.network.id) for index in range(validator_count)
         ]
         self._clients: list[Client] = []
+        # An expiry counts only with a header that names the current epoch.
+        self.set_streamers(create_streamer([FakeLog(validator_count).append_block([])]))
 
     def set_responders(self, *responders: Responder) -> None:
         """The last responder also serves the remaining validators."""

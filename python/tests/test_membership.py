@@ -6,8 +6,8 @@ from pathlib import Path
 import grpc
 import pytest
 
-from mock_network import MockNetwork, create_responder
-from morrow_client import Expired, Unknown
+from mock_network import MockNetwork, create_responder, create_streamer
+from morrow_client import Block, Expired, Unknown
 from morrow_client._encoding import encode_list, hash_value
 from morrow_client._proto import morrow_pb2 as proto
 
@@ -52,3 +52,18 @@ def test_joiner_confirms_an_expiry_only_with_a_valid_handover(
     enter_epoch(mock, suffix)
     mock.set_responders(PRUNED, EXPIRED, PRUNED, EXPIRED)
     assert isinstance(mock.create_client().submit(mock.log.create_transfer(0)), expected)
+
+
+@pytest.mark.parametrize("honest_age_ms", [0, 60_000])
+def test_claimants_cannot_hide_the_current_epoch(mock: MockNetwork, honest_age_ms: int) -> None:
+    enter_epoch(mock)
+    mock.set_responders(EXPIRED, EXPIRED, PRUNED)
+    for validator, epoch in zip(mock.validators, [0, 0, 1, 1], strict=True):
+        timestamp_ms = mock.log.start_ms - (honest_age_ms if epoch else 3_600_000)
+        header = replace(mock.log.blocks[0].header, view=epoch << 36 | 1, timestamp_ms=timestamp_ms)
+        validator.streamer = create_streamer([Block(mock.log.certify_header(header), ())])
+        validator.status.epoch = epoch
+    transfer = mock.log.create_transfer(0)
+    assert isinstance(mock.create_ordered_client().submit(transfer), Unknown)
+    lookup = mock.create_ordered_client().get_receipt(transfer.fields.sender, transfer.fields.id)
+    assert isinstance(lookup, Unknown)

@@ -1,11 +1,12 @@
 //! Assembles a stream of untrusted chunks into verified, consecutive blocks.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
-use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_crypto::{CertificateVerifier, Digest, PublicKey};
 use morrow_types::{
     BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, LogHeader, MerkleTree, Network,
-    ProofError, TransferList, TransferRef, hash_lane_indexes, hash_leaf,
+    ProofError, Receipt, TransferList, TransferRef, hash_lane_indexes, hash_leaf,
 };
 use rayon::prelude::*;
 
@@ -52,6 +53,23 @@ impl VerifiedBlock {
     pub fn iter(&self) -> impl Iterator<Item = (u64, TransferRef<'_>)> {
         let transfers = self.chunks.iter().flat_map(TransferList::iter);
         (self.certified.header.first_sequence..).zip(transfers)
+    }
+
+    /// Returns the receipts of the transfers of `sender`, in log order.
+    pub fn list_receipts(&self, sender: &PublicKey) -> Vec<Receipt> {
+        let transfers = || self.chunks.iter().flat_map(TransferList::iter);
+        let tree = LazyCell::new(|| {
+            MerkleTree::new(transfers().map(|it| hash_leaf(it.as_bytes())).collect())
+        });
+        (transfers().zip(0..))
+            .filter(|(transfer, _)| transfer.get_sender() == *sender)
+            .map(|(transfer, position)| Receipt {
+                certified: self.certified,
+                position,
+                path: tree.get_path(position as usize),
+                transfer: transfer.to_transfer(),
+            })
+            .collect()
     }
 
     /// Converts the block for storage. Fails if its lane indexes do not match `lanes_digest`.

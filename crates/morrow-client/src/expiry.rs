@@ -46,6 +46,19 @@ impl ExpiryRule {
             .filter(|index| self.members.contains(*index));
         self.honest_threshold.saturating_sub(members.count())
     }
+
+    /// Returns the lowest height that the reports of a quorum of members do not exceed.
+    #[cfg(feature = "transport")]
+    pub fn find_quorum_height<H: Ord + Copy>(&self, reports: &[(ValidatorIndex, H)]) -> Option<H> {
+        let reports = reports
+            .iter()
+            .filter(|(index, _)| self.members.contains(*index));
+        let mut heights: Vec<H> = reports.map(|(_, height)| *height).collect();
+        heights.sort_unstable();
+        heights
+            .get(self.members.len() - self.honest_threshold)
+            .copied()
+    }
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ pub use receipt_verifier::ReceiptVerifier;
 pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
-    AttemptRecord, BlockTime, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower,
-    Lookup, NodeSurvey, Snapshot, claims_membership, get_first_status, get_unix_ms,
+    AttemptRecord, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower, Lookup,
+    NodeSurvey, Snapshot, TransferLister, claims_membership, get_first_status, get_unix_ms,
+    is_recent,
 };

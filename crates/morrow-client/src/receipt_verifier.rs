@@ -33,7 +33,11 @@ impl ReceiptVerifier {
     /// Verifies the Merkle path and the certificate.
     pub fn verify(&mut self, receipt: &Receipt) -> Result<(), ProofError> {
         receipt.verify_path_with(&mut self.hasher)?;
-        let certified = &receipt.certified;
+        self.verify_header(&receipt.certified)
+    }
+
+    /// Verifies the certificate.
+    pub fn verify_header(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
         let height = certified.header.height;
         if self.verified.get(&height) == Some(certified) {
             return Ok(());

@@ -31,6 +31,13 @@ def fetch_header(network: Network, connection: Connection, height: int, timeout_
     return certified.header
 
 
+def fetch_latest_header(network: Network, connection: Connection) -> Header:
+    """Like `fetch_header`, for the height that the validator reports as its latest."""
+    response = connection.start_call("GetStatus", b"", _CALL_TIMEOUT_S).result()
+    height = max(1, proto.GetStatusResponse.FromString(response).durable_height)
+    return fetch_header(network, connection, height, _CALL_TIMEOUT_S)
+
+
 class BlockTimeCache:
     def __init__(self, network: Network, connections: Sequence[Connection]) -> None:
         self._network = network
@@ -52,9 +59,7 @@ class BlockTimeCache:
         deadline = time.monotonic() + _FETCH_TIMEOUT_S
         for connection in list(self._connections):
             with suppress(*FETCH_ERRORS):
-                response = connection.start_call("GetStatus", b"", _CALL_TIMEOUT_S).result()
-                height = max(1, proto.GetStatusResponse.FromString(response).durable_height)
-                return fetch_header(self._network, connection, height, _CALL_TIMEOUT_S).timestamp_ms
+                return fetch_latest_header(self._network, connection).timestamp_ms
             # The next fetch starts with a validator that has not failed.
             self._connections.append(self._connections.pop(0))
             if time.monotonic() >= deadline:

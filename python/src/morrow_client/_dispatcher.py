@@ -3,6 +3,7 @@
 import queue
 import time
 from collections.abc import Iterable, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Generic
@@ -11,9 +12,10 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from ._connection import SILENCE_CODES, Connection, describe_error
+from ._epoch_proof import EpochProver
 from ._proto import morrow_pb2 as proto
 from ._requests import Request, Result, RetryAction
-from .errors import FormatError, ProofError
+from .errors import FormatError, ProofError, UnavailableError
 from .outcome import Unknown, UnknownCause
 
 MAX_PENDING_REQUESTS = 4096
@@ -39,7 +41,8 @@ _COPY_TOKENS_PER_S = 50
 
 @dataclass(frozen=True)
 class _Call:
-    future: "grpc.Future[bytes]"
+    # A plain `Future` is the proof of the current epoch, which is the last step of an expiry.
+    future: "grpc.Future[bytes] | Future[bytes]"
     overdue_at: float
     # If set, the call asks for the validator's identity, on which this answer depends.
     expiry: proto.TransferResult | None
@@ -67,11 +70,13 @@ class Dispatcher(Generic[Result]):
     def __init__(
         self,
         connections: Sequence[Connection],
+        epochs: EpochProver,
         method_name: str,
         attempt_timeout_s: float,
         timeout_s: float,
     ) -> None:
         self._connections = connections
+        self._epochs = epochs
         self._method_name = method_name
         self._copy_tokens = _MAX_COPY_TOKENS
         self._attempt_timeout_s = attempt_timeout_s
@@ -121,19 +126,7 @@ class Dispatcher(Generic[Result]):
     def _handle_call(self, pending: _Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
-            if (answer := call.expiry) is not None and call.epoch:
-                response = proto.GetHandoverResponse.FromString(call.future.result())
-                request.membership.apply_handover(response.handover, call.epoch)
-            elif answer is not None:
-                status = proto.GetStatusResponse.FromString(call.future.result())
-                connection.check_identity(status)
-                if status.epoch > request.membership.epoch:
-                    self._start_call(pending, connection, now, expiry=answer, epoch=status.epoch)
-                    return
-            elif (answer := proto.TransferResult.FromString(call.future.result())).HasField(
-                "expired"
-            ):
-                self._start_call(pending, connection, now, expiry=answer)
+            if (answer := self._read_answer(pending, connection, call, now)) is None:
                 return
             action = request.handle_answer(connection.index, answer)
             # A refusal takes one round trip. A late one holds a transfer as silence does.
@@ -144,6 +137,9 @@ class Dispatcher(Generic[Result]):
             cause = UnknownCause.NO_ANSWER if is_silent else UnknownCause.UNREACHABLE
             request.last_failure = Unknown(cause, f"{connection.url}: {describe_error(error)}")
             self._suspend_connection(connection, now, is_merely_late=is_silent)
+            action = RetryAction.RETRY_LATER
+        except UnavailableError as error:
+            request.last_failure = Unknown(UnknownCause.UNCONFIRMED_EXPIRY, str(error))
             action = RetryAction.RETRY_LATER
         except (DecodeError, FormatError, ProofError) as error:
             request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, f"{connection.url}: {error}")
@@ -160,6 +156,34 @@ class Dispatcher(Generic[Result]):
             pending.excluded.add(connection)
         if action is RetryAction.EXCLUDE_AND_SUSPEND:
             self._suspend_connection(connection, now)
+
+    def _read_answer(
+        self, pending: _Pending[Result], connection: Connection, call: _Call, now: float
+    ) -> proto.TransferResult | None:
+        """Returns `None` after it starts a further call that an expiry needs before it counts."""
+        request, response = pending.request, call.future.result()
+        if call.expiry is None:
+            answer = proto.TransferResult.FromString(response)
+            if not answer.HasField("expired"):
+                return answer
+            self._start_call(pending, connection, now, expiry=answer)
+            return None
+        if isinstance(call.future, Future):
+            return call.expiry
+        if call.epoch:
+            handover = proto.GetHandoverResponse.FromString(response).handover
+            request.membership.apply_handover(handover, call.epoch)
+        else:
+            status = proto.GetStatusResponse.FromString(response)
+            connection.check_identity(status)
+            if connection.index == request.trusted:
+                return call.expiry
+            if status.epoch > request.membership.epoch:
+                self._start_call(pending, connection, now, expiry=call.expiry, epoch=status.epoch)
+                return None
+        proof = _Call(self._epochs.start_proof(), now + self._attempt_timeout_s, call.expiry, 0)
+        self._add_call(pending, connection, proof)
+        return None
 
     def _advance_request(self, pending: _Pending[Result]) -> None:
         request, now = pending.request, time.monotonic()
@@ -230,8 +254,12 @@ class Dispatcher(Generic[Result]):
             future = connection.start_call("GetHandover", b"", timeout_s, "/morrow.v1.Membership/")
         else:
             future = connection.start_call("GetStatus", b"", timeout_s)
-        pending.calls[connection] = _Call(future, now + self._attempt_timeout_s, expiry, epoch)
-        future.add_done_callback(lambda _: self._completed.put((pending, connection)))
+        call = _Call(future, now + self._attempt_timeout_s, expiry, epoch)
+        self._add_call(pending, connection, call)
+
+    def _add_call(self, pending: _Pending[Result], connection: Connection, call: _Call) -> None:
+        pending.calls[connection] = call
+        call.future.add_done_callback(lambda _: self._completed.put((pending, connection)))
 
     def _finish_request(self, pending: _Pending[Result], result: Result, now: float) -> None:
         self._results[pending.index] = result

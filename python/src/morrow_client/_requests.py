@@ -45,7 +45,7 @@ class Request(ABC, Generic[Result]):
         self.last_failure = Unknown(UnknownCause.NO_ANSWER)
         self.membership = membership
         self._network = membership.network
-        self._trusted = trusted
+        self.trusted = trusted
         self._expired_by: set[int] = set()
 
     @abstractmethod
@@ -70,7 +70,7 @@ class Request(ABC, Generic[Result]):
     def _confirm_expiry(self, validator: int) -> bool:
         self._expired_by.add(validator)
         self.last_failure = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
-        return validator == self._trusted or self._count_missing_claims() == 0
+        return validator == self.trusted or self._count_missing_claims() == 0
 
     def _count_missing_claims(self) -> int:
         return self.membership.count_missing_claims(self._expired_by)

@@ -11,6 +11,7 @@ from ._block_time import BlockTimeCache
 from ._connection import Connection, parse_target
 from ._dispatcher import Dispatcher
 from ._encoding import StrPath, check_bytes, check_integer
+from ._epoch_proof import EpochProver
 from ._follower import Follower
 from ._membership import MAX_MEMBER_IDS, Membership
 from ._requests import ReceiptLookup, Submission
@@ -49,6 +50,7 @@ class Client:
         shuffled = random.SystemRandom().sample(nodes, len(nodes))
         shuffled.sort(key=lambda node: (node.index != preferred, node.index != trusted))
         self._connections = [Connection(node, network.id) for node in shuffled]
+        self._epochs = EpochProver(self._membership, self._connections)
         self._block_time = BlockTimeCache(network, self._connections)
 
     @classmethod
@@ -100,7 +102,7 @@ class Client:
         if timeout_s is None:
             timeout_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * attempt_timeout_s)
         dispatcher = Dispatcher[Outcome](
-            self._connections, "Submit", attempt_timeout_s, _check_timeout(timeout_s)
+            self._connections, self._epochs, "Submit", attempt_timeout_s, _check_timeout(timeout_s)
         )
         return dispatcher.run_requests(
             Submission(self._membership, self._trusted, transfer) for transfer in transfers
@@ -115,7 +117,11 @@ class Client:
         if timeout_s is None:
             timeout_s = max(_MIN_LOOKUP_TIMEOUT_S, self.network.validator_count * attempt_timeout_s)
         dispatcher = Dispatcher[Lookup](
-            self._connections, "GetReceipt", attempt_timeout_s, _check_timeout(timeout_s)
+            self._connections,
+            self._epochs,
+            "GetReceipt",
+            attempt_timeout_s,
+            _check_timeout(timeout_s),
         )
         lookup = ReceiptLookup(
             self._membership, self._trusted, sender, check_transfer_id(transfer_id)

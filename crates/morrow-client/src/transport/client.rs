@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use morrow_api::NodeList;
 use morrow_crypto::{CertificateVerifier, PublicKey};
-use morrow_types::{MAX_MEMBER_IDS, Network, Transfer, TransferId, ValidatorIndex};
+use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
 use super::driver::{Command, Completion, Driver};
+use super::epoch_tracker::EpochTracker;
+use super::headers::HeaderSource;
 use super::id_clock::BlockTimeCache;
 use super::lookup::LookupClient;
-use super::membership::EpochTracker;
+use super::target::Target;
 use super::{AttemptRecord, ClientError, Connector, FollowConfig, Follower, Lookup, Snapshot};
-use crate::{Outcome, SubmitterConfig, UnknownCause};
+use crate::{Outcome, ReceiptVerifier, SubmitterConfig, UnknownCause};
 
 /// The settings of a [`Client`].
 #[derive(Clone, Debug)]
@@ -61,6 +63,13 @@ pub(super) struct Shared {
     lookups: OnceLock<LookupClient>,
 }
 
+impl Shared {
+    /// Returns the time without an answer to a unary call after which more validators are asked.
+    pub fn get_hedge_delay(&self) -> Duration {
+        3 * Duration::from_millis(self.network.parameters.delay_bound_ms)
+    }
+}
+
 /// A client of one network. Clones share their connections, which open on first use inside a
 /// tokio runtime.
 #[derive(Clone)]
@@ -97,11 +106,16 @@ impl Client {
         };
         submitter_config.shuffle_validators(rand::random());
         let order = std::iter::once(&preferred).chain(&submitter_config.validators);
-        let connectors = order
+        let connectors: Vec<_> = order
             .filter_map(|index| connectors.remove_entry(index))
             .collect();
+        let headers = HeaderSource {
+            network,
+            verifier: verifier.clone(),
+            connectors: connectors.iter().map(|(_, it)| it.clone()).collect(),
+        };
         let shared = Shared {
-            epochs: Arc::new(EpochTracker::new(network, verifier.clone())),
+            epochs: Arc::new(EpochTracker::new(headers)),
             network,
             verifier,
             connectors,
@@ -155,6 +169,11 @@ impl Client {
     /// Returns the verifier of the network's certificates.
     pub fn get_verifier(&self) -> &dyn CertificateVerifier {
         &*self.shared.verifier
+    }
+
+    /// Returns a verifier of the network's receipts, with an empty cache.
+    pub fn create_receipt_verifier(&self) -> ReceiptVerifier {
+        ReceiptVerifier::new(self.shared.network, self.shared.verifier.clone())
     }
 
     /// Submits `transfer`, retrying and failing over until it has a verified outcome or the
@@ -219,11 +238,22 @@ impl Client {
         sender: PublicKey,
         id: TransferId,
     ) -> Result<Lookup, ClientError> {
-        let lookups = self
-            .shared
-            .lookups
-            .get_or_init(|| LookupClient::new(&self.shared));
-        lookups.get_receipt(sender, id).await
+        self.get_lookups().get_receipt(sender, id).await
+    }
+
+    /// Returns the parameters of the latest epoch that the client has verified.
+    pub fn get_parameters(&self) -> Parameters {
+        let latest = self.shared.epochs.get_latest();
+        latest.map_or(self.shared.network.parameters, |it| it.change.parameters)
+    }
+
+    /// Returns the listed validators, the preferred one first.
+    pub(super) fn get_targets(&self) -> &[Arc<Target>] {
+        &self.get_lookups().targets
+    }
+
+    fn get_lookups(&self) -> &LookupClient {
+        (self.shared.lookups).get_or_init(|| LookupClient::new(&self.shared))
     }
 
     /// Follows the log, starting with the preferred validator.

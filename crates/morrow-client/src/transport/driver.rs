@@ -105,6 +105,7 @@ impl Driver {
                 connector: connector.clone(),
                 validator: *validator,
                 epochs: shared.epochs.clone(),
+                is_trusted: shared.submitter_config.trusted == Some(*validator),
                 progress_timeout: progress_timeout.max(IDLE_TIMEOUT),
                 events: event_sender.clone(),
             };

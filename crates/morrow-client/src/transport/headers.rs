@@ -1,55 +1,38 @@
 //! Fetches verified block headers, which are the only trusted source of time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use morrow_api::proto::StreamBlocksRequest;
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{BlockChunk, ClockState, Height, LogHeader, Network, hash_lane_indexes};
+use morrow_types::{BlockChunk, Height, LogHeader, Network};
 use tokio::time::{sleep, timeout};
 
 use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
 
+/// With fast blocks, an ordinary error of the local clock is longer than several of them.
+const MIN_RECENT_AGE_MS: u64 = 2000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of validators that have been asked doubles after each such delay.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
-/// A verified header, and how far its timestamp is behind the validators' wall clocks.
-#[derive(Clone, Copy)]
-pub struct BlockTime {
-    /// The certified header.
-    pub header: LogHeader,
-    /// From the clock state, which the header covers.
-    pub lag_ms: i64,
-}
-
 impl Client {
-    /// Returns a recent block. An old one costs time and never safety, because its ids have expired.
-    pub async fn fetch_latest_block_time(&self) -> Result<BlockTime, ClientError> {
-        let network = self.get_network();
-        let max_age_ms =
-            2 * network.parameters.block_interval_ms + 10 * network.parameters.delay_bound_ms;
-        let mut answers = ask_validators(self, None);
-        let (mut blocks, mut first_error) = (Vec::new(), None);
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(block) if block.header.timestamp_ms.abs_diff(get_unix_ms()) <= max_age_ms => {
-                    return Ok(block);
-                }
-                Ok(block) => blocks.push(block),
-                Err(error) => first_error = first_error.or(Some(error)),
-            }
-            if blocks.len() >= network.get_honest_threshold() {
-                break;
-            }
-        }
-        let latest = blocks.into_iter().max_by_key(|block| block.header.height);
-        latest.ok_or_else(|| first_error.expect("a client has a validator"))
+    /// Returns a recent header. An old one costs time and never safety, because its ids have expired.
+    pub async fn fetch_latest_header(&self) -> Result<LogHeader, ClientError> {
+        let threshold = self.get_network().get_honest_threshold();
+        let (header, result) = self
+            .shared
+            .epochs
+            .headers
+            .find_latest_header(threshold)
+            .await;
+        header.ok_or_else(|| result.expect_err("a search without a header has failed"))
     }
 
-    /// Returns the block at `height` from the first validator that has it.
-    pub async fn fetch_block_time(&self, height: Height) -> Option<BlockTime> {
-        let answers = ask_validators(self, Some(height));
+    /// Returns the header at `height` from the first validator that has that block.
+    pub async fn fetch_header(&self, height: Height) -> Option<LogHeader> {
+        let answers = self.shared.epochs.headers.ask_validators(Some(height));
         answers
             .filter_map(|answer| std::future::ready(answer.ok()))
             .next()
@@ -57,35 +40,79 @@ impl Client {
     }
 }
 
-/// Asks for the block at `height`, or else the latest, starting with the preferred validator.
-fn ask_validators(
-    client: &Client,
-    height: Option<Height>,
-) -> impl Stream<Item = Result<BlockTime, ClientError>> + Unpin {
-    let requests = FuturesUnordered::new();
-    for (connector, number) in client.get_connectors().zip(1u32..) {
-        let request = async move {
-            let height = match height {
-                Some(height) => height,
-                None => Height(connector.get_status().await?.durable_height.max(1)),
-            };
-            request_block_time(
-                connector,
-                client.get_network(),
-                client.get_verifier(),
-                height,
-            )
-            .await
-        };
-        requests.push(async move {
-            sleep(HEDGE_DELAY * number.ilog2()).await;
-            let answer = timeout(REQUEST_TIMEOUT, request).await;
-            answer.map_err(|_| {
-                create_error(connector, format!("no header within {REQUEST_TIMEOUT:?}"))
-            })?
-        });
+/// Returns whether the local clock shows `header` to be one of the latest.
+pub fn is_recent(network: &Network, header: &LogHeader) -> bool {
+    let parameters = network.parameters;
+    let max_age_ms = 2 * parameters.block_interval_ms + 10 * parameters.delay_bound_ms;
+    header.timestamp_ms.abs_diff(get_unix_ms()) <= max_age_ms.max(MIN_RECENT_AGE_MS)
+}
+
+pub(super) struct HeaderSource {
+    pub network: Network,
+    pub verifier: Arc<dyn CertificateVerifier>,
+    /// The preferred validator is first.
+    pub connectors: Vec<Connector>,
+}
+
+impl HeaderSource {
+    /// Returns the highest header that it has seen. The search succeeds at the first recent header,
+    /// or once `min_answer_count` validators have sent their latest.
+    pub async fn find_latest_header(
+        &self,
+        min_answer_count: usize,
+    ) -> (Option<LogHeader>, Result<(), ClientError>) {
+        let mut answers = self.ask_validators(None);
+        let (mut headers, mut result) = (Vec::new(), Ok(()));
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(header) => {
+                    headers.push(header);
+                    if is_recent(&self.network, &header) || headers.len() >= min_answer_count {
+                        result = Ok(());
+                        break;
+                    }
+                }
+                Err(error) => result = result.and(Err(error)),
+            }
+        }
+        (
+            headers.into_iter().max_by_key(|header| header.height),
+            result,
+        )
     }
-    requests
+
+    /// Asks for the header at `height`, or else the latest, starting with the preferred validator.
+    fn ask_validators(
+        &self,
+        height: Option<Height>,
+    ) -> impl Stream<Item = Result<LogHeader, ClientError>> + Unpin {
+        let requests = FuturesUnordered::new();
+        for (connector, number) in self.connectors.iter().zip(1u32..) {
+            requests.push(async move {
+                sleep(HEDGE_DELAY * number.ilog2()).await;
+                let answer = timeout(REQUEST_TIMEOUT, self.request_header(connector, height)).await;
+                answer.map_err(|_| {
+                    create_error(connector, format!("no header within {REQUEST_TIMEOUT:?}"))
+                })?
+            });
+        }
+        requests
+    }
+
+    async fn request_header(
+        &self,
+        connector: &Connector,
+        height: Option<Height>,
+    ) -> Result<LogHeader, ClientError> {
+        let height = match height {
+            Some(height) => height,
+            None => Height(connector.get_status().await?.durable_height.max(1)),
+        };
+        let chunk = request_first_chunk(connector, &self.network, &*self.verifier, height).await?;
+        Some(chunk.certified.header)
+            .filter(|header| header.height == height)
+            .ok_or_else(|| create_error(connector, format!("wrong header for block {height}")))
+    }
 }
 
 /// Requests the block at `height` from one validator, and verifies the header of its first chunk.
@@ -109,27 +136,6 @@ pub(super) async fn request_first_chunk(
     let chunk = BlockChunk::try_from(message).map_err(|error| create_error(connector, error))?;
     (chunk.certified.verify(network, verifier)).map_err(|error| create_error(connector, error))?;
     Ok(chunk)
-}
-
-/// Also verifies the lane indexes, which hold the clock state.
-async fn request_block_time(
-    connector: &Connector,
-    network: &Network,
-    verifier: &dyn CertificateVerifier,
-    height: Height,
-) -> Result<BlockTime, ClientError> {
-    let chunk = request_first_chunk(connector, network, verifier, height).await?;
-    let header = chunk.certified.header;
-    if header.height != height || header.lanes_digest != hash_lane_indexes(&chunk.lane_indexes) {
-        return Err(create_error(
-            connector,
-            format!("wrong header for block {height}"),
-        ));
-    }
-    Ok(BlockTime {
-        header,
-        lag_ms: ClockState::decode(network, &chunk.lane_indexes).lag_ms,
-    })
 }
 
 fn create_error(connector: &Connector, reason: impl ToString) -> ClientError {

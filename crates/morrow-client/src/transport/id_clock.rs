@@ -29,8 +29,8 @@ impl Client {
         let max_age = Duration::from_millis(MAX_CACHE_AGE_MS.min(lifetime_ms / 4));
         let mut cache = self.shared.block_time.lock().await;
         if cache.fetched_at.is_none_or(|time| time.elapsed() > max_age) {
-            if let Ok(block) = self.fetch_latest_block_time().await {
-                cache.timestamp_ms = cache.timestamp_ms.max(block.header.timestamp_ms);
+            if let Ok(header) = self.fetch_latest_header().await {
+                cache.timestamp_ms = cache.timestamp_ms.max(header.timestamp_ms);
             }
             cache.fetched_at = Some(Instant::now());
         }

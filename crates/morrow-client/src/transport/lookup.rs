@@ -3,18 +3,16 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{Answer, proto};
 use morrow_crypto::PublicKey;
 use morrow_types::{Receipt, TransferId, ValidatorIndex, ValidatorSet};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tonic::transport::Channel;
 
+use super::ClientError;
 use super::client::Shared;
-use super::membership::EpochTracker;
-use super::{ClientError, Connector, await_response, check_identity};
-use crate::expiry::ExpiryRule;
+use super::epoch_tracker::EpochTracker;
+use super::target::Target;
 use crate::{ReceiptVerifier, UnknownCause};
 
 /// The result of a lookup.
@@ -32,21 +30,11 @@ pub enum Lookup {
     Unknown(UnknownCause),
 }
 
-/// One validator, and the connection that its lookups share.
-struct Target {
-    index: ValidatorIndex,
-    epochs: Arc<EpochTracker>,
-    connector: Connector,
-    /// The connection, and the number of connections before it.
-    channel: Mutex<(ValidatorClient<Channel>, u64)>,
-}
-
-pub struct LookupClient {
-    targets: Vec<Arc<Target>>,
+pub(super) struct LookupClient {
+    pub targets: Vec<Arc<Target>>,
     verifier: Mutex<ReceiptVerifier>,
-    expiry_rule: ExpiryRule,
+    trusted: Option<ValidatorIndex>,
     epochs: Arc<EpochTracker>,
-    honest_threshold: usize,
     /// The time without an answer after which more validators are asked.
     hedge_delay: Duration,
 }
@@ -55,7 +43,7 @@ pub struct LookupClient {
 #[derive(Default)]
 struct Tally {
     expired_by: ValidatorSet,
-    not_yet_known_count: usize,
+    unknown_to: ValidatorSet,
     cause: Option<UnknownCause>,
     error: Option<ClientError>,
 }
@@ -63,12 +51,7 @@ struct Tally {
 impl LookupClient {
     pub fn new(shared: &Shared) -> Self {
         let targets = shared.connectors.iter().map(|(index, connector)| {
-            Arc::new(Target {
-                index: *index,
-                epochs: shared.epochs.clone(),
-                connector: connector.clone(),
-                channel: Mutex::new((connector.open_channel(), 0)),
-            })
+            Arc::new(Target::new(shared.network.id, *index, connector.clone()))
         });
         Self {
             targets: targets.collect(),
@@ -77,9 +60,8 @@ impl LookupClient {
                 shared.network,
                 shared.verifier.clone(),
             )),
-            expiry_rule: ExpiryRule::new(&shared.network, shared.submitter_config.trusted),
-            honest_threshold: shared.network.get_honest_threshold(),
-            hedge_delay: 3 * Duration::from_millis(shared.network.parameters.delay_bound_ms),
+            trusted: shared.submitter_config.trusted,
+            hedge_delay: shared.get_hedge_delay(),
         }
     }
 
@@ -97,9 +79,8 @@ impl LookupClient {
                 .by_ref()
                 .take(concurrency.saturating_sub(calls.len()))
             {
-                // The call outlives a lookup that another validator ends, or a dead connection
-                // would never reach its timeout and be replaced.
-                let call = tokio::spawn(target.clone().request_answer(request.clone()));
+                let epochs = (self.trusted != Some(target.index)).then(|| self.epochs.clone());
+                let call = tokio::spawn(request_answer(target.clone(), epochs, request.clone()));
                 calls.spawn(async move {
                     (
                         position,
@@ -123,7 +104,9 @@ impl LookupClient {
                 }
                 Ok(Answer::Busy(reason)) => tally.cause = Some(UnknownCause::Busy(reason)),
                 Ok(Answer::Pruned) => tally.cause = Some(UnknownCause::Pruned),
-                Ok(_) => tally.not_yet_known_count += 1,
+                Ok(_) => {
+                    tally.unknown_to.insert(target.index);
+                }
                 Err(reason) => {
                     tally.error = Some(ClientError::Request {
                         url: target.connector.get_url().to_owned(),
@@ -144,17 +127,12 @@ impl LookupClient {
     }
 
     fn count_missing_denials(&self, tally: &Tally) -> usize {
-        self.honest_threshold
-            .saturating_sub(tally.not_yet_known_count)
-            .min(self.count_missing_claims(tally))
+        let rule = self.epochs.create_rule(None);
+        (rule.count_missing_claims(&tally.unknown_to)).min(self.count_missing_claims(tally))
     }
 
     fn count_missing_claims(&self, tally: &Tally) -> usize {
-        let mut rule = self.expiry_rule;
-        if let Some(configuration) = self.epochs.get_latest() {
-            rule.enter_epoch(&configuration);
-        }
-        rule.count_missing_claims(&tally.expired_by)
+        (self.epochs.create_rule(self.trusted)).count_missing_claims(&tally.expired_by)
     }
 
     fn check_answer(
@@ -187,10 +165,7 @@ impl Tally {
     /// The result once every validator has been asked and no denial has f + 1 votes.
     fn into_result(self) -> Result<Lookup, ClientError> {
         match self {
-            Self {
-                not_yet_known_count: 1..,
-                ..
-            } => Ok(Lookup::NotYetKnown),
+            Self { unknown_to, .. } if !unknown_to.is_empty() => Ok(Lookup::NotYetKnown),
             Self { expired_by, .. } if !expired_by.is_empty() => {
                 Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry))
             }
@@ -204,47 +179,22 @@ impl Tally {
     }
 }
 
-impl Target {
-    /// A failure replaces the connection, and the call is repeated once on the new one.
-    async fn request_answer(
-        self: Arc<Self>,
-        request: proto::GetReceiptRequest,
-    ) -> Result<Answer, String> {
-        let (channel, generation) = self.get_channel(0);
-        match request_receipt(channel, request.clone(), &self).await {
-            Ok(answer) => Ok(answer),
-            Err(_) => request_receipt(self.get_channel(generation + 1).0, request, &self).await,
-        }
-    }
-
-    /// Calls that fail together ask for the same `min_generation`, and share one new connection.
-    fn get_channel(&self, min_generation: u64) -> (ValidatorClient<Channel>, u64) {
-        let mut current = self.channel.lock().unwrap_or_else(PoisonError::into_inner);
-        if current.1 < min_generation {
-            *current = (self.connector.open_channel(), min_generation);
-        }
-        current.clone()
-    }
-}
-
-async fn request_receipt(
-    mut channel: ValidatorClient<Channel>,
+/// `epochs` is `None` for the trusted validator, whose claim does not depend on the members.
+async fn request_answer(
+    target: Arc<Target>,
+    epochs: Option<Arc<EpochTracker>>,
     request: proto::GetReceiptRequest,
-    target: &Target,
 ) -> Result<Answer, String> {
-    let response = await_response(channel.get_receipt(request)).await?;
-    let answer = Answer::try_from(response).map_err(|error| error.to_string())?;
+    let request = &request;
+    let call = target
+        .send_request(|mut channel| async move { channel.get_receipt(request.clone()).await });
+    let answer = Answer::try_from(call.await?).map_err(|error| error.to_string())?;
     if matches!(answer, Answer::Expired | Answer::NotYetKnown) {
-        let status = await_response(channel.get_status(proto::GetStatusRequest {})).await?;
-        check_identity(
-            (&status.network_id, status.validator_index),
-            (target.epochs.network.id, target.index),
-        )?;
-        let result = target
-            .epochs
-            .reach_epoch(&target.connector, status.epoch)
-            .await;
-        result.map_err(|error| error.to_string())?;
+        let status = target.request_status().await?;
+        if let (Answer::Expired, Some(epochs)) = (&answer, epochs) {
+            let result = epochs.prove_epoch(&target.connector, status.epoch).await;
+            result.map_err(|error| error.to_string())?;
+        }
     }
     Ok(answer)
 }

@@ -1,61 +1,12 @@
-//! The calls of `morrow.v1.Membership`, and the latest epoch that they have proven.
+//! The calls of `morrow.v1.Membership`.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Configuration, Handover, Network, Package, encode};
+use morrow_types::{Handover, Network, Package, encode};
 
 use super::{ClientError, Connector, await_response};
-
-/// The latest verified configuration, which all of a client's connections share.
-pub(super) struct EpochTracker {
-    pub network: Network,
-    verifier: Arc<dyn CertificateVerifier>,
-    /// `None` in epoch 0.
-    latest: Mutex<Option<Arc<Configuration>>>,
-}
-
-impl EpochTracker {
-    pub fn new(network: Network, verifier: Arc<dyn CertificateVerifier>) -> Self {
-        Self {
-            network,
-            verifier,
-            latest: Mutex::default(),
-        }
-    }
-
-    pub fn get_latest(&self) -> Option<Arc<Configuration>> {
-        self.latest
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .clone()
-    }
-
-    /// Has the validator at `connector` prove the `epoch` that it claims, and returns the latest one.
-    pub async fn reach_epoch(
-        &self,
-        connector: &Connector,
-        epoch: u64,
-    ) -> Result<Option<Arc<Configuration>>, ClientError> {
-        let is_behind = |latest: &Option<Arc<Configuration>>| {
-            latest.as_ref().map_or(0, |latest| latest.change.epoch) < epoch
-        };
-        if is_behind(&self.get_latest()) {
-            let handover = connector
-                .get_handover(Some(epoch), &self.network, &*self.verifier)
-                .await?;
-            let handover = handover.ok_or_else(|| {
-                connector.create_error(format!("the validator cannot prove its epoch {epoch}"))
-            })?;
-            let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
-            if is_behind(&latest) {
-                *latest = Some(handover.configuration.clone());
-            }
-        }
-        Ok(self.get_latest())
-    }
-}
 
 impl Connector {
     /// Returns the verified handover into `epoch`, or else the latest one, if the validator holds it.

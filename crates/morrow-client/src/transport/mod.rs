@@ -4,17 +4,21 @@ mod attempt_log;
 mod client;
 mod connector;
 mod driver;
+mod epoch_tracker;
 mod follower;
 mod headers;
 mod hedge;
+mod height_bound;
 mod id_clock;
 mod lag_probe;
+mod listing;
 mod lookup;
 mod membership;
 mod resolver;
 mod stream;
 mod submitter_group;
 mod survey;
+mod target;
 
 use std::io;
 use std::path::PathBuf;
@@ -25,7 +29,8 @@ pub use client::{Client, ClientConfig};
 pub use connector::{Connector, get_first_status};
 pub use driver::Snapshot;
 pub use follower::{FollowConfig, Follower};
-pub use headers::BlockTime;
+pub use headers::is_recent;
+pub use listing::TransferLister;
 pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
@@ -52,6 +57,10 @@ pub enum ClientError {
     ExposedPrivateKey { path: PathBuf, mode: u32 },
     #[error("request to {url} failed: {reason}")]
     Request { url: String, reason: String },
+    #[error("no recent block proves the current members: {0}")]
+    UnknownEpoch(String),
+    #[error("fewer than f + 1 members confirm the list of the sender's transfers")]
+    UnconfirmedListing,
     #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]
     BlockUnavailable {
         height: Height,

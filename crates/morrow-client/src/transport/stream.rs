@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::membership::EpochTracker;
+use super::epoch_tracker::EpochTracker;
 use super::{Connector, check_identity, describe_error};
 use crate::Input;
 
@@ -44,6 +44,8 @@ pub struct SubmitStream {
     pub connector: Connector,
     pub validator: ValidatorIndex,
     pub epochs: Arc<EpochTracker>,
+    /// Whether this validator's claim of an expiry suffices, whoever the members are.
+    pub is_trusted: bool,
     /// How long a ready validator may hold submissions without any result. Heartbeats test only
     /// the direction toward the client, and only the validator's API task.
     pub progress_timeout: Duration,
@@ -148,11 +150,9 @@ impl SubmitStream {
                             }
                         )
                     };
-                    if inputs.iter().any(is_expiry)
-                        && let Some(configuration) =
-                            self.epochs.reach_epoch(&self.connector, epoch).await?
-                    {
-                        inputs.insert(0, Input::Epoch(configuration));
+                    if !self.is_trusted && inputs.iter().any(is_expiry) {
+                        self.epochs.prove_epoch(&self.connector, epoch).await?;
+                        inputs.splice(..0, self.epochs.get_latest().map(Input::Epoch));
                     }
                     inputs
                 }
@@ -169,7 +169,7 @@ impl SubmitStream {
     fn decode_heartbeat(&self, heartbeat: &proto::Heartbeat) -> Result<Input, String> {
         check_identity(
             (&heartbeat.network_id, heartbeat.validator_index),
-            (self.epochs.network.id, self.validator),
+            (self.epochs.headers.network.id, self.validator),
         )?;
         Ok(Input::Heartbeat {
             from: self.validator,

@@ -6,6 +6,7 @@ mod connections;
 mod connector;
 mod failover;
 mod grpc;
+mod listing;
 mod receipt_file;
 mod routing;
 mod spreading;

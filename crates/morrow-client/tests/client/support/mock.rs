@@ -9,7 +9,8 @@ use morrow_api::{
 };
 use morrow_client::{Client, ClientConfig, Connector, FollowConfig, Follower, get_unix_ms};
 use morrow_types::{
-    BlockChunk, IdAge, Network, Parameters, Transfer, TransferId, TransferKey, ValidatorIndex,
+    BlockChunk, IdAge, LogPosition, Network, Parameters, Transfer, TransferId, TransferKey,
+    TransferPage, ValidatorIndex,
 };
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -41,6 +42,14 @@ pub enum Behavior {
     Flooding,
     /// It has pruned every block.
     Pruned,
+    /// It omits a sender's last transfer from each list and count.
+    Omitting,
+    /// It lists a sender's first transfer in place of the last.
+    Repeating,
+    /// It says expired, and reports only the first block.
+    Lagging,
+    /// It reports a height that no block has.
+    Exaggerating,
 }
 
 #[derive(Clone)]
@@ -133,7 +142,10 @@ impl MockValidator {
     fn look_up(&self, key: TransferKey, id: TransferId) -> Answer {
         let log = self.log.lock().unwrap();
         match (self.behavior, log.find_receipt(key)) {
-            (Behavior::FalseExpired | Behavior::Alias | Behavior::Foreign, _) => Answer::Expired,
+            (
+                Behavior::FalseExpired | Behavior::Alias | Behavior::Foreign | Behavior::Lagging,
+                _,
+            ) => Answer::Expired,
             (Behavior::Pruned, _) => Answer::Pruned,
             (Behavior::Stalling, _) => Answer::NotYetKnown,
             (behavior, Some(mut receipt)) => {
@@ -164,11 +176,20 @@ impl MockValidator {
             current.retain(|transfer| !is_expired(&log.network, transfer.to_ref().get_id()));
             log.append_block(get_unix_ms(), &current);
         }
+        self.create_first_block();
         let answers = transfers
             .iter()
             .map(Transfer::to_ref)
             .map(|transfer| self.look_up(transfer.compute_key(), transfer.get_id()));
         encode_results(tags.into_iter().zip(answers))
+    }
+
+    /// An expiry counts only with a header that names the current epoch.
+    fn create_first_block(&self) {
+        let mut log = self.log.lock().unwrap();
+        if log.blocks.is_empty() {
+            log.append_block(get_unix_ms(), &[]);
+        }
     }
 
     async fn wait_for_chunks(&self, height: u64) -> Vec<BlockChunk> {
@@ -226,9 +247,43 @@ impl Validator for MockValidator {
     ) -> Result<Response<proto::TransferResult>, Status> {
         self.accept_call().await?;
         let (sender, id) = request.into_inner().parse()?;
+        self.create_first_block();
         Ok(Response::new(
             self.look_up(TransferKey::new(&sender, &id), id).into(),
         ))
+    }
+
+    async fn list_transfers(
+        &self,
+        request: Request<proto::ListTransfersRequest>,
+    ) -> Result<Response<proto::ListTransfersResponse>, Status> {
+        self.accept_call().await?;
+        let ((sender, range), heartbeat) = (request.get_ref().parse()?, self.create_heartbeat());
+        let blocks = self.log.lock().unwrap().blocks.clone();
+        let mut receipts: Vec<_> = (blocks.iter())
+            .flat_map(|block| (0..).map_while(|position| block.get_receipt(position)))
+            .filter(|it| it.transfer.to_ref().get_sender() == sender && range.contains(&it.into()))
+            .collect();
+        match self.behavior {
+            Behavior::Omitting | Behavior::Alias | Behavior::Foreign => drop(receipts.pop()),
+            Behavior::Repeating => *receipts.last_mut().unwrap() = receipts[0].clone(),
+            Behavior::Forging => receipts[0].certified.header.first_sequence += 1,
+            Behavior::Pruned => return Err(Status::out_of_range("the block was pruned")),
+            _ => {}
+        }
+        let certified = blocks.last().unwrap().certified;
+        let page = TransferPage {
+            transfer_count: receipts.len() as u64,
+            receipts,
+            end: LogPosition::from_height(certified.header.height.plus(1)),
+            certified: Some(certified),
+            is_last: true,
+        };
+        Ok(Response::new(proto::ListTransfersResponse {
+            network_id: heartbeat.network_id,
+            validator_index: heartbeat.validator_index,
+            ..page.into()
+        }))
     }
 
     async fn stream_blocks(
@@ -272,9 +327,17 @@ impl Validator for MockValidator {
         _: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
         let heartbeat = self.create_heartbeat();
+        let height = match self.behavior {
+            Behavior::Lagging => 1,
+            Behavior::Exaggerating => u64::MAX,
+            _ => self.log.lock().unwrap().blocks.len() as u64,
+        };
         Ok(Response::new(proto::GetStatusResponse {
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
+            is_ready: self.behavior != Behavior::Unavailable,
+            durable_height: height,
+            finalized_height: height,
             ..Default::default()
         }))
     }

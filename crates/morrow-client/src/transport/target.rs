@@ -1,0 +1,67 @@
+//! One validator, and the connection that its unary calls share.
+
+use std::sync::{Mutex, PoisonError};
+
+use morrow_api::proto::{self, validator_client::ValidatorClient};
+use morrow_crypto::Digest;
+use morrow_types::ValidatorIndex;
+use tonic::transport::Channel;
+
+use super::{Connector, await_response, check_identity};
+
+pub(super) struct Target {
+    pub index: ValidatorIndex,
+    pub connector: Connector,
+    network_id: Digest,
+    /// The connection, and the number of connections before it.
+    channel: Mutex<(ValidatorClient<Channel>, u64)>,
+}
+
+impl Target {
+    pub fn new(network_id: Digest, index: ValidatorIndex, connector: Connector) -> Self {
+        Self {
+            index,
+            network_id,
+            channel: Mutex::new((connector.open_channel(), 0)),
+            connector,
+        }
+    }
+
+    /// A failure replaces the connection, and the call is repeated once on the new one.
+    ///
+    /// Callers run this in a task that outlives their own result. Otherwise a dead connection would
+    /// never reach its timeout and be replaced.
+    pub async fn send_request<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
+        &self,
+        call: impl Fn(ValidatorClient<Channel>) -> F,
+    ) -> Result<T, String> {
+        let (channel, generation) = self.get_channel(0);
+        if let Ok(response) = await_response(call(channel)).await {
+            return Ok(response);
+        }
+        await_response(call(self.get_channel(generation + 1).0)).await
+    }
+
+    /// Returns the status, if it names this validator and network.
+    pub async fn request_status(&self) -> Result<proto::GetStatusResponse, String> {
+        let request = proto::GetStatusRequest {};
+        let call =
+            self.send_request(|mut channel| async move { channel.get_status(request).await });
+        let status = call.await?;
+        self.check_identity(&status.network_id, status.validator_index)?;
+        Ok(status)
+    }
+
+    pub fn check_identity(&self, network_id: &[u8], validator_index: u32) -> Result<(), String> {
+        check_identity((network_id, validator_index), (self.network_id, self.index))
+    }
+
+    /// Calls that fail together ask for the same `min_generation`, and share one new connection.
+    fn get_channel(&self, min_generation: u64) -> (ValidatorClient<Channel>, u64) {
+        let mut current = self.channel.lock().unwrap_or_else(PoisonError::into_inner);
+        if current.1 < min_generation {
+            *current = (self.connector.open_channel(), min_generation);
+        }
+        current.clone()
+    }
+}
