@@ -22,7 +22,7 @@ fn check_order(order: &Order, value: &Value) {
     assert!(payment.memo.len() <= MAX_MEMO_BYTES);
     assert_eq!(value["allow_repeat"] == true, order.is_repeat_allowed);
     assert!(
-        value["reference"].is_null() || get_text("reference").trim() == order.reference.as_str()
+        value["reference"].is_null() || get_text("reference") == order.reference.as_str()
     );
 }
 

@@ -41,7 +41,9 @@ pub use curve::{Curve, Element, Field, Group};
 #[doc(hidden)]
 pub use curve::{Equation, Weight};
 pub use dealer::{Dealing, deal_keys};
-pub use ed25519::{SignedMessage, SigningKey, verify_signature, verify_signature_batch};
+pub use ed25519::{
+    LabeledSigner, SignedMessage, SigningKey, verify_signature, verify_signature_batch,
+};
 pub use hash::hash_parts;
 pub use job::{RejectReason, Rejected, ShareJob, ShareOutcome, ShareWork, VerifiedShare};
 pub use key_set::KeySet;

@@ -99,20 +99,7 @@ pub async fn get_payment(
 async fn look_up_payment(gateway: Arc<Gateway>, path: ReferencePath) -> Result<Response, ApiError> {
     let reference = parse_reference(path)?;
     let permit = gateway.capacity.payments.acquire_permit(1)?;
-    let record = gateway.payer.get_record();
-    let mut state = record.find_reference(reference.clone()).await?;
-    if !matches!(state, ReferenceState::Paid(_)) {
-        // The record may be a restored backup, or another copy of it may have paid.
-        let read = timeout(FETCH_TIMEOUT, gateway.payer.read_log()).await;
-        read.context("the state file has not caught up with the log")??;
-        state = record.find_reference(reference.clone()).await?;
-    }
-    if state == ReferenceState::Absent && gateway.payer.get_followed_header().is_none() {
-        // Without a new block, the validators that answered may be cut off from the others.
-        gateway.payer.wait_for_followed_block().await?;
-        state = record.find_reference(reference.clone()).await?;
-    }
-    match state {
+    match gateway.payer.look_up_reference(reference.clone()).await? {
         ReferenceState::Paid(settlement) => {
             let receipt = fetch_receipt(&gateway, settlement, Instant::now() + FETCH_TIMEOUT).await?;
             create_response(&ReceiptFile::new(gateway.client.get_network(), &receipt), permit)
@@ -121,7 +108,7 @@ async fn look_up_payment(gateway: Arc<Gateway>, path: ReferencePath) -> Result<R
             "reference {reference} was submitted and is not in the log yet. Repeat the payment to finish it"
         ))),
         ReferenceState::Absent => Err(ErrorCode::NotFound.with_message(format_args!(
-            "reference {reference} is in neither the state file nor the log"
+            "reference {reference} is not paid so far"
         ))),
         ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(&reference, &refusal)),
     }

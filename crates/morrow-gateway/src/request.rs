@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use morrow_client::FollowConfig;
-use morrow_payments::{Order, Payment, Reference};
+use morrow_payments::{Order, Origin, Payment, Reference};
 use morrow_types::{Height, MAX_MEMO_BYTES};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
@@ -45,7 +45,7 @@ struct BlockQuery {
 /// Parses the body of a single payment, whose path names `reference`.
 pub fn parse_order(reference: Reference, body: &[u8]) -> Result<Order, ApiError> {
     let body: PaymentBody = parse_json(body)?;
-    if (body.reference.as_ref()).is_some_and(|text| text.trim() != reference.as_str()) {
+    if (body.reference.as_ref()).is_some_and(|text| text != reference.as_str()) {
         return Err(InvalidRequest.with_message("reference differs between the path and the body"));
     }
     body.into_order(reference)
@@ -108,6 +108,7 @@ impl PaymentBody {
                 currency: parse_field("currency", &self.currency)?,
                 memo,
             },
+            origin: Origin::Program,
             is_repeat_allowed: self.allow_repeat.unwrap_or(false),
         })
     }

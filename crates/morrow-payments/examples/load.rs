@@ -8,10 +8,12 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use morrow_client::{Client, ClientConfig, NodeList};
 use morrow_crypto::SigningKey;
-use morrow_payments::{Order, Payer, PayerConfig, Payment, PaymentStatus, Record};
+use morrow_payments::{
+    Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, Record, StoredReceipts,
+};
 use morrow_types::Genesis;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 #[derive(Parser)]
 struct Arguments {
@@ -55,15 +57,13 @@ async fn main() -> Result<()> {
     let record = Record::open(&state_path, &key, &network, false)?;
     let config = PayerConfig {
         timeout: None,
-        stores_receipts: store_receipts,
+        stored_receipts: match store_receipts {
+            true => StoredReceipts::All,
+            false => StoredReceipts::None,
+        },
     };
-    let payer = Arc::new(Payer::new(client, key, record, config));
-    let reader = payer.clone();
-    tokio::spawn(async move {
-        while reader.read_log().await.is_ok() {
-            sleep(Duration::from_secs(1)).await;
-        }
-    });
+    let payer = Arc::new(Payer::new(client, record, config));
+    payer.read_log().await?;
 
     let (started_at, mut calls) = (Instant::now(), JoinSet::new());
     for index in 0..(rate * seconds).div_ceil(batch_size) {
@@ -72,6 +72,7 @@ async fn main() -> Result<()> {
             Ok(Order {
                 reference,
                 payment: payment.clone(),
+                origin: Origin::Program,
                 is_repeat_allowed: false,
             })
         };

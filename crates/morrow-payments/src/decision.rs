@@ -4,10 +4,12 @@ use anyhow::Result;
 use morrow_crypto::Digest;
 use morrow_types::{MAX_MEMO_BYTES, TransferId};
 
-use crate::id::Tag;
-use crate::record::{Entry, Settlement, Tables};
-use crate::similarity::{Similarity, confirm_match};
-use crate::{Order, Reference};
+use crate::id::{Tag, get_tag};
+use crate::payment::truncate_digest;
+use crate::record::{Entry, KeyPrefix, Settlement, Tables};
+use crate::similarity::{Similarity, UNNAMED_KEY, confirm_match};
+use crate::spelling::{Resolution, resolve_reference};
+use crate::{Order, Origin, Reference};
 
 /// Why an order is not paid. Each message continues "reference R".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,9 +20,10 @@ pub enum Refusal {
     )]
     OtherContents,
     #[error(
-        "is another spelling of the earlier reference {0}; letter case, Unicode form, invisible characters and leading zeros do not make a new reference. Restore the spelling, or give a further payment another reference"
+        "is another spelling of the earlier reference {}. Restore the spelling. If it is a further payment, name it with --allow-repeat",
+        describe_reference(.0)
     )]
-    OtherSpelling(Reference),
+    OtherSpelling(Option<Reference>),
     #[error(
         "was paid on network {0}, and a key pays a reference once. Remove it, or give a further payment another reference"
     )]
@@ -30,9 +33,10 @@ pub enum Refusal {
     )]
     UnknownOnOtherNetwork(Digest),
     #[error(
-        "may be the earlier payment {0}, as a spreadsheet rewrites it. If it is a further payment, name it with --allow-repeat"
+        "may be the earlier payment {}, as a spreadsheet rewrites it. If it is a further payment, name it with --allow-repeat",
+        describe_reference(.0)
     )]
-    Similar(Reference),
+    Similar(Option<Reference>),
     #[error(
         "has the contents of an interrupted payment without a reference. Finish that one with --id {0}. If this is a further payment, name it with --allow-repeat"
     )]
@@ -41,186 +45,244 @@ pub enum Refusal {
     MemoTooLong(usize),
 }
 
+fn describe_reference(reference: &Option<Reference>) -> String {
+    (reference.as_ref()).map_or(
+        "that another state file paid".to_owned(),
+        Reference::to_string,
+    )
+}
+
 /// What a record holds for a reference.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReferenceState {
-    /// Neither a payment nor an attempt.
+    /// Neither a payment nor an attempt that can still be ordered.
     Absent,
-    /// An attempt without a known result.
+    /// An attempt that is not ordered so far, and has not expired.
     Attempted,
     /// A payment on this network.
     Paid(Settlement),
-    /// An entry with another spelling or network.
+    /// An entry on another network, or one whose spelling is ambiguous.
     Refused(Refusal),
 }
 
 pub enum Decision {
     Paid(Settlement),
-    Refused(Refusal),
-    /// The record has no attempt. The log may have one from another copy of the record.
-    New {
-        tag: Tag,
-        similarity_key: Option<String>,
-        /// The tags of the references that this one may be a rewriting of.
-        similar_tags: Vec<Tag>,
+    /// Unless `is_final`, the refusal may rest on an attempt that later blocks show to be expired.
+    Refused {
+        refusal: Refusal,
+        is_final: bool,
     },
-    /// The record has an attempt without a receipt.
-    Attempted {
-        tag: Tag,
-        entry: Entry,
-    },
+    /// The record has no attempt. The order may be sent under this tag.
+    New(Tag),
+    Send(Attempt),
 }
 
-pub struct Decider<'a> {
-    tables: &'a Tables<'a>,
-    has_interrupted_payments: bool,
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    pub id: TransferId,
+    /// False while the id's entry is that of another spelling. The network decides between them.
+    pub is_recorded: bool,
+    /// Whether blocks that could order the id were skipped.
+    pub needs_proof: bool,
 }
 
-impl<'a> Decider<'a> {
-    pub fn new(tables: &'a Tables<'a>) -> Result<Self> {
-        Ok(Self {
-            tables,
-            has_interrupted_payments: tables.has_interrupted_payments()?,
-        })
+pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
+    let refuse = |refusal, is_final| Ok(Decision::Refused { refusal, is_final });
+    if order.payment.memo.len() > MAX_MEMO_BYTES {
+        return refuse(Refusal::MemoTooLong(order.payment.memo.len()), true);
     }
-
-    pub fn decide_order(&self, order: &Order) -> Result<Decision> {
-        let (
-            tables,
-            Order {
-                reference, payment, ..
-            },
-        ) = (self.tables, order);
-        if payment.memo.len() > MAX_MEMO_BYTES {
-            return Ok(Decision::Refused(Refusal::MemoTooLong(payment.memo.len())));
-        }
-        let (tag, entry) = tables.find_entry(reference)?;
-        let Some(mut entry) = entry else {
-            let similarity = Similarity::new(reference);
-            return Ok(match self.find_repeat(order, &similarity)? {
-                Some(refusal) => Decision::Refused(refusal),
-                None => Decision::New {
-                    tag,
-                    similarity_key: similarity.stored_key,
-                    similar_tags: (similarity.rewritings.iter())
-                        .map(|rewriting| tables.account.tag_key.derive_tag(rewriting))
-                        .collect(),
-                },
-            });
-        };
-        if let Some(refusal) = self.find_conflict(reference, &entry)? {
-            return Ok(Decision::Refused(refusal));
-        }
-        if entry.digest != payment.compute_digest(&entry.id) {
-            return Ok(Decision::Refused(Refusal::OtherContents));
-        }
-        if entry.reference.is_none() {
-            entry.reference = Some(reference.clone());
-            tables.put_entry(&tag, &entry, Similarity::new(reference).stored_key)?;
-        }
-        Ok(match entry.settlement {
-            Some(settlement) => Decision::Paid(settlement),
-            None => Decision::Attempted { tag, entry },
-        })
-    }
-
-    /// Like [`Self::decide_order`], but records the attempt to send, so it never returns `New`. The
-    /// caller has checked that the log holds no unrecorded id of the order from before `slot`.
-    pub fn start_attempt(&self, order: &Order, slot: u64) -> Result<Decision> {
-        let schedule = &self.tables.account.schedule;
-        let (tag, similarity_key) = match self.decide_order(order)? {
-            Decision::New {
-                tag,
-                similarity_key,
-                ..
-            } => (tag, similarity_key),
-            Decision::Attempted { tag, entry }
-                if self.tables.is_expired(&entry, schedule.get_start_ms(slot)) =>
-            {
-                (tag, Similarity::new(&order.reference).stored_key)
+    let tag = match resolve_reference(tables, &order.reference)? {
+        Resolution::Found(entry, is_exact) => return decide_repeat(tables, order, entry, is_exact),
+        Resolution::Unused(tag) => tag,
+        Resolution::OtherSpelling { other, own_tag } => {
+            let may_be_same = order.origin == Origin::Spreadsheet || is_ambiguous(&other);
+            if may_be_same && !order.is_repeat_allowed {
+                return refuse(Refusal::OtherSpelling(other.reference), false);
             }
-            decision => return Ok(decision),
-        };
-        let id = schedule.derive_id(slot, &tag);
-        let mut entry = Entry {
-            row_id: None,
-            reference: Some(order.reference.clone()),
-            network_number: self.tables.network_number,
-            id,
-            digest: order.payment.compute_digest(&id),
-            fingerprint: Some(order.payment.compute_fingerprint()),
-            needs_proof: false,
-            settlement: None,
-        };
-        entry.row_id = Some(self.tables.put_entry(&tag, &entry, similarity_key)?);
-        if order.is_repeat_allowed {
-            self.tables.remove_interrupted_payment(&order.payment)?;
+            if other.settlement.is_none() {
+                return Ok(compete_for_id(tables, other));
+            }
+            own_tag
         }
-        Ok(Decision::Attempted { tag, entry })
+    };
+    match find_repeat(tables, order)? {
+        Some(refusal) => refuse(refusal, false),
+        None => Ok(Decision::New(tag)),
     }
+}
 
-    pub fn find_state(&self, reference: &Reference) -> Result<ReferenceState> {
-        let Some(entry) = self.tables.find_entry(reference)?.1 else {
-            return Ok(ReferenceState::Absent);
-        };
-        Ok(
-            match (self.find_conflict(reference, &entry)?, entry.settlement) {
-                (Some(refusal), _) => ReferenceState::Refused(refusal),
-                (None, Some(settlement)) => ReferenceState::Paid(settlement),
-                (None, None) => ReferenceState::Attempted,
-            },
-        )
+/// Like [`decide_order`], but records the attempt to send, so it never returns `New`.
+///
+/// The id is that of the cursor's own slot. The same transaction shows the record to have every
+/// payment of the earlier slots, so a record that is behind only gets an id that has expired.
+pub fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
+    let tag = match decide_order(tables, order)? {
+        Decision::New(tag) => tag,
+        decision => return Ok(decision),
+    };
+    let schedule = tables.account.schedule;
+    let id = schedule.derive_id(schedule.get_slot(tables.get_cursor().timestamp_ms), &tag);
+    tables.insert_entry(Entry {
+        row_id: 0,
+        tag,
+        reference: Some(order.reference.clone()),
+        is_exact: true,
+        transfer: None,
+        similarity_key: Similarity::new(&order.reference).stored_key,
+        network_number: tables.network_number,
+        id,
+        digest: order.payment.compute_digest(&id),
+        fingerprint: Some(order.payment.compute_fingerprint()),
+        needs_proof: false,
+        settlement: None,
+    })?;
+    if order.is_repeat_allowed {
+        let digest = hash_interrupted_payment(tables, order);
+        tables.summary.interrupted_payments.remove(&digest);
     }
+    Ok(Decision::Send(Attempt {
+        id,
+        is_recorded: true,
+        needs_proof: false,
+    }))
+}
 
-    fn find_conflict(&self, reference: &Reference, entry: &Entry) -> Result<Option<Refusal>> {
-        if let Some(spelling) = entry
-            .reference
-            .as_ref()
-            .filter(|spelling| *spelling != reference)
+/// Returns `None` for an attempt whose blocks were skipped, because it may be paid.
+pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<ReferenceState>> {
+    let entry = match resolve_reference(tables, reference)? {
+        Resolution::Found(entry, _) => entry,
+        Resolution::OtherSpelling { other, .. } if is_ambiguous(&other) => {
+            return Ok(Some(ReferenceState::Refused(Refusal::OtherSpelling(
+                other.reference,
+            ))));
+        }
+        _ => return Ok(Some(ReferenceState::Absent)),
+    };
+    Ok(match (check_network(tables, &entry), entry.settlement) {
+        (Some(refusal), _) => Some(ReferenceState::Refused(refusal)),
+        (None, Some(settlement)) => Some(ReferenceState::Paid(settlement)),
+        (None, None) => (!entry.needs_proof).then_some(ReferenceState::Attempted),
+    })
+}
+
+/// Decides an order whose reference has `entry`, and names an entry that came from the log.
+fn decide_repeat(
+    tables: &mut Tables,
+    order: &Order,
+    entry: Entry,
+    is_exact: bool,
+) -> Result<Decision> {
+    let has_other_contents = entry.digest != order.payment.compute_digest(&entry.id);
+    let refusal =
+        check_network(tables, &entry).or(has_other_contents.then_some(Refusal::OtherContents));
+    if let Some(refusal) = refusal {
+        let is_final = entry.settlement.is_some() || refusal != Refusal::OtherContents;
+        return Ok(Decision::Refused { refusal, is_final });
+    }
+    let Some(settlement) = entry.settlement else {
+        return Ok(Decision::Send(Attempt {
+            id: entry.id,
+            is_recorded: true,
+            needs_proof: entry.needs_proof,
+        }));
+    };
+    if entry.reference.is_none() {
+        tables.replace_entry(entry, |entry| {
+            entry.reference = Some(order.reference.clone());
+            entry.similarity_key = Similarity::new(&order.reference).stored_key;
+            (entry.is_exact, entry.transfer) = (is_exact, None);
+        })?;
+    }
+    Ok(Decision::Paid(settlement))
+}
+
+/// Sends an order under the id of `other`, the attempt of another spelling. The loser then has a
+/// tag of its own.
+fn compete_for_id(tables: &Tables, other: Entry) -> Decision {
+    let refusal = check_network(tables, &other);
+    if refusal.is_none() && get_tag(&other.id) == other.tag {
+        return Decision::Send(Attempt {
+            id: other.id,
+            is_recorded: false,
+            needs_proof: other.needs_proof,
+        });
+    }
+    Decision::Refused {
+        refusal: refusal.unwrap_or(Refusal::OtherSpelling(other.reference)),
+        is_final: false,
+    }
+}
+
+/// An earlier release named a payment from the log after the first spelling that asked for it, so
+/// another spelling may be the true one.
+fn is_ambiguous(entry: &Entry) -> bool {
+    entry.reference.is_some() && !entry.is_exact
+}
+
+fn check_network(tables: &Tables, entry: &Entry) -> Option<Refusal> {
+    let network_id = tables.get_network(entry.network_number).id;
+    (entry.network_number != tables.network_number).then_some(match entry.settlement {
+        Some(_) => Refusal::PaidOnOtherNetwork(network_id),
+        None => Refusal::UnknownOnOtherNetwork(network_id),
+    })
+}
+
+/// Searches for an earlier payment that a new reference may stand for.
+fn find_repeat(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
+    if order.is_repeat_allowed {
+        return Ok(None);
+    }
+    if order.origin == Origin::Spreadsheet
+        && let Some(refusal) = find_similar_payment(tables, order)?
+    {
+        return Ok(Some(refusal));
+    }
+    let interrupted = &tables.summary.interrupted_payments;
+    if interrupted.is_empty() {
+        return Ok(None);
+    }
+    let id = interrupted
+        .get(&hash_interrupted_payment(tables, order))
+        .copied();
+    Ok((id.map(TransferId::from_bytes).transpose()?).map(Refusal::Interrupted))
+}
+
+fn find_similar_payment(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
+    let similarity = Similarity::new(&order.reference);
+    let fingerprint = order.payment.compute_fingerprint();
+    for rewriting in &similarity.rewritings {
+        if let Some(entry) = tables.get_entry(&tables.account.tag_key.derive_tag(rewriting))?
+            && entry.fingerprint.is_none_or(|it| it == fingerprint)
         {
-            return Ok(Some(Refusal::OtherSpelling(spelling.clone())));
+            let guess = || Reference(rewriting.as_str().into());
+            return Ok(Some(Refusal::Similar(Some(
+                entry.reference.unwrap_or_else(guess),
+            ))));
         }
-        if entry.network_number != self.tables.network_number {
-            let network_id = self.tables.get_network_id(entry.network_number)?;
-            return Ok(Some(match entry.settlement {
-                Some(_) => Refusal::PaidOnOtherNetwork(network_id),
-                None => Refusal::UnknownOnOtherNetwork(network_id),
-            }));
-        }
-        Ok(None)
     }
+    // The log has no text, so any equal payment from it may be the original of such a reference.
+    let unnamed_key = similarity.is_rewritable().then_some(UNNAMED_KEY);
+    for key in similarity
+        .search_keys
+        .iter()
+        .map(String::as_str)
+        .chain(unnamed_key)
+    {
+        for fingerprint in [Some(fingerprint), None] {
+            let is_match = |entry: &Entry| {
+                (entry.similarity_key.as_deref(), entry.fingerprint) == (Some(key), fingerprint)
+                    && (entry.reference.as_ref())
+                        .is_none_or(|it| confirm_match(it, &order.reference))
+            };
+            let prefix = KeyPrefix::from_similarity_key(key, fingerprint);
+            if let Some(entry) = tables.find_entry(prefix, is_match)? {
+                return Ok(Some(Refusal::Similar(entry.reference)));
+            }
+        }
+    }
+    Ok(None)
+}
 
-    /// Searches for an earlier payment that a new reference may stand for.
-    fn find_repeat(&self, order: &Order, similarity: &Similarity) -> Result<Option<Refusal>> {
-        if order.is_repeat_allowed {
-            return Ok(None);
-        }
-        let (tables, fingerprint) = (self.tables, order.payment.compute_fingerprint());
-        for rewriting in &similarity.rewritings {
-            if let Some(entry) = tables.get_entry(&tables.account.tag_key.derive_tag(rewriting))?
-                && entry
-                    .fingerprint
-                    .is_none_or(|earlier| earlier == fingerprint)
-            {
-                let earlier = entry
-                    .reference
-                    .unwrap_or_else(|| Reference(rewriting.as_str().into()));
-                return Ok(Some(Refusal::Similar(earlier)));
-            }
-        }
-        for key in &similarity.search_keys {
-            let mut candidates = tables.find_similar(key, fingerprint)?.into_iter();
-            if let Some(earlier) =
-                candidates.find(|earlier| confirm_match(earlier, &order.reference))
-            {
-                return Ok(Some(Refusal::Similar(earlier)));
-            }
-        }
-        if !self.has_interrupted_payments {
-            return Ok(None);
-        }
-        Ok(tables
-            .get_interrupted_id(&order.payment)?
-            .map(Refusal::Interrupted))
-    }
+fn hash_interrupted_payment(tables: &Tables, order: &Order) -> [u8; 12] {
+    truncate_digest(order.payment.hash_contents(&tables.account.network.id.0))
 }

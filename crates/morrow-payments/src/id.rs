@@ -19,14 +19,19 @@ impl TagKey {
         Self(hash_parts(&[b"morrow/v1/reference-key", &*seed]).0.into())
     }
 
-    /// Returns the tag of a normalized reference.
+    /// Returns the tag of a normalized reference, which all of its spellings share.
     pub fn derive_tag(&self, normalized: &str) -> Tag {
         self.hash_text(0, normalized)
     }
 
+    /// Returns the tag of one spelling, for use once another has paid under the shared tag.
+    pub fn derive_spelling_tag(&self, reference: &Reference) -> Tag {
+        self.hash_text(2, reference.as_str())
+    }
+
     /// Returns the tag of one spelling on one network. A migrated record can hold a reference
     /// several times, and all entries but the first have such a tag.
-    pub fn derive_exact_tag(&self, network_id: &Digest, reference: &Reference) -> Tag {
+    pub fn derive_migrated_tag(&self, network_id: &Digest, reference: &Reference) -> Tag {
         self.hash_text(1, &format!("{network_id}{}", reference.as_str()))
     }
 

@@ -9,26 +9,30 @@
 //! 2. An id is signed only after the log has shown that the reference's ids of all earlier slots
 //!    expired without being ordered.
 //!
-//! The [`Record`] caches what the log has shown, and up to which block time. An old copy of it
-//! therefore makes a [`Payer`] read more of the log, and does not make it pay again.
+//! The [`Record`] caches what the log has shown, and up to which block. An old copy of it therefore
+//! makes a [`Payer`] read more of the log, and does not make it pay again. Each read of it is
+//! verified, so neither does a damaged one.
 
-mod boundary;
+mod account;
 mod decision;
 mod id;
-mod log_import;
-mod log_reader;
+mod log;
 mod payer;
 mod payment;
 mod record;
 mod reference;
+mod run;
+mod similar_rows;
 mod similarity;
+mod spelling;
 
 pub use decision::{ReferenceState, Refusal};
-pub use log_import::{LogImport, LogSpan};
-pub use payer::{Payer, PayerConfig, PaymentStatus};
-pub use payment::{Order, Payment};
+pub use log::{LogImport, LogSpan};
+pub use payer::{Payer, PayerConfig, PaymentStatus, StoredReceipts};
+pub use payment::{Order, Origin, Payment};
 pub use record::{Record, Settlement};
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
+pub use similar_rows::find_similar_pair;
 
 /// Returns a regular expression that is compiled once.
 macro_rules! get_regex {

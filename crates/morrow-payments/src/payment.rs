@@ -25,8 +25,19 @@ pub struct Order {
     pub reference: Reference,
     /// What to pay.
     pub payment: Payment,
+    /// Who wrote the reference.
+    pub origin: Origin,
     /// The user confirms that this is a further payment, although it resembles an earlier one.
     pub is_repeat_allowed: bool,
+}
+
+/// The source of an order, which decides how its reference is compared with earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// Any difference in the text makes another reference.
+    Program,
+    /// A spreadsheet may have rewritten the reference, so one that resembles another is refused.
+    Spreadsheet,
 }
 
 impl Payment {

@@ -27,7 +27,7 @@ pub enum ReferenceError {
     Placeholder,
 }
 
-/// A reference as the user spelled it, without surrounding white space.
+/// A reference, exactly as the user spelled it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Reference(pub(crate) Box<str>);
 
@@ -44,6 +44,18 @@ impl Reference {
     /// Ids are derived from it, so a change of this function can pay a reference again.
     pub fn normalize(&self) -> String {
         normalize_text(&self.0)
+    }
+
+    /// Fails if the reference is what a spreadsheet writes in place of a cell's value.
+    pub fn check_spreadsheet_value(&self) -> Result<(), ReferenceError> {
+        let normalized = self.normalize();
+        if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$").is_match(&normalized) {
+            return Err(ReferenceError::RoundedNumber);
+        }
+        if get_regex!(r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a)$").is_match(&normalized) {
+            return Err(ReferenceError::Placeholder);
+        }
+        Ok(())
     }
 }
 
@@ -79,7 +91,6 @@ impl FromStr for Reference {
     type Err = ReferenceError;
 
     fn from_str(text: &str) -> Result<Self, ReferenceError> {
-        let text = text.trim();
         if text.len() > MAX_REFERENCE_BYTES {
             return Err(ReferenceError::TooLong(text.len()));
         }
@@ -90,12 +101,7 @@ impl FromStr for Reference {
         if normalized.is_empty() {
             return Err(ReferenceError::Empty);
         }
-        if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$").is_match(&normalized) {
-            return Err(ReferenceError::RoundedNumber);
-        }
-        let placeholder = get_regex!(
-            r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a|nan|none|null|undefined|<na>|<nil>|\(null\)|\\n)$"
-        );
+        let placeholder = get_regex!(r"^(nan|none|null|undefined|<na>|<nil>|\(null\)|\\n)$");
         if placeholder.is_match(&normalized) {
             return Err(ReferenceError::Placeholder);
         }
@@ -133,6 +139,7 @@ mod tests {
 
     #[test]
     fn error_values_are_not_references() {
+        let parse_cell = |text: &str| text.parse::<Reference>()?.check_spreadsheet_value();
         for text in [
             "#N/A",
             "#REF!",
@@ -149,8 +156,11 @@ mod tests {
             "a\u{1b}b",
             "M\u{fffd}ller",
         ] {
-            assert!(text.parse::<Reference>().is_err(), "{text}");
+            assert!(parse_cell(text).is_err(), "{text}");
         }
-        assert!("#1001".parse::<Reference>().is_ok());
+        assert!(parse_cell("#1001").is_ok());
+        for text in ["#abc", "2.1E+26", " a "] {
+            assert_eq!(text.parse::<Reference>().unwrap().as_str(), text);
+        }
     }
 }

@@ -11,6 +11,8 @@ use encoding_rs::WINDOWS_1252;
 use crate::reference::normalize_text;
 use crate::{Reference, get_regex};
 
+/// The stored key of a payment that is known only from the log. No normalized reference equals it.
+pub const UNNAMED_KEY: &str = "UNNAMED";
 /// The precision of a spreadsheet's numbers.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
 const UNIX_EPOCH_SERIAL_NUMBER: u64 = 25_569;
@@ -78,6 +80,17 @@ impl Similarity {
             stored_key,
             search_keys,
         }
+    }
+
+    /// Returns whether the reference looks like a date, a decimal, a rounded number or text in a
+    /// wrong encoding, or may become one.
+    pub fn is_rewritable(&self) -> bool {
+        let is_long_number = |key: &String| {
+            key.len() > SIGNIFICANT_DIGIT_COUNT && key.bytes().all(|it| it.is_ascii_digit())
+        };
+        self.stored_key.is_some()
+            || !self.rewritings.is_empty()
+            || self.search_keys.iter().any(is_long_number)
     }
 }
 

@@ -1,7 +1,13 @@
 //! An account's durable record of references, in one SQLite file.
 
+mod damage;
+mod entry;
 mod file;
+mod index;
+mod log_updates;
 mod migration;
+mod receipts;
+mod summary;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -11,36 +17,29 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
+pub(crate) use damage::TransactionError;
+pub use entry::Settlement;
+pub(crate) use entry::{Entry, KeyPrefix};
 use file::RecordFile;
-use morrow_client::get_unix_ms;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Network, Receipt};
-use rusqlite::TransactionBehavior;
-pub use tables::Settlement;
-pub(crate) use tables::{Cursor, Entry, OrderedTransfer, Tables};
+use summary::Summary;
+pub(crate) use tables::Tables;
 use tokio::sync::oneshot;
 
-use crate::decision::Decider;
-use crate::id::{SlotSchedule, TagKey};
-use crate::{LogSpan, Reference, ReferenceState};
+use crate::account::Account;
+use crate::spelling::{Resolution, resolve_reference};
+use crate::{LogSpan, Reference};
 
 /// The most jobs that share one commit.
 const MAX_JOBS_PER_COMMIT: usize = 4096;
 
-/// The constants of one account on one network.
-pub(crate) struct Account {
-    pub sender: PublicKey,
-    pub network: Network,
-    pub schedule: SlotSchedule,
-    pub tag_key: TagKey,
-}
-
 /// Reports a job's result, once that of the commit is known.
 type Reply = Box<dyn FnOnce(&Result<()>)>;
-/// Runs in the transaction unless that has failed, and fails the transaction on an error.
-type Job = Box<dyn FnOnce(&mut Result<Tables>) -> Reply + Send>;
+/// Runs in the transaction, or gets `None` if that has failed. Its own error fails the transaction.
+type Job = Box<dyn FnOnce(Option<&mut Tables>) -> (Reply, Result<()>) + Send>;
 
-/// An open record. Tasks can share it, and other processes can open the same file.
+/// An open record. Clones and tasks share it, and other processes can open the same file.
 #[derive(Clone)]
 pub struct Record {
     pub(crate) account: Arc<Account>,
@@ -60,7 +59,7 @@ impl Drop for JoinOnDrop {
 impl Record {
     /// Creates the record of a key that was generated just now. Fails if `path` exists.
     pub fn create(path: &Path, sender: &PublicKey) -> Result<()> {
-        file::create_database(path, sender, get_unix_ms())
+        file::create_database(path, &Summary::new(*sender))
             .with_context(|| format!("cannot create state file {}", path.display()))
     }
 
@@ -74,15 +73,10 @@ impl Record {
         network: &Network,
         is_adopted: bool,
     ) -> Result<Self> {
-        let sender = key.public_key();
-        let account = Arc::new(Account {
-            sender,
-            network: *network,
-            schedule: SlotSchedule::new(network, &sender),
-            tag_key: TagKey::new(key),
-        });
+        let account = Arc::new(Account::new(key, network));
         let description = format!("cannot use state file {}", path.display());
-        let file = RecordFile::open(path, &account, is_adopted).context(description.clone())?;
+        let file = RecordFile::open(path, &account, is_adopted).map_err(damage::classify_error);
+        let file = file.context(description.clone())?;
         let (jobs, queue) = mpsc::channel();
         let thread = std::thread::Builder::new()
             .name("record".to_owned())
@@ -112,18 +106,32 @@ impl Record {
         self.execute(|tables| tables.get_paid_count()).await
     }
 
-    /// Returns what the record holds for `reference`. The log may be ahead of it.
-    pub async fn find_reference(&self, reference: Reference) -> Result<ReferenceState> {
-        self.execute(move |tables| Decider::new(tables)?.find_state(&reference))
-            .await
+    /// Allows payments on this network, on the user's word that the record has every payment of
+    /// the networks that it used before.
+    pub async fn switch_network(&self) -> Result<()> {
+        self.execute(|tables| {
+            tables.summary.current_network = Some(tables.network_number);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Allows payments although the log has transfers of the key whose random ids the record lacks,
+    /// on the user's word that they paid no reference.
+    pub async fn ignore_unknown_ids(&self) -> Result<()> {
+        self.execute(|tables| {
+            tables.summary.may_lack_random_ids = false;
+            Ok(())
+        })
+        .await
     }
 
     /// Removes the attempts that only blocks of `span` could order. The caller has imported it.
     pub async fn expire_covered_attempts(&self, span: LogSpan) -> Result<()> {
         self.execute(move |tables| {
-            for (tag, entry) in tables.list_attempts()? {
+            for entry in tables.list_attempts()? {
                 if span.covers_id(&tables.account.network, &entry.id) {
-                    tables.remove_attempt(&tag)?;
+                    tables.remove_entry(&entry)?;
                 }
             }
             Ok(())
@@ -139,7 +147,7 @@ impl Record {
         )?;
         self.execute(move |tables| {
             tables.put_receipt(&receipt)?;
-            Ok(tables.settle_transfers(&[OrderedTransfer::from(&receipt)])? > 0)
+            tables.settle_transfer(&receipt, false)
         })
         .await
     }
@@ -148,9 +156,11 @@ impl Record {
     /// ordered. Fails if the reference is paid or has no attempt.
     pub async fn forget_attempt(&self, reference: Reference) -> Result<()> {
         let message = format!("reference {reference} has no attempt with an unknown result");
-        let is_removed = self.execute(move |tables| {
-            let (tag, _) = tables.find_entry(&reference)?;
-            tables.remove_attempt(&tag)
+        let is_removed = self.execute(move |tables| match resolve_reference(tables, &reference)? {
+            Resolution::Found(entry, _) if entry.settlement.is_none() => {
+                tables.remove_entry(&entry).map(|()| true)
+            }
+            _ => Ok(false),
         });
         is_removed.await?.then_some(()).context(message)
     }
@@ -158,52 +168,38 @@ impl Record {
     /// Removes the attempts that are proven to have expired, and returns the references whose
     /// result on this network is still unknown.
     pub async fn remove_expired_attempts(&self) -> Result<Vec<Reference>> {
-        self.execute(|tables| {
-            let read_ms = tables.get_read_ms()?;
-            let mut references = Vec::new();
-            for (tag, entry) in tables.list_attempts()? {
-                if tables.is_expired(&entry, read_ms) {
-                    tables.remove_attempt(&tag)?;
-                } else {
-                    references.extend(entry.reference);
-                }
-            }
-            Ok(references)
-        })
-        .await
+        let attempts = self
+            .execute(|tables| tables.remove_expired_attempts())
+            .await?;
+        Ok(attempts
+            .into_iter()
+            .filter_map(|entry| entry.reference)
+            .collect())
     }
 
-    /// Runs `job` atomically, and returns once its changes are durable. Concurrent jobs share a
-    /// commit.
-    pub(crate) async fn execute<T: Send + 'static>(
+    /// Runs `job` atomically, before all later jobs, even if nobody awaits it. The result comes once
+    /// its changes are durable. Concurrent jobs share a commit.
+    pub(crate) fn execute<
+        T: Send + 'static,
+        F: FnOnce(&mut Tables) -> Result<T> + Send + 'static,
+    >(
         &self,
-        job: impl FnOnce(&Tables) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let result = self.enqueue_job(job).await;
-        result.context("the record's thread has stopped")?
-    }
-
-    /// Like [`Self::execute`], but `job` runs before all later jobs even if nobody awaits it.
-    pub(crate) fn enqueue_job<T: Send + 'static>(
-        &self,
-        job: impl FnOnce(&Tables) -> Result<T> + Send + 'static,
-    ) -> oneshot::Receiver<Result<T>> {
+        job: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
         let (sender, receiver) = oneshot::channel();
         // If the thread has ended, the job is dropped, which `receiver` reports.
         let _ = self.jobs.send(Box::new(move |tables| {
-            let value = match tables.as_ref().ok().map(job).transpose() {
-                Ok(value) => value,
-                Err(error) => {
-                    *tables = Err(error);
-                    None
-                }
-            };
-            Box::new(move |commit| {
-                let commit = commit.as_ref().map_err(|error| anyhow!("{error:#}"));
+            let mut value = None;
+            let result = tables.map(job).transpose().map(|it| value = it);
+            let reply = move |commit: &Result<()>| {
+                let commit = commit
+                    .as_ref()
+                    .map_err(|error| anyhow!(TransactionError::from(error)));
                 drop(sender.send(commit.and_then(|()| value.context("the job did not run"))));
-            })
+            };
+            (Box::new(reply), result)
         }));
-        receiver
+        async { receiver.await.context("the record's thread has stopped")? }
     }
 }
 
@@ -215,19 +211,16 @@ fn run_jobs(
 ) {
     while let Ok(first) = queue.recv() {
         let jobs = std::iter::once(first).chain(queue.try_iter());
-        let jobs: Vec<Job> = jobs.take(MAX_JOBS_PER_COMMIT).collect();
-        let run_all = |mut tables: Result<Tables>| {
-            let replies: Vec<Reply> = jobs.into_iter().map(|job| job(&mut tables)).collect();
-            (replies, tables.map(drop))
-        };
-        let behavior = TransactionBehavior::Immediate;
-        let (replies, result) = match file.connection.transaction_with_behavior(behavior) {
-            Ok(transaction) => {
-                let (replies, result) = run_all(Tables::new(&transaction, account));
-                (replies, result.and_then(|()| Ok(transaction.commit()?)))
-            }
-            Err(error) => run_all(Err(error.into())),
-        };
+        let mut jobs = Vec::from_iter(jobs.take(MAX_JOBS_PER_COMMIT)).into_iter();
+        let mut replies = Vec::new();
+        let result = file.run_transaction(account, |tables| {
+            jobs.try_for_each(|job| {
+                let (reply, result) = job(Some(tables));
+                replies.push(reply);
+                result
+            })
+        });
+        replies.extend(jobs.map(|job| job(None).0));
         let result = result.with_context(|| description.to_owned());
         replies.into_iter().for_each(|reply| reply(&result));
     }

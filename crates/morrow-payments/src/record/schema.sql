@@ -1,48 +1,49 @@
+-- One row. `summary` holds the cursors, and the checksum of the root of `index_nodes`.
 CREATE TABLE account (
-    sender BLOB NOT NULL,
-    -- No id was derived from the key before this wall-clock time.
-    created_ms INTEGER NOT NULL,
-    -- Set while a process has the file open, and so also after a crash and in a live copy.
-    is_open INTEGER NOT NULL
+    summary BLOB NOT NULL,
+    checksum INTEGER NOT NULL,
+    -- Set when a read finds damage, so that every later command refuses the file too.
+    is_damaged INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
+-- For reports only. No decision depends on it, so it has no checksum.
 CREATE TABLE networks (
     number INTEGER PRIMARY KEY,
-    id BLOB NOT NULL UNIQUE,
-    -- `payments` has every reference that a block with an earlier timestamp paid.
-    read_ms INTEGER,
-    -- The first block at or after read_ms, if it is known.
-    next_height INTEGER,
-    -- Shares a page with read_ms, so that a file that mixes pages of two versions is detected.
+    id BLOB NOT NULL,
     paid_count INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
--- Rows are in the order of insertion, so that only the index of tags is written at random.
+-- A row changes only once, when its attempt is paid. Any other change replaces it with a new row.
 CREATE TABLE payments (
-    tag BLOB NOT NULL UNIQUE,
+    row_id INTEGER PRIMARY KEY,
+    tag BLOB NOT NULL,
     -- Null for a payment that is known only from the log.
     reference TEXT,
+    -- Set if the transfer's signature commits to this spelling of the reference.
+    is_exact INTEGER NOT NULL DEFAULT 0,
+    -- The ordered transfer while the reference is null, so that a spelling can be tested.
+    transfer BLOB,
     similarity_key TEXT,
     network INTEGER NOT NULL,
     -- The id that was ordered, or else the latest one that may have been sent.
     id BLOB NOT NULL,
     digest BLOB NOT NULL,
-    -- Null for a migrated payment.
+    -- Null for a payment from format 1 or 2.
     fingerprint INTEGER,
-    -- Set if read_ms says nothing about the id: it is migrated, or its blocks were skipped.
+    -- Set if the cursor says nothing about the attempt, because its blocks were skipped.
     needs_proof INTEGER NOT NULL,
     height INTEGER,
-    sequence INTEGER
+    sequence INTEGER,
+    checksum INTEGER NOT NULL DEFAULT 0
 ) STRICT;
-CREATE INDEX similar_payments ON payments (similarity_key) WHERE similarity_key IS NOT NULL;
-CREATE INDEX unproven_payments ON payments (id) WHERE needs_proof;
+
+CREATE TABLE index_nodes (id INTEGER PRIMARY KEY, node BLOB NOT NULL) STRICT;
 
 CREATE TABLE receipts (
     network INTEGER NOT NULL,
     sequence INTEGER NOT NULL,
     receipt BLOB NOT NULL,
+    -- Null for a receipt from format 3, which is verified before its first use.
+    checksum INTEGER,
     UNIQUE (network, sequence)
 ) STRICT;
-
--- Migrated `.pending` files: single payments without a reference, whose result was not reported.
-CREATE TABLE interrupted_payments (digest BLOB PRIMARY KEY, id BLOB NOT NULL) STRICT;

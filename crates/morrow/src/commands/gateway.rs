@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig, SubmitterConfig};
 use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_server};
-use morrow_payments::{Payer, PayerConfig};
+use morrow_payments::{Payer, PayerConfig, StoredReceipts};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
 use morrow_service::signals::{ReloadSignal, listen_for_stop_signal};
@@ -78,10 +78,13 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     };
     let config = PayerConfig {
         timeout: arguments.get_timeout(),
-        stores_receipts: !arguments.no_stored_receipts,
+        stored_receipts: match arguments.no_stored_receipts {
+            true => StoredReceipts::None,
+            false => StoredReceipts::All,
+        },
     };
     let create_settings = move |client: Client, credentials| Settings {
-        payer: Payer::new(client.clone(), key.clone(), record.clone(), config),
+        payer: Payer::new(client.clone(), record.clone(), config),
         client,
         credentials,
     };

@@ -29,9 +29,12 @@ pub struct Arguments {
     /// Skip the blocks that no validator has. You confirm that no other state file paid in them
     #[arg(long, conflicts_with = "offline")]
     skip_pruned: bool,
-    /// Skip all unread blocks. You confirm that no other state file paid in them
-    #[arg(long, conflicts_with_all = ["offline", "skip_pruned"])]
-    skip_unread: bool,
+    /// Pay on this network from now on. You confirm that the file has the earlier networks' payments
+    #[arg(long)]
+    switch_network: bool,
+    /// Accept the key's transfers with unknown random ids. You confirm that they paid no reference
+    #[arg(long)]
+    ignore_unknown_ids: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -61,16 +64,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..
     } = &arguments;
     run_async(1, async {
+        if arguments.switch_network {
+            record.switch_network().await?;
+        }
+        if arguments.ignore_unknown_ids {
+            record.ignore_unknown_ids().await?;
+        }
         if archive.is_empty() && receipt.is_empty() && assume_unpaid.is_empty() {
             let client = arguments
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
-            let payer = Payer::new(client, key, record, PayerConfig::default());
+            let payer = Payer::new(client, record, PayerConfig::default());
             if arguments.skip_pruned {
                 payer.skip_pruned_blocks().await?;
-            } else if arguments.skip_unread {
-                payer.skip_unread_blocks().await?;
             }
             payer.read_log().await?;
             return print_summary(payer.get_record(), arguments.json).await;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_crypto::PublicKey;
-use morrow_payments::{Order, Payer, PaymentStatus};
+use morrow_payments::{Order, Payer, PaymentStatus, find_similar_pair};
 use morrow_types::{Height, TransferId};
 use serde::Serialize;
 
@@ -29,6 +29,12 @@ struct RowResult<'a> {
     is_recorded: bool,
 }
 
+struct Chunk {
+    orders: Arc<[Order]>,
+    /// The status of each order that needs no sending. To save memory, it is empty if none has one.
+    statuses: Vec<Option<PaymentStatus>>,
+}
+
 struct Report {
     sender: PublicKey,
     is_json: bool,
@@ -44,12 +50,11 @@ struct Report {
 /// Sends nothing before it has read and checked all `chunks`.
 pub async fn pay_chunks(
     payer: &Payer,
-    sender: PublicKey,
     chunks: impl Iterator<Item = Result<Arc<[Order]>>>,
     is_json: bool,
 ) -> Result<()> {
     let mut report = Report {
-        sender,
+        sender: payer.get_record().get_sender(),
         is_json,
         row_count: 0,
         acknowledged_count: 0,
@@ -58,17 +63,13 @@ pub async fn pay_chunks(
         output_result: Ok(()),
         progress_at: Instant::now() + PROGRESS_INTERVAL,
     };
-    let (mut paid_chunks, mut open_chunks) = (Vec::new(), Vec::new());
-    for orders in chunks {
-        let orders = orders?;
+    let mut open_chunks = Vec::new();
+    for Chunk { orders, statuses } in check_chunks(payer, chunks).await? {
         report.row_count += orders.len();
-        match check_chunk(payer, &orders).await? {
-            Some(statuses) => paid_chunks.push((orders, statuses)),
+        match Option::<Vec<_>>::from_iter(statuses).filter(|statuses| !statuses.is_empty()) {
+            Some(statuses) => report.add_rows(&orders, &statuses),
             None => open_chunks.push(orders),
         }
-    }
-    for (orders, statuses) in paid_chunks {
-        report.add_rows(&orders, &statuses);
     }
     let pay_chunk =
         |orders: Arc<[Order]>| async { (payer.pay_orders(orders.clone()).await, orders) };
@@ -84,16 +85,54 @@ pub async fn pay_chunks(
     report.finish()
 }
 
-/// Fails if the record refuses an order. Returns the statuses if all orders are already paid.
-async fn check_chunk(payer: &Payer, orders: &Arc<[Order]>) -> Result<Option<Vec<PaymentStatus>>> {
-    let statuses = payer.check_orders(orders.clone()).await?;
-    let mut rows = orders.iter().zip(&statuses);
-    if let Some(failure) =
-        rows.find_map(|(order, status)| describe_failure(&order.reference, status.as_ref()?))
-    {
-        bail!("nothing was submitted: {failure}");
+/// Fails if any row is refused, by the record or because of another row.
+async fn check_chunks(
+    payer: &Payer,
+    chunks: impl Iterator<Item = Result<Arc<[Order]>>>,
+) -> Result<Vec<Chunk>> {
+    let mut checked = Vec::new();
+    for orders in chunks {
+        checked.push(Chunk::check_orders(payer, orders?).await?);
     }
-    Ok(statuses.into_iter().collect())
+    // A row can resemble a payment from the log until a later row turns out to be that payment.
+    for chunk in checked.iter_mut().filter(|it| it.find_refusal().is_some()) {
+        *chunk = Chunk::check_orders(payer, chunk.orders.clone()).await?;
+        if let Some(refusal) = chunk.find_refusal() {
+            bail!("nothing was submitted: {refusal}");
+        }
+    }
+    let open_orders: Vec<_> = checked.iter().flat_map(Chunk::iter_open_orders).collect();
+    if let Some([first, second]) = find_similar_pair(&open_orders) {
+        bail!(
+            "nothing was submitted: references {} and {} may be one payment, as a spreadsheet rewrites it. If they are two, name both with --allow-repeat",
+            first.reference,
+            second.reference
+        );
+    }
+    Ok(checked)
+}
+
+impl Chunk {
+    async fn check_orders(payer: &Payer, orders: Arc<[Order]>) -> Result<Self> {
+        let mut statuses = payer.check_orders(orders.clone()).await?;
+        if statuses.iter().all(Option::is_none) {
+            statuses = Vec::new();
+        }
+        Ok(Self { orders, statuses })
+    }
+
+    fn find_refusal(&self) -> Option<String> {
+        (self.orders.iter().zip(&self.statuses)).find_map(|(order, status)| match status {
+            Some(status @ PaymentStatus::Refused(_)) => describe_failure(&order.reference, status),
+            _ => None,
+        })
+    }
+
+    fn iter_open_orders(&self) -> impl Iterator<Item = &Order> {
+        let is_open = |index| self.statuses.get(index).is_none_or(Option::is_none);
+        (self.orders.iter().enumerate())
+            .filter_map(move |(index, order)| is_open(index).then_some(order))
+    }
 }
 
 impl Report {

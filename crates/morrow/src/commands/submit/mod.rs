@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::SigningKey;
-use morrow_payments::{Order, Payer, PayerConfig, PaymentStatus, Reference};
+use morrow_payments::{
+    Order, Origin, Payer, PayerConfig, PaymentStatus, Reference, StoredReceipts,
+};
 use payment_file::OrderFile;
 use single::TransferArguments;
 
@@ -81,8 +83,10 @@ impl Arguments {
             sibling_path.display()
         );
         self.run_with_client(async |client| {
-            let sender = key.public_key();
-            batch::pay_chunks(&self.open_payer(client, key)?, sender, chunks, self.json).await
+            self.run_with_payer(client, &key, async |payer| {
+                batch::pay_chunks(payer, chunks, self.json).await
+            })
+            .await
         })
         .await
     }
@@ -103,10 +107,12 @@ impl Arguments {
                 is_repeat_allowed: self.allow_repeat.contains(&reference),
                 reference,
                 payment,
+                origin: Origin::Program,
             };
-            transfer
-                .pay_order(&self.open_payer(client, key)?, order, self.json)
-                .await
+            self.run_with_payer(client, &key, async |payer| {
+                transfer.pay_order(payer, order, self.json).await
+            })
+            .await
         })
         .await
     }
@@ -132,13 +138,28 @@ impl Arguments {
         result
     }
 
-    fn open_payer(&self, client: &Client, key: SigningKey) -> Result<Payer> {
-        let record = self.account.open_record(&key, client.get_network())?;
+    async fn run_with_payer(
+        &self,
+        client: &Client,
+        key: &SigningKey,
+        pay: impl AsyncFnOnce(&Payer) -> Result<()>,
+    ) -> Result<()> {
+        let record = self.account.open_record(key, client.get_network())?;
         let config = PayerConfig {
             timeout: self.get_timeout(),
-            stores_receipts: self.file.is_none(),
+            stored_receipts: match self.file {
+                Some(_) => StoredReceipts::None,
+                None => StoredReceipts::Own,
+            },
         };
-        Ok(Payer::new(client.clone(), key, record, config))
+        let payer = Payer::new(client.clone(), record, config);
+        pay(&payer).await?;
+        if let Err(error) = payer.read_past_payments().await {
+            tracing::warn!(
+                "{error:#}; run `morrow reconcile` before validators prune these payments"
+            );
+        }
+        Ok(())
     }
 
     fn get_timeout(&self) -> Option<Duration> {

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Result, ensure};
-use morrow_payments::{Order, Payment, Reference};
+use anyhow::{Context, Result, ensure};
+use morrow_payments::{Order, Origin, Payment, Reference};
 use morrow_types::MAX_MEMO_BYTES;
 
 use crate::client::table::{Row, read_table};
@@ -15,8 +15,6 @@ use crate::client::table::{Row, read_table};
 const MAX_ROW_COUNT: usize = 10_000_000;
 /// The rows that are recorded, signed and sent together.
 const ROWS_PER_CHUNK: usize = 4096;
-/// The most digits that follow a thousands separator or a decimal comma.
-const MAX_FRACTION_DIGITS: usize = 3;
 
 /// Minor units. A separator is refused, because 1.000 is a thousand or one, by locale.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +70,8 @@ fn read_orders(
             "the file has more than {MAX_ROW_COUNT} rows"
         );
         let reference: Reference = row.parse("reference")?;
+        (reference.check_spreadsheet_value())
+            .with_context(|| format!("invalid reference {reference}"))?;
         check_comment_marker(&row)?;
         ensure!(
             references.insert(reference.normalize().into()),
@@ -80,6 +80,7 @@ fn read_orders(
         orders.push(Order {
             is_repeat_allowed: allowed_repeats.contains(&reference),
             reference,
+            origin: Origin::Spreadsheet,
             payment: parse_payment(&row)?,
         });
         if orders.len() == ROWS_PER_CHUNK {
@@ -143,7 +144,8 @@ fn check_split_amount(row: &Row) -> Result<()> {
     Ok(())
 }
 
-/// Any unit can follow the digits, as in `12,50 zł` or `1,5k`, so only a date or a time is exempt.
+/// A decimal comma can precede any number of digits, and any unit can follow them, as in `12,50 zł`
+/// or `1,5k`. So only a date or a time is exempt.
 fn may_continue_amount(text: &str) -> bool {
     let digit_count = text
         .chars()
@@ -162,5 +164,16 @@ fn may_continue_amount(text: &str) -> bool {
                 && (!rest.starts_with('.')
                     || field.trim_start_matches(char::is_numeric).starts_with('.'))
         });
-    digit_count <= MAX_FRACTION_DIGITS && !is_date
+    !is_date && !is_compact_date(&text[..text.len() - rest.len()])
+}
+
+/// Recognizes YYYYMMDD.
+fn is_compact_date(digits: &str) -> bool {
+    digits.len() == 8
+        && digits.parse().is_ok_and(|number: u32| {
+            matches!(
+                (number / 10_000, number / 100 % 100, number % 100),
+                (2000..2100, 1..=12, 1..=31)
+            )
+        })
 }

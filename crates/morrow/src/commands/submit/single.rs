@@ -71,15 +71,19 @@ impl TransferArguments {
 
     pub async fn pay_order(&self, payer: &Payer, order: Order, is_json: bool) -> Result<()> {
         let reference = order.reference.clone();
+        let status = payer.check_orders([order.clone()].into()).await?.remove(0);
         // The file exists after an earlier run of this command, which then has nothing to send.
         if let Some(path) = self.receipt.as_ref().filter(|path| path.exists()) {
             ensure!(
-                payer.check_orders([order.clone()].into()).await?[0].is_some(),
+                status.is_some(),
                 "--receipt {} exists; nothing was submitted",
                 path.display()
             );
         }
-        let status = payer.pay_orders([order.clone()].into()).await?.remove(0);
+        let status = match status {
+            Some(status) => status,
+            None => payer.pay_orders([order.clone()].into()).await?.remove(0),
+        };
         let (status_name, sender) = (get_status_name(&status), payer.get_record().get_sender());
         let (mut result, is_recorded) = match status {
             PaymentStatus::Paid {
@@ -87,8 +91,7 @@ impl TransferArguments {
                 is_recorded,
             } => {
                 if self.receipt.is_some() {
-                    let receipt = payer.get_receipt(reference.clone()).await?;
-                    let receipt = receipt.context("the state file lacks the payment")?;
+                    let receipt = payer.fetch_receipt(settlement).await?;
                     self.write_receipt(payer.get_record().get_network(), &receipt)?;
                 }
                 (

@@ -4,7 +4,9 @@ use std::process::Stdio;
 
 use futures::FutureExt;
 use morrow_crypto::SigningKey;
-use morrow_payments::{Order, Payer, PayerConfig, Payment, PaymentStatus, Record, Refusal};
+use morrow_payments::{
+    Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, Record, ReferenceState, Refusal,
+};
 
 use super::Account;
 use crate::support::{TestNetwork, assert_failure};
@@ -60,7 +62,7 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
     let receiver = key.public_key();
     Record::create(&path, &receiver).unwrap();
     let record = Record::open(&path, &key, &network.get_network(), false).unwrap();
-    let payer = Payer::new(network.create_client(), key, record, PayerConfig::default());
+    let payer = Payer::new(network.create_client(), record, PayerConfig::default());
     let pay = async |index: u64, amount| {
         let order = Order {
             reference: format!("r{index}").parse().unwrap(),
@@ -70,17 +72,18 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
                 currency: "EUR".parse().unwrap(),
                 memo: Vec::new(),
             },
+            origin: Origin::Program,
             is_repeat_allowed: false,
         };
         payer.pay_orders([order].into()).await.unwrap().remove(0)
     };
     let check_reference = async |index| {
         let (first, repeat, edit) = tokio::join!(pay(index, 1), pay(index, 1), pay(index, 2));
-        let receipt = payer
-            .get_receipt(format!("r{index}").parse().unwrap())
-            .await
-            .unwrap()
-            .unwrap();
+        let state = payer.look_up_reference(format!("r{index}").parse().unwrap());
+        let ReferenceState::Paid(settlement) = state.await.unwrap() else {
+            panic!("r{index} is not paid")
+        };
+        let receipt = payer.fetch_receipt(settlement).await.unwrap();
         for (status, amount) in [(first, 1), (repeat, 1), (edit, 2)] {
             let is_ordered = receipt.transfer.to_ref().get_amount() == amount;
             match status {
@@ -95,7 +98,10 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
     futures::future::join_all((0..200).map(|index| check_reference(index).boxed_local())).await;
     assert_eq!(network.submit_transfers(1, 0).await[0].get_sequence(), 201);
     assert_eq!(
-        payer.get_receipt("other".parse().unwrap()).await.unwrap(),
-        None
+        payer
+            .look_up_reference("other".parse().unwrap())
+            .await
+            .unwrap(),
+        ReferenceState::Absent
     );
 }

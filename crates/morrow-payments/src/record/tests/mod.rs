@@ -1,3 +1,5 @@
+mod damage;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -8,8 +10,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::*;
-use crate::decision::{Decider, Decision};
-use crate::{Order, Payment, Refusal};
+use crate::decision::{self, Decision};
+use crate::{Order, Origin, Payment, Refusal};
 
 /// A copy of the files that a released binary wrote: five paid rows, and one without a result.
 struct Fixture {
@@ -30,25 +32,30 @@ impl Fixture {
         for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
             fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
         }
-        let name = ["payments.csv.state", "bank.key.state"][version as usize - 1];
+        let name = if version == 1 {
+            "payments.csv.state"
+        } else {
+            "bank.key.state"
+        };
         let path = directory.path().join(name);
-        let text = fs::read_to_string(&path).unwrap();
-        let header: Value = text
-            .lines()
-            .rfind(|line| line.starts_with('{'))
-            .unwrap()
-            .parse()
-            .unwrap();
+        let text = fs::read_to_string(&path).unwrap_or_default();
         let key_file: Value = fs::read_to_string(directory.path().join("bank.key"))
             .unwrap()
             .parse()
             .unwrap();
         let seed = hex::decode(key_file["secret_key"].as_str().unwrap()).unwrap();
-        let network = Network {
-            id: serde_json::from_value(header["network_id"].clone()).unwrap(),
-            ..Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32])
+        let network = match text.lines().rfind(|line| line.starts_with('{')) {
+            Some(header) => Network {
+                id: serde_json::from_value(header.parse::<Value>().unwrap()["network_id"].take())
+                    .unwrap(),
+                ..Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32])
+                    .0
+                    .to_network()
+            },
+            None => Genesis::load(&directory.path().join("genesis.json"))
+                .unwrap()
                 .0
-                .to_network()
+                .to_network(),
         };
         Self {
             directory,
@@ -76,6 +83,7 @@ impl Fixture {
             Order {
                 reference: cells[0].parse().unwrap(),
                 payment,
+                origin: Origin::Program,
                 is_repeat_allowed: false,
             }
         };
@@ -92,7 +100,7 @@ impl Fixture {
 async fn decide_order(record: &Record, order: &Order) -> Decision {
     let order = order.clone();
     record
-        .execute(move |tables| Decider::new(tables)?.decide_order(&order))
+        .execute(move |tables| decision::decide_order(tables, &order))
         .await
         .unwrap()
 }
@@ -126,7 +134,7 @@ async fn released_state_files_migrate_whole() {
                     paid.id,
                     serde_json::json!({ "height": paid.height, "sequence": paid.sequence }),
                 ),
-                Decision::Attempted { entry, .. } if entry.needs_proof => (entry.id, Value::Null),
+                Decision::Send(attempt) => (attempt.id, Value::Null),
                 _ => panic!("reference {} was lost", order.reference),
             };
             assert_eq!(
@@ -154,14 +162,16 @@ async fn pending_file_guards_its_contents_until_a_repeat_is_allowed() {
     let mut order = fixture.read_orders().pop().unwrap();
     (order.reference, order.payment.amount) = ("new-1".parse().unwrap(), 7);
     let decision = decide_order(&record, &order).await;
-    assert!(matches!(decision, Decision::Refused(Refusal::Interrupted(id)) if id == expected_id));
+    assert!(
+        matches!(decision, Decision::Refused { refusal: Refusal::Interrupted(id), .. } if id == expected_id)
+    );
     let repeat = Order {
         reference: "new-2".parse().unwrap(),
         is_repeat_allowed: true,
         ..order.clone()
     };
     record
-        .execute(move |tables| Decider::new(tables)?.start_attempt(&repeat, 1))
+        .execute(move |tables| decision::start_attempt(tables, &repeat))
         .await
         .unwrap();
     assert!(matches!(
@@ -210,7 +220,10 @@ async fn migration_keeps_the_entries_of_each_network() {
     let decision = decide_order(&fixture.open_record().unwrap(), &fixture.read_orders()[5]).await;
     assert!(matches!(
         decision,
-        Decision::Refused(Refusal::UnknownOnOtherNetwork(_))
+        Decision::Refused {
+            refusal: Refusal::UnknownOnOtherNetwork(_),
+            ..
+        }
     ));
 }
 
@@ -237,12 +250,12 @@ fn locked_foreign_or_damaged_old_file_is_refused_and_kept() {
 #[test]
 fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
     for (statements, expected) in [
-        ("UPDATE account SET sender = zeroblob(32)", "is for key"),
-        ("PRAGMA user_version = 4", "format version is 4"),
+        ("PRAGMA user_version = 5", "format version is 5"),
         (
-            "UPDATE account SET is_open = 1; DELETE FROM payments WHERE sequence = 1",
+            "UPDATE account SET checksum = checksum + 1",
             "it is damaged",
         ),
+        ("DELETE FROM account", "it is damaged"),
     ] {
         let fixture = Fixture::load(2);
         drop(fixture.open_record().unwrap());
@@ -253,4 +266,69 @@ fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
         fixture.assert_refused(expected);
         fixture.assert_refused(expected);
     }
+}
+
+#[test]
+fn database_of_another_key_is_refused() {
+    let mut fixture = Fixture::load(3);
+    let mut key = SigningKey::from_seed([1; 32]);
+    for _ in ["format 3", "format 4"] {
+        std::mem::swap(&mut fixture.key, &mut key);
+        fixture.assert_refused("is for key");
+        std::mem::swap(&mut fixture.key, &mut key);
+        drop(fixture.open_record().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn format_3_keeps_its_payments_attempts_and_receipts() {
+    let fixture = Fixture::load(3);
+    let record = Record::open(&fixture.path, &fixture.key, &fixture.network, false).unwrap();
+    assert_eq!(record.count_paid_references().await.unwrap(), 5);
+    let results = fs::read_to_string(fixture.directory.path().join("results.jsonl")).unwrap();
+    let mut receipt_count = 0;
+    for (mut order, line) in fixture.read_orders().into_iter().zip(results.lines()) {
+        let expected: Value = line.parse().unwrap();
+        let (id, sequence) = match decide_order(&record, &order).await {
+            Decision::Paid(paid) => {
+                let stored = record.execute(move |tables| tables.get_receipt(paid));
+                receipt_count += stored.await.unwrap().iter().count();
+                (paid.id, Some(paid.sequence))
+            }
+            Decision::Send(attempt) => (attempt.id, None),
+            _ => panic!("reference {} was lost", order.reference),
+        };
+        assert_eq!(
+            (&expected["id"], expected["sequence"].as_u64()),
+            (&id.to_string().into(), sequence)
+        );
+        order.reference = format!("\u{200b}{}", order.reference.as_str())
+            .parse()
+            .unwrap();
+        let decision = decide_order(&record, &order).await;
+        assert!(matches!(
+            decision,
+            Decision::Refused {
+                refusal: Refusal::OtherSpelling(_),
+                ..
+            }
+        ));
+    }
+    assert_eq!(receipt_count, 1);
+}
+
+#[test]
+fn inconsistent_or_open_format_3_is_refused_and_kept() {
+    let fixture = Fixture::load(3);
+    let holder = fs::File::create(fixture.path.with_added_extension("lock")).unwrap();
+    holder.lock_shared().unwrap();
+    fixture.assert_refused("an older release");
+    drop(holder);
+    let connection = rusqlite::Connection::open(&fixture.path).unwrap();
+    connection
+        .execute("DELETE FROM payments WHERE sequence = 1", ())
+        .unwrap();
+    let expected = fs::read(&fixture.path).unwrap();
+    fixture.assert_refused("it is damaged");
+    assert!(fs::read(&fixture.path).unwrap() == expected);
 }

@@ -1,4 +1,4 @@
-//! Converts state files of formats 1 and 2, and the `.pending` files beside them.
+//! Reads state files of formats 1 and 2, and the `.pending` files beside them.
 //!
 //! Such a state file has one JSON value on each line. A header names the network of the entries
 //! that follow it, and a later entry for a reference replaces an earlier one.
@@ -6,20 +6,20 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{Height, TransferId};
-use rusqlite::Connection;
 use serde::Deserialize;
 
-use super::file::{build_database, check_sender, sync_parent_directory};
-use super::{Account, Entry, Settlement, Tables};
+use super::replace_file;
 use crate::Reference;
-use crate::id::Tag;
+use crate::account::Account;
 use crate::payment::truncate_digest;
+use crate::record::file::check_sender;
+use crate::record::{Entry, Settlement, Tables};
 use crate::similarity::Similarity;
 
 /// Survives a rename within a file system, and differs in a copy.
@@ -58,7 +58,7 @@ enum Line {
 }
 
 /// Replaces the file at `path` atomically. After an error it is unchanged.
-pub fn migrate_state_file(path: &Path, account: &Account, is_adopted: bool) -> Result<()> {
+pub fn migrate_json_lines(path: &Path, account: &Account, is_adopted: bool) -> Result<()> {
     let file = File::open(path)?;
     (file.try_lock()).context("an older release is submitting a file with this key")?;
     let metadata = file.metadata()?;
@@ -66,28 +66,23 @@ pub fn migrate_state_file(path: &Path, account: &Account, is_adopted: bool) -> R
         inode: metadata.ino(),
         created_at: metadata.created().ok(),
     };
-    let database = build_database(path, &account.sender, |connection| {
-        let (header, written_ms) = copy_entries(&file, Tables::new(connection, account)?)?;
+    replace_file(path, account, |tables| {
+        tables.summary.may_lack_random_ids = true;
+        let (header, used_numbers) = copy_entries(&file, tables)?;
         // Its ids are random, so the log cannot tell which references a copy lacks.
         ensure!(
             is_adopted || header.file == Some(identity),
             "it is a copy in format {}, and rows that were paid since it was made would be paid again. If it is current and the original will not be used again, pass --adopt-state once",
             header.format_version
         );
-        connection.execute_batch(
-            "UPDATE networks SET paid_count = (SELECT count(height) FROM payments WHERE network = number)",
-        )?;
-        Ok(written_ms)
-    })?;
-    database.persist(path).map_err(|cause| cause.error)?;
-    tracing::info!("migrated {} to the current format", path.display());
-    sync_parent_directory(path)
+        Ok(used_numbers)
+    })
 }
 
-/// Returns the last header, and the latest time at which the file is known to have been written.
-fn copy_entries(file: &File, mut tables: Tables) -> Result<(Header, u64)> {
+/// Returns the last header, and the numbers of the networks that the headers name.
+fn copy_entries(file: &File, tables: &mut Tables) -> Result<(Header, Vec<u32>)> {
     let (mut reader, mut bytes) = (BufReader::new(file), Vec::new());
-    let (mut last_header, mut written_ms) = (None, 0);
+    let (mut last_header, mut used_numbers) = (None, Vec::new());
     for line_number in 1.. {
         bytes.clear();
         if reader.read_until(b'\n', &mut bytes)? == 0 {
@@ -102,23 +97,14 @@ fn copy_entries(file: &File, mut tables: Tables) -> Result<(Header, u64)> {
                 );
                 check_sender(&header.sender, &tables.account.sender)?;
                 if let Some(id) = &header.network_id {
-                    tables.network_number = tables.add_network(id)?;
-                }
-                if let Some(created_at) = header.file.and_then(|file| file.created_at) {
-                    let created_ms = created_at
-                        .duration_since(SystemTime::UNIX_EPOCH)?
-                        .as_millis();
-                    written_ms = written_ms.max(created_ms.try_into()?);
+                    tables.network_number = tables.add_network(*id)?;
+                    used_numbers.push(tables.network_number);
                 }
                 last_header = Some(header);
             }
             (_, None) => break,
             (Ok(Line::Entry((reference, binding))), _) => {
-                // The id of an unordered transfer may come from a wrong clock.
-                if binding.ordered.is_some() {
-                    written_ms = written_ms.max(binding.id.get_created_ms());
-                }
-                copy_entry(&tables, Reference(reference), binding)?;
+                copy_entry(tables, Reference(reference), binding)?;
             }
             (Ok(Line::Blank), _) => {}
             // An incomplete last line was never synced, so nothing was sent because of it.
@@ -128,7 +114,7 @@ fn copy_entries(file: &File, mut tables: Tables) -> Result<(Header, u64)> {
             ),
         }
     }
-    Ok((last_header.context("it is not a state file. Name the right one with --state, restore a backup, or pass --adopt-state with a --state path that does not exist")?, written_ms))
+    Ok((last_header.context("it is not a state file. Name the right one with --state, restore a backup, or pass --adopt-state with a --state path that does not exist")?, used_numbers))
 }
 
 fn parse_line(bytes: &[u8]) -> serde_json::Result<Line> {
@@ -139,51 +125,53 @@ fn parse_line(bytes: &[u8]) -> serde_json::Result<Line> {
     }
 }
 
-fn copy_entry(tables: &Tables, reference: Reference, binding: Binding) -> Result<()> {
+/// The old formats hold one entry for each spelling and network, and each is kept.
+fn copy_entry(tables: &mut Tables, reference: Reference, binding: Binding) -> Result<()> {
     let Binding {
         id,
         digest,
         ordered,
     } = binding;
-    let (tag, similarity) = (choose_tag(tables, &reference)?, Similarity::new(&reference));
-    let entry = Entry {
-        row_id: None,
+    let (tag_key, network_number) = (&tables.account.tag_key, tables.network_number);
+    let mut tag = tag_key.derive_tag(&reference.normalize());
+    let is_other = |entry: Entry| {
+        (entry.reference.as_ref(), entry.network_number) != (Some(&reference), network_number)
+    };
+    if tables.get_entry(&tag)?.is_some_and(is_other) {
+        tag = tag_key.derive_migrated_tag(&tables.get_network(network_number).id, &reference);
+    }
+    if let Some(earlier) = tables.get_entry(&tag)? {
+        tables.remove_entry(&earlier)?;
+    }
+    tables.insert_entry(Entry {
+        row_id: 0,
+        tag,
+        similarity_key: Similarity::new(&reference).stored_key,
         reference: Some(reference),
-        network_number: tables.network_number,
+        is_exact: false,
+        transfer: None,
+        network_number,
         id,
         digest: truncate_digest(digest),
         fingerprint: None,
-        needs_proof: ordered.is_none(),
+        needs_proof: false,
         settlement: ordered.map(|LogPosition { height, sequence }| Settlement {
             id,
             height,
             sequence,
         }),
-    };
-    tables
-        .put_entry(&tag, &entry, similarity.stored_key)
-        .map(drop)
-}
-
-/// The old formats hold one entry for each spelling and network, and each is kept.
-fn choose_tag(tables: &Tables, reference: &Reference) -> Result<Tag> {
-    Ok(match tables.find_entry(reference)? {
-        (_, Some(entry)) if !tables.is_exact_match(&entry, reference) => {
-            tables.derive_exact_tag(reference)?
-        }
-        (tag, _) => tag,
     })
 }
 
-/// Moves each `STATE.DIGEST.pending` file, which holds one id, into the database.
-pub fn migrate_pending_files(state_path: &Path, connection: &Connection) -> Result<()> {
-    let state_path = std::path::absolute(state_path)?;
+/// Copies each `STATE.DIGEST.pending` file, which holds one id, and returns their paths.
+pub fn copy_pending_files(state_path: &Path, tables: &mut Tables) -> Result<Vec<PathBuf>> {
+    let (state_path, mut paths) = (std::path::absolute(state_path)?, Vec::new());
     for directory_entry in fs::read_dir(state_path.with_file_name(""))? {
         let path = directory_entry?.path();
         let stem = path.with_extension("");
         let digest = stem
             .extension()
-            .and_then(|name| hex::decode(name.as_encoded_bytes()).ok());
+            .and_then(|name| hex::decode(name.as_encoded_bytes()).ok()?.try_into().ok());
         let is_pending = path
             .extension()
             .is_some_and(|extension| extension == "pending")
@@ -191,17 +179,20 @@ pub fn migrate_pending_files(state_path: &Path, connection: &Connection) -> Resu
         let Some(digest) = digest.filter(|_| is_pending) else {
             continue;
         };
-        let migrate = || {
+        let mut migrate = || {
             let text = fs::read_to_string(&path)?;
             // The id was synced before it was sent, so an empty file stands for nothing.
             if !text.is_empty() {
                 let id: TransferId = text.trim().parse()?;
-                let statement = "INSERT OR REPLACE INTO interrupted_payments VALUES (?, ?)";
-                connection.execute(statement, (digest, id.as_bytes()))?;
+                tables
+                    .summary
+                    .interrupted_payments
+                    .insert(digest, *id.as_bytes());
             }
-            anyhow::Ok(fs::remove_file(&path)?)
+            anyhow::Ok(())
         };
         migrate().with_context(|| format!("cannot migrate {}", path.display()))?;
+        paths.push(path);
     }
-    Ok(())
+    Ok(paths)
 }

@@ -4,14 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use morrow_client::VerifiedBlock;
-use morrow_types::{ClockState, Height, LogHeader, Network, TransferId};
+use morrow_types::{ClockState, Height, LogHeader, Network, Receipt, TransferId};
 
 use crate::Record;
-use crate::record::{Cursor, OrderedTransfer};
 
 /// Limits the work that an interruption loses.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_BUFFERED_TRANSFERS: usize = 1 << 17;
+const MAX_BUFFERED_TRANSFERS: usize = 1 << 15;
 
 /// A run of consecutive verified blocks.
 #[derive(Clone, Debug)]
@@ -39,15 +38,13 @@ impl LogSpan {
     }
 }
 
-/// Imports consecutive blocks, from validators or from an archive.
+/// Imports consecutive blocks from archives.
 pub struct LogImport<'a> {
     record: &'a Record,
     /// The headers of the first and the latest block.
     headers: Option<(LogHeader, LogHeader)>,
-    transfers: Vec<OrderedTransfer>,
+    transfers: Vec<Receipt>,
     committed_at: Instant,
-    /// The cursor's `read_ms` after the latest commit.
-    pub(crate) read_ms: u64,
 }
 
 impl<'a> LogImport<'a> {
@@ -58,7 +55,6 @@ impl<'a> LogImport<'a> {
             headers: None,
             transfers: Vec::new(),
             committed_at: Instant::now(),
-            read_ms: 0,
         }
     }
 
@@ -69,12 +65,8 @@ impl<'a> LogImport<'a> {
             .headers
             .filter(|(_, last)| last.height.plus(1) == header.height);
         self.headers = Some((continued.map_or(header, |(first, _)| first), header));
-        for (sequence, transfer) in block.iter() {
-            if transfer.get_sender() == self.record.account.sender {
-                self.transfers
-                    .push(OrderedTransfer::new(transfer, header.height, sequence));
-            }
-        }
+        self.transfers
+            .extend(block.list_receipts(&self.record.account.sender));
         if self.transfers.len() >= MAX_BUFFERED_TRANSFERS
             || self.committed_at.elapsed() >= COMMIT_INTERVAL
         {
@@ -90,19 +82,12 @@ impl<'a> LogImport<'a> {
         };
         let transfers = std::mem::take(&mut self.transfers);
         let commit = self.record.execute(move |tables| {
-            tables.settle_transfers(&transfers)?;
-            let is_continued = |cursor: Cursor| {
-                first.timestamp_ms <= cursor.read_ms || cursor.next_height == Some(first.height)
-            };
-            if first.height == Height(1) || tables.get_cursor()?.is_some_and(is_continued) {
-                tables.advance_cursor(Cursor {
-                    read_ms: last.timestamp_ms + 1,
-                    next_height: Some(last.height.plus(1)),
-                })?;
+            for receipt in &transfers {
+                tables.settle_transfer(receipt, false)?;
             }
-            tables.get_read_ms()
+            tables.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)
         });
-        self.read_ms = commit.await?;
+        commit.await?;
         self.committed_at = Instant::now();
         Ok(())
     }

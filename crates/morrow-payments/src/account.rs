@@ -1,0 +1,108 @@
+//! One key on one network: its ids, and its signatures.
+//!
+//! All spellings of a reference share their first id, as in every release. The signature's nonce
+//! depends on the exact spelling, so the log tells the key's holder which spelling a transfer paid.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use anyhow::Result;
+use morrow_crypto::{Digest, LabeledSigner, PublicKey, SigningKey};
+use morrow_types::{Network, Transfer, TransferId, TransferRef};
+
+use crate::id::{SlotSchedule, TagKey};
+use crate::{Order, Reference};
+
+/// The first bytes of a signature, which depend on its nonce.
+type SignaturePrefix = [u8; 16];
+
+pub struct Account {
+    pub sender: PublicKey,
+    pub network: Network,
+    pub schedule: SlotSchedule,
+    pub tag_key: TagKey,
+    signer: LabeledSigner,
+    /// The signatures of the recorded attempts that this process is sending. Recognizing them here
+    /// spares the record's thread a signature for each payment.
+    in_flight: Mutex<HashSet<SignaturePrefix>>,
+}
+
+/// Keeps signatures in [`Account::in_flight`] until it is dropped.
+pub struct InFlightGuard {
+    account: Arc<Account>,
+    prefixes: Vec<SignaturePrefix>,
+}
+
+impl Account {
+    pub fn new(key: &SigningKey, network: &Network) -> Self {
+        let sender = key.public_key();
+        Self {
+            sender,
+            network: *network,
+            schedule: SlotSchedule::new(network, &sender),
+            tag_key: TagKey::new(key),
+            signer: LabeledSigner::new(key),
+            in_flight: Mutex::default(),
+        }
+    }
+
+    /// Signing is deterministic, so an attempt that is sent again has the same bytes.
+    pub fn sign_order(&self, order: &Order, id: TransferId) -> Result<Transfer> {
+        let label = Some(order.reference.as_str().as_bytes());
+        let sign = |message: &[u8]| self.signer.sign_message(label, message);
+        Ok((order.payment.to_fields(self.sender, id)).sign_with(&self.network, sign)?)
+    }
+
+    /// Returns whether `transfer`, of the network `network_id`, was signed for `reference`. Releases
+    /// up to 0.2.0 signed for `None`.
+    pub fn is_signed_for(
+        &self,
+        transfer: TransferRef,
+        network_id: Digest,
+        reference: Option<&Reference>,
+    ) -> bool {
+        let network = Network {
+            id: network_id,
+            ..self.network
+        };
+        let message = [&network.get_transfer_domain(), transfer.get_contents()].concat();
+        let label = reference.map(|reference| reference.as_str().as_bytes());
+        self.signer.sign_message(label, &message) == transfer.get_signature()
+    }
+
+    pub fn mark_in_flight<'a>(
+        self: &Arc<Self>,
+        transfers: impl Iterator<Item = TransferRef<'a>>,
+    ) -> InFlightGuard {
+        let prefixes: Vec<_> = transfers.map(get_signature_prefix).collect();
+        self.lock_in_flight().extend(&prefixes);
+        InFlightGuard {
+            account: self.clone(),
+            prefixes,
+        }
+    }
+
+    pub fn is_in_flight(&self, transfer: TransferRef) -> bool {
+        self.lock_in_flight()
+            .contains(&get_signature_prefix(transfer))
+    }
+
+    fn lock_in_flight(&self) -> MutexGuard<'_, HashSet<SignaturePrefix>> {
+        self.in_flight
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for InFlightGuard {
+    fn drop(&mut self) {
+        let mut in_flight = self.account.lock_in_flight();
+        for prefix in &self.prefixes {
+            in_flight.remove(prefix);
+        }
+    }
+}
+
+fn get_signature_prefix(transfer: TransferRef) -> SignaturePrefix {
+    transfer.get_signature().0.as_chunks().0[0]
+}

@@ -1,0 +1,295 @@
+//! The task that copies the account's transfers from the log into the record.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use morrow_client::{Client, FollowConfig, TransferLister, is_recent};
+use morrow_types::{Height, LogHeader, LogPosition, Receipt};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Failure, Head, Progress};
+use crate::Record;
+use crate::record::TransactionError;
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The same after a failure that only the user can end.
+const USER_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// After a listing fails, blocks are downloaded for this long before the next listing.
+const DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
+const BLOCK_UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// While the local clock disagrees with block time, the end of the log is fetched this often.
+const LATEST_HEIGHT_LIFETIME: Duration = Duration::from_secs(5);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_BLOCKS_PER_COMMIT: u64 = 256;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no validator provides block {0}, in which another copy of the state file may have paid. If it is pruned, run `morrow reconcile` with --archive, or, if this file was not restored and no other copy was used, with --skip-pruned"
+)]
+struct BlockUnavailable(Height);
+
+/// All of the account's transfers in a range of the log.
+struct Page {
+    start: LogPosition,
+    end: LogPosition,
+    receipts: Vec<Receipt>,
+    /// The header of the block before `end.height`.
+    header: Option<LogHeader>,
+    /// Whether the source had no later block.
+    is_last: bool,
+}
+
+pub struct LogFollower {
+    client: Client,
+    record: Record,
+    stores_receipts: bool,
+    progress: watch::Sender<Progress>,
+    lister: TransferLister,
+    /// The start of the next page, unless it must be read from the record.
+    next: Option<LogPosition>,
+    /// The validators' latest height, and when it was fetched.
+    latest_height: Option<(Height, Instant)>,
+    logged_at: Instant,
+}
+
+impl LogFollower {
+    pub fn new(
+        client: Client,
+        record: Record,
+        stores_receipts: bool,
+        progress: watch::Sender<Progress>,
+    ) -> Self {
+        Self {
+            lister: TransferLister::new(client.clone(), record.get_sender()),
+            client,
+            record,
+            stores_receipts,
+            progress,
+            next: None,
+            latest_height: None,
+            logged_at: Instant::now(),
+        }
+    }
+
+    pub async fn follow_log(mut self) {
+        loop {
+            if let Err(error) = self.read_next_page().await {
+                self.next = None;
+                let needs_user = error.is::<BlockUnavailable>()
+                    || error
+                        .downcast_ref()
+                        .is_some_and(|it: &TransactionError| it.is_damage);
+                let message = format!("{error:#}").into();
+                (self.progress).send_modify(|it| {
+                    it.failure = Some(Failure {
+                        message,
+                        needs_user,
+                    })
+                });
+                sleep(if needs_user {
+                    USER_RETRY_DELAY
+                } else {
+                    RETRY_DELAY
+                })
+                .await;
+            }
+        }
+    }
+
+    async fn read_next_page(&mut self) -> Result<()> {
+        let start = match self.next {
+            Some(position) => position,
+            None => {
+                let height = self
+                    .record
+                    .execute(|tables| Ok(tables.get_cursor().next_height));
+                LogPosition::from_height(height.await?)
+            }
+        };
+        // The first payment needs the latest block, and must not wait for the next one.
+        let waits_for_block = self.next.is_some();
+        match self.lister.list_page(start, waits_for_block).await {
+            Ok(page) => {
+                self.commit_page(Page {
+                    start,
+                    end: page.end,
+                    receipts: page.receipts,
+                    header: page.certified.map(|certified| certified.header),
+                    is_last: page.is_last,
+                })
+                .await
+            }
+            Err(error) => {
+                tracing::debug!(%error, "downloading blocks instead of listing transfers");
+                self.download_blocks(start.height).await
+            }
+        }
+    }
+
+    /// Whole blocks prove an absence by themselves, so this needs only one validator or observer.
+    async fn download_blocks(&mut self, mut height: Height) -> Result<()> {
+        let latest = self.fetch_latest_header().await?;
+        if latest.height.plus(1) == height {
+            self.commit_page(create_block_page(latest, Vec::new(), height, true))
+                .await?;
+        }
+        let mut blocks = self.client.follow(FollowConfig {
+            unavailable_timeout: BLOCK_UNAVAILABLE_TIMEOUT,
+            ..FollowConfig::new(height)
+        });
+        let deadline = Instant::now() + DOWNLOAD_DURATION;
+        let mut first_height = height;
+        while let Ok(result) = timeout_at(deadline, blocks.next_block()).await {
+            let block = match result {
+                Ok(block) => block.context("the block stream ended")?,
+                Err(error) => return self.skip_migrated_blocks(height, error.into()).await,
+            };
+            let (header, receipts) = (
+                *block.get_header(),
+                block.list_receipts(&self.record.get_sender()),
+            );
+            let is_last = header.height >= latest.height;
+            height = header.height.plus(1);
+            // A commit takes longer than an empty block, so those share one.
+            if is_last
+                || header.transfer_count > 0
+                || height.0 - first_height.0 >= MAX_BLOCKS_PER_COMMIT
+            {
+                self.commit_page(create_block_page(header, receipts, first_height, is_last))
+                    .await?;
+                first_height = height;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the failure to download the block at `height`.
+    async fn skip_migrated_blocks(&mut self, height: Height, error: anyhow::Error) -> Result<()> {
+        let latest = self.fetch_latest_header().await?;
+        if height > latest.height {
+            return Err(error);
+        }
+        let migrated_height = self
+            .record
+            .execute(|tables| Ok(tables.get_cursor().migrated_height));
+        let migrated_height = migrated_height.await?;
+        if migrated_height <= height {
+            return Err(error.context(BlockUnavailable(height)));
+        }
+        let next_height = migrated_height.min(find_first_height(&self.client, latest.height).await);
+        self.next = None;
+        (self
+            .record
+            .execute(move |tables| tables.advance_cursor(Height(1), next_height, 0)))
+        .await
+    }
+
+    async fn commit_page(&mut self, page: Page) -> Result<()> {
+        let Page {
+            start,
+            end,
+            receipts,
+            header,
+            is_last,
+        } = page;
+        let stores_receipts = self.stores_receipts;
+        let received_at = Instant::now();
+        let commit = self.record.execute(move |tables| {
+            for receipt in &receipts {
+                tables.settle_transfer(receipt, stores_receipts)?;
+            }
+            tables.advance_cursor(
+                start.height,
+                end.height,
+                header.map_or(0, |it| it.timestamp_ms),
+            )?;
+            Ok((tables.get_cursor().next_height, tables.find_obstacle()?))
+        });
+        let (next_height, obstacle) = commit.await?;
+        // Another process may have moved the cursor.
+        self.next = Some(match next_height == end.height {
+            true => end,
+            false => LogPosition::from_height(next_height),
+        });
+        let mut head = self.progress.borrow().head;
+        match header.filter(|header| is_last && header.height < next_height) {
+            Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
+            Some(header) if self.is_latest(&header).await? => {
+                let is_new = head.is_some() || is_recent(self.client.get_network(), &header);
+                head = Some(Head {
+                    header,
+                    received_at,
+                    is_new,
+                });
+                self.logged_at = received_at;
+            }
+            _ => self.log_progress(next_height),
+        }
+        let failure = obstacle.map(|obstacle| Failure {
+            message: obstacle.to_string().into(),
+            needs_user: true,
+        });
+        self.progress.send_replace(Progress {
+            next_height,
+            head,
+            failure,
+        });
+        Ok(())
+    }
+
+    /// One source's word is not enough, because it may be behind.
+    async fn is_latest(&mut self, header: &LogHeader) -> Result<bool> {
+        if is_recent(self.client.get_network(), header) {
+            return Ok(true);
+        }
+        let latest_height = match self.latest_height {
+            Some((height, fetched_at)) if fetched_at.elapsed() < LATEST_HEIGHT_LIFETIME => height,
+            _ => self.fetch_latest_header().await?.height,
+        };
+        Ok(header.height >= latest_height)
+    }
+
+    async fn fetch_latest_header(&mut self) -> Result<LogHeader> {
+        let header = self.client.fetch_latest_header().await;
+        let header = header.context("no validator could be reached")?;
+        self.latest_height = Some((header.height, Instant::now()));
+        Ok(header)
+    }
+
+    fn log_progress(&mut self, next_height: Height) {
+        if self.logged_at.elapsed() >= PROGRESS_INTERVAL {
+            self.logged_at = Instant::now();
+            tracing::info!("checking the log for earlier payments: block {next_height}");
+        }
+    }
+}
+
+/// Returns the page of the blocks from `first_height` up to the one with `header`.
+fn create_block_page(
+    header: LogHeader,
+    receipts: Vec<Receipt>,
+    first_height: Height,
+    is_last: bool,
+) -> Page {
+    Page {
+        start: LogPosition::from_height(first_height),
+        end: LogPosition::from_height(header.height.plus(1)),
+        receipts,
+        header: Some(header),
+        is_last,
+    }
+}
+
+/// Returns the lowest height that a validator provides, given that one provides `latest_height`.
+pub async fn find_first_height(client: &Client, latest_height: Height) -> Height {
+    let (mut low, mut high) = (1, latest_height.0);
+    while low < high {
+        let middle = u64::midpoint(low, high);
+        match client.fetch_header(Height(middle)).await {
+            Some(_) => high = middle,
+            None => low = middle + 1,
+        }
+    }
+    Height(high)
+}

@@ -1,0 +1,157 @@
+//! Keeps the record current with the log, and lets payments and lookups wait for that.
+
+mod follower;
+mod import;
+mod quorum_read;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use follower::LogFollower;
+pub use follower::find_first_height;
+pub use import::{LogImport, LogSpan};
+use morrow_client::Client;
+use morrow_types::{Height, LogHeader};
+use quorum_read::QuorumReader;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Record;
+
+/// The latest block that was the end of the log when the record reached it.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub header: LogHeader,
+    pub received_at: Instant,
+    /// False for an old block that may be the last of a stopped network.
+    pub is_new: bool,
+}
+
+#[derive(Clone)]
+pub struct Failure {
+    pub message: Arc<str>,
+    /// Whether it lasts until the user acts, so that waiting is useless.
+    pub needs_user: bool,
+}
+
+/// What the follower has committed to the record.
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// The record has every payment in the blocks below this height.
+    pub next_height: Height,
+    pub head: Option<Head>,
+    /// The failure of the latest read.
+    pub failure: Option<Failure>,
+}
+
+pub struct LogReader {
+    pub client: Client,
+    pub record: Record,
+    /// Whether the follower stores the receipts that it finds.
+    pub stores_receipts: bool,
+    quorum_reader: QuorumReader,
+    /// The follower starts on first use, so that a repeat of paid references needs no validator.
+    follower: OnceLock<(watch::Receiver<Progress>, AbortOnDropHandle<()>)>,
+}
+
+impl LogReader {
+    pub fn new(client: Client, record: Record, stores_receipts: bool) -> Self {
+        Self {
+            quorum_reader: QuorumReader::new(client.clone()),
+            client,
+            record,
+            stores_receipts,
+            follower: OnceLock::new(),
+        }
+    }
+
+    pub fn watch_progress(&self) -> watch::Receiver<Progress> {
+        let (receiver, _) = self.follower.get_or_init(|| {
+            let (sender, receiver) = watch::channel(Progress::default());
+            let (client, record) = (self.client.clone(), self.record.clone());
+            let follower = LogFollower::new(client, record, self.stores_receipts, sender);
+            (
+                receiver,
+                AbortOnDropHandle::new(tokio::spawn(follower.follow_log())),
+            )
+        });
+        receiver.clone()
+    }
+
+    /// Waits until `is_reached` holds. Fails at `deadline`, or once only the user can help.
+    pub async fn wait_until(
+        &self,
+        deadline: Instant,
+        is_reached: impl Fn(&Progress) -> bool,
+    ) -> Result<Progress> {
+        let mut receiver = self.watch_progress();
+        let is_final = |progress: &Progress| progress.needs_user() || is_reached(progress);
+        let result = timeout_at(deadline, receiver.wait_for(is_final)).await;
+        let reached = result.ok().and_then(Result::ok).map(|it| it.clone());
+        match reached {
+            Some(progress) if !progress.needs_user() => Ok(progress),
+            Some(progress) => Err(progress.describe_failure()),
+            None => Err(receiver.borrow().describe_failure()),
+        }
+    }
+
+    /// Like [`Self::wait_until`], but fails only once the record has not advanced for `timeout`.
+    pub async fn wait_while_advancing(
+        &self,
+        timeout: Duration,
+        is_reached: impl Fn(&Progress) -> bool,
+    ) -> Result<()> {
+        let mut next_height = Height(0);
+        loop {
+            let has_advanced = |it: &Progress| is_reached(it) || it.next_height > next_height;
+            let progress = self
+                .wait_until(Instant::now() + timeout, has_advanced)
+                .await?;
+            if is_reached(&progress) {
+                return Ok(());
+            }
+            next_height = progress.next_height;
+        }
+    }
+
+    /// Waits until the record has every payment that had a receipt at the time of this call.
+    pub async fn wait_until_fresh(&self, deadline: Instant) -> Result<()> {
+        let mut bounds = self.quorum_reader.join_next_read();
+        let mut is_open = true;
+        loop {
+            let bound = *bounds.borrow_and_update();
+            let has_read = |progress: &Progress| bound.is_some_and(|it| progress.next_height > it);
+            if bound.is_none() && (!is_open || Instant::now() >= deadline) {
+                bail!(
+                    "fewer than a quorum of members report their height and are ready, so a later block may exist"
+                );
+            }
+            tokio::select! {
+                change = bounds.changed(), if is_open => is_open = change.is_ok(),
+                result = self.wait_until(deadline, has_read) => {
+                    if bound.is_some() || Instant::now() < deadline {
+                        return result.map(drop);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Progress {
+    pub fn needs_user(&self) -> bool {
+        self.failure.as_ref().is_some_and(|it| it.needs_user)
+    }
+
+    pub fn describe_failure(&self) -> anyhow::Error {
+        match &self.failure {
+            Some(failure) => anyhow!("{}", failure.message),
+            None => anyhow!(
+                "the state file has read the log only up to height {}",
+                self.next_height.minus(1)
+            ),
+        }
+    }
+}

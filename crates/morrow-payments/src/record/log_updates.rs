@@ -1,0 +1,168 @@
+//! Applies what the log shows to the entries and the cursor.
+
+use anyhow::Result;
+use morrow_crypto::Digest;
+use morrow_types::{Height, Receipt, TransferId};
+
+use super::{Entry, KeyPrefix, Settlement, Tables};
+use crate::Payment;
+use crate::id::get_tag;
+use crate::similarity::UNNAMED_KEY;
+
+/// Why the state file cannot tell whether a reference is unpaid, although it has read the log.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Obstacle {
+    #[error(
+        "the state file was last used on network {0}, and may lack payments that were made there. Run `morrow reconcile` for that network, from its validators or with --archive, and then for this one with --switch-network"
+    )]
+    OtherNetwork(Digest),
+    #[error(
+        "the log has transfers of this key that the state file cannot account for, such as id {0}. If release 0.1.0 paid references with them, use the latest state file that it wrote. If they paid no reference that you could submit again, run `morrow reconcile --ignore-unknown-ids`"
+    )]
+    UnknownId(TransferId),
+}
+
+impl Tables<'_> {
+    pub fn find_obstacle(&self) -> Result<Option<Obstacle>> {
+        if let Some(number) = (self.summary.current_network).filter(|it| *it != self.network_number)
+        {
+            return Ok(Some(Obstacle::OtherNetwork(self.get_network(number).id)));
+        }
+        let unknown_id = self.get_network(self.network_number).unknown_id;
+        let unknown_id = unknown_id.filter(|_| self.summary.may_lack_random_ids);
+        Ok((unknown_id.map(TransferId::from_bytes).transpose()?).map(Obstacle::UnknownId))
+    }
+
+    /// Records that every transfer from `first_height` up to `next_height` is settled. The cursor
+    /// advances only if that leaves no gap. `timestamp_ms` is that of a lower block than
+    /// `next_height`, or 0.
+    pub fn advance_cursor(
+        &mut self,
+        first_height: Height,
+        next_height: Height,
+        timestamp_ms: u64,
+    ) -> Result<()> {
+        let (schedule, network_number) = (self.account.schedule, self.network_number);
+        self.summary.current_network.get_or_insert(network_number);
+        let cursor = self.get_cursor();
+        if first_height > cursor.next_height {
+            return Ok(());
+        }
+        let has_slot_ended =
+            schedule.get_slot(timestamp_ms) > schedule.get_slot(cursor.timestamp_ms);
+        cursor.next_height = cursor.next_height.max(next_height);
+        cursor.timestamp_ms = cursor.timestamp_ms.max(timestamp_ms);
+        if has_slot_ended {
+            self.remove_expired_attempts()?;
+        }
+        Ok(())
+    }
+
+    /// Moves the cursor to `height`, on the user's word that no other state file paid below it.
+    /// This file's own attempts stay unknown.
+    pub fn skip_blocks(&mut self, height: Height) -> Result<()> {
+        if height > self.get_cursor().next_height {
+            for entry in self.remove_expired_attempts()? {
+                self.replace_entry(entry, |entry| entry.needs_proof = true)?;
+            }
+            self.get_cursor().next_height = height;
+        }
+        Ok(())
+    }
+
+    /// Returns the attempts that remain.
+    pub fn remove_expired_attempts(&mut self) -> Result<Vec<Entry>> {
+        let (expired, remaining): (Vec<_>, _) =
+            (self.list_attempts()?.into_iter()).partition(|entry| self.is_expired(entry));
+        expired.iter().try_for_each(|it| self.remove_entry(it))?;
+        Ok(remaining)
+    }
+
+    /// Removes the attempt with `id`, which is proven never to be ordered.
+    pub fn remove_attempt_by_id(&mut self, id: TransferId) -> Result<()> {
+        let entry = self.find_entry_by_id(id)?;
+        let attempt = entry.filter(|entry| entry.id == id && entry.settlement.is_none());
+        attempt.map_or(Ok(()), |entry| self.remove_entry(&entry))
+    }
+
+    /// Records a verified receipt of the account. Returns whether it settled a reference. With
+    /// `is_stored`, the receipt of such a reference is kept.
+    pub fn settle_transfer(&mut self, receipt: &Receipt, is_stored: bool) -> Result<bool> {
+        let settlement = Settlement::from(receipt);
+        let (id, entry) = (settlement.id, self.find_entry_by_id(settlement.id)?);
+        if entry.is_none() && !self.account.schedule.is_derived(&id) {
+            let mut interrupted_ids = self.summary.interrupted_payments.values();
+            if !interrupted_ids.any(|bytes| bytes == id.as_bytes()) {
+                self.get_cursor().unknown_id.get_or_insert(*id.as_bytes());
+            }
+            return Ok(false);
+        }
+        let payment = Payment::from(receipt.transfer.to_ref());
+        let digest = payment.compute_digest(&id);
+        if let Some(entry) = &entry
+            && let Some(recorded) = entry.settlement
+        {
+            // The rows of older formats had no checksums, so the log corrects them.
+            let is_same_transfer = entry.network_number == self.network_number
+                && (recorded.id == id || recorded.sequence == settlement.sequence);
+            if !is_same_transfer || (recorded, entry.digest) == (settlement, digest) {
+                return Ok(false);
+            }
+        }
+        let unnamed = Entry {
+            row_id: 0,
+            tag: get_tag(&id),
+            reference: None,
+            is_exact: false,
+            transfer: Some(receipt.transfer.clone()),
+            similarity_key: Some(UNNAMED_KEY.to_owned()),
+            network_number: self.network_number,
+            id,
+            digest,
+            fingerprint: Some(payment.compute_fingerprint()),
+            needs_proof: false,
+            settlement: Some(settlement),
+        };
+        match entry {
+            Some(entry) => self.settle_entry(entry, unnamed, receipt)?,
+            None => self.insert_entry(unnamed)?,
+        }
+        if is_stored {
+            self.put_receipt(receipt)?;
+        }
+        Ok(true)
+    }
+
+    /// Replaces `entry` with `paid`, which keeps the reference unless another spelling won the id.
+    fn settle_entry(&mut self, entry: Entry, mut paid: Entry, receipt: &Receipt) -> Result<()> {
+        let (account, transfer) = (self.account, receipt.transfer.to_ref());
+        let is_signed_for =
+            |reference| account.is_signed_for(transfer, account.network.id, reference);
+        let is_attempted = entry.is_exact
+            && entry.settlement.is_none()
+            && (entry.network_number, entry.digest) == (paid.network_number, paid.digest);
+        let is_exact = (is_attempted && account.is_in_flight(transfer))
+            || (entry.reference.is_some() && is_signed_for(entry.reference.as_ref()));
+        if is_attempted && is_exact {
+            return self.settle_attempt(entry, receipt.into());
+        }
+        self.remove_entry(&entry)?;
+        if entry.reference.is_some() && (is_exact || is_signed_for(None)) {
+            (paid.tag, paid.is_exact, paid.transfer) = (entry.tag, is_exact, None);
+            (paid.reference, paid.similarity_key) = (entry.reference, entry.similarity_key);
+        }
+        self.insert_entry(paid)
+    }
+
+    /// Returns the entry of the reference that `id` pays.
+    fn find_entry_by_id(&mut self, id: TransferId) -> Result<Option<Entry>> {
+        if self.account.schedule.is_derived(&id)
+            && let Some(entry) = self.get_entry(&get_tag(&id))?
+        {
+            return Ok(Some(entry));
+        }
+        let number = self.network_number;
+        let is_match = |entry: &Entry| (entry.id, entry.network_number) == (id, number);
+        self.find_entry(KeyPrefix::from_random_id(&id), is_match)
+    }
+}

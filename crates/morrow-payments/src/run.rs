@@ -1,0 +1,368 @@
+//! One call that pays orders: it consults the record, records each attempt, and then sends it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use morrow_client::{Outcome, UnknownCause};
+use morrow_types::{IdAge, Receipt, Transfer, TransferId};
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use crate::decision::{Attempt, Decision, decide_order, start_attempt};
+use crate::log::{LogReader, Progress};
+use crate::record::Tables;
+use crate::{Order, PaymentStatus};
+
+/// The ids that one call gives an order before it reports an unknown result.
+const MAX_ATTEMPT_COUNT: usize = 4;
+/// For fewer, waking a thread costs more processor time than the signatures.
+const MIN_SIGNATURES_PER_THREAD: usize = 128;
+/// The client's own timeout starts slightly after the call's, and its outcome names the cause.
+const OUTCOME_GRACE: Duration = Duration::from_secs(1);
+const RETRY_ADVICE: &str = "Run the same command again";
+
+/// What a pass over the open orders may conclude.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pass {
+    /// The record may be behind the log, so only payments and final refusals count.
+    Offline,
+    /// The record is current, so every refusal counts.
+    Check,
+    /// It also records an attempt for each order that stays open.
+    Send,
+}
+
+pub struct Run<'a> {
+    log: &'a LogReader,
+    orders: Arc<[Order]>,
+    stores_receipts: bool,
+    /// By the index of the order. An order without a status is still open.
+    pub statuses: Vec<Option<PaymentStatus>>,
+    /// By the index of the order. It is empty unless the caller asks for receipts.
+    pub receipts: Vec<Option<Receipt>>,
+    /// The latest attempt, by the index of the order.
+    attempts: HashMap<usize, Attempt>,
+    has_sent: bool,
+    /// Block time is known to be at least this, because an id has expired.
+    min_block_ms: u64,
+}
+
+/// The outcomes that the record must learn.
+#[derive(Default)]
+struct Outcomes {
+    receipts: Vec<Receipt>,
+    expired_ids: Vec<TransferId>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(log: &'a LogReader, orders: Arc<[Order]>, stores_receipts: bool) -> Self {
+        Self {
+            log,
+            statuses: vec![None; orders.len()],
+            orders,
+            stores_receipts,
+            receipts: Vec::new(),
+            attempts: HashMap::new(),
+            has_sent: false,
+            min_block_ms: 0,
+        }
+    }
+
+    /// Gives every order a status, shortly after `deadline` at the latest.
+    pub async fn pay_orders(&mut self, deadline: Instant) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if !self.wait_for_slot(deadline).await? {
+                return Ok(());
+            }
+            self.decide_orders(Pass::Send).await?;
+            self.send_attempts(deadline + OUTCOME_GRACE).await?;
+        }
+        self.decide_orders(Pass::Offline).await?;
+        self.finish_open_orders(&format!(
+            "each of its ids expired before it was ordered. {RETRY_ADVICE}"
+        ));
+        Ok(())
+    }
+
+    /// Gives a status to each open order that is paid or refused.
+    pub async fn decide_orders(&mut self, pass: Pass) -> Result<()> {
+        let (orders, indexes) = (self.orders.clone(), self.list_open_indexes());
+        let returns_receipts = !self.receipts.is_empty();
+        let decide_all = self.log.record.execute(move |tables| {
+            let decide = if pass == Pass::Send {
+                start_attempt
+            } else {
+                decide_order
+            };
+            let (mut decisions, mut receipts) = (Vec::with_capacity(indexes.len()), Vec::new());
+            for index in indexes {
+                let decision = decide(tables, &orders[index])?;
+                if let (Decision::Paid(settlement), true) = (&decision, returns_receipts)
+                    && let Some(stored) = tables.get_receipt(*settlement)?
+                    && stored.has_valid_checksum
+                {
+                    receipts.push((index, stored.receipt));
+                }
+                decisions.push((index, decision));
+            }
+            Ok((decisions, receipts))
+        });
+        let (decisions, receipts) = decide_all.await?;
+        for (index, receipt) in receipts {
+            self.receipts[index] = Some(receipt);
+        }
+        for (index, decision) in decisions {
+            self.statuses[index] = match decision {
+                Decision::Paid(settlement) => Some(PaymentStatus::Paid {
+                    settlement,
+                    is_recorded: !self.has_sent,
+                }),
+                Decision::Refused { refusal, is_final } => {
+                    (is_final || pass != Pass::Offline).then_some(PaymentStatus::Refused(refusal))
+                }
+                Decision::New(_) => None,
+                Decision::Send(attempt) => {
+                    self.attempts.insert(index, attempt);
+                    None
+                }
+            };
+        }
+        Ok(())
+    }
+
+    pub fn has_open_orders(&self) -> bool {
+        self.statuses.iter().any(Option::is_none)
+    }
+
+    /// Gives each open order an unknown result, because waiting for the log failed with `message`.
+    pub fn report_log_failure(&mut self, message: &str) {
+        let needs_user = self.log.watch_progress().borrow().needs_user();
+        match needs_user {
+            true => self.finish_open_orders(message),
+            false => self.finish_open_orders(&format!("{message}. {RETRY_ADVICE}")),
+        }
+    }
+
+    /// Waits until an id of the record's slot is likely to be ordered. Returns whether any order is
+    /// still open then. Safety does not depend on this wait.
+    async fn wait_for_slot(&mut self, deadline: Instant) -> Result<bool> {
+        if !self.has_open_orders() {
+            return Ok(false);
+        }
+        let (log, min_block_ms) = (self.log, self.min_block_ms);
+        let progress = log.watch_progress().borrow().clone();
+        // Block time can stand still, so a payment waits for the end of a slot for only two blocks.
+        let max_height = std::sync::OnceLock::new();
+        let is_usable = |progress: &Progress| {
+            progress.head.is_some_and(|head| {
+                let (block_ms, height) = (head.header.timestamp_ms, head.header.height);
+                let interval_ms = log.client.get_parameters().block_interval_ms;
+                let age_ms = head.received_at.elapsed().as_millis() as u64;
+                let next_block_ms = block_ms + (age_ms + 1).next_multiple_of(interval_ms);
+                let schedule = log.record.account.schedule;
+                block_ms >= min_block_ms
+                    && (schedule.get_slot(next_block_ms) == schedule.get_slot(block_ms)
+                        || height >= *max_height.get_or_init(|| height.plus(2)))
+            })
+        };
+        if !progress.needs_user() && is_usable(&progress) {
+            return Ok(true);
+        }
+        self.decide_orders(Pass::Offline).await?;
+        if self.has_open_orders()
+            && let Err(error) = log.wait_until(deadline, is_usable).await
+        {
+            self.decide_orders(Pass::Offline).await?;
+            self.report_log_failure(&format!("{error:#}"));
+        }
+        Ok(self.has_open_orders())
+    }
+
+    /// Sends the attempt of each open order. An order stays open if its id has expired, or if
+    /// another transfer took the id. The record then decides what follows.
+    async fn send_attempts(&mut self, deadline: Instant) -> Result<()> {
+        if !self.has_open_orders() {
+            return Ok(());
+        }
+        let (log, transfers) = (self.log, self.sign_attempts().await?);
+        let recorded = transfers
+            .iter()
+            .filter(|(index, _)| self.attempts[index].is_recorded);
+        let in_flight = (log.record.account).mark_in_flight(recorded.map(|(_, it)| it.to_ref()));
+        let mut receiver = self.start_submissions(transfers).await;
+        // Once the record is past the ids' range, it knows each result without a validator's word.
+        let get_end_ms = |index| match self.attempts[&index] {
+            Attempt {
+                needs_proof: true, ..
+            } => u64::MAX,
+            Attempt { id, .. } => self.get_expiry_ms(id),
+        };
+        let end_ms = self.list_open_indexes().into_iter().map(get_end_ms).max();
+        let is_past_end = |it: &Progress| it.head.map(|head| head.header.timestamp_ms) >= end_ms;
+        let (mut outcomes, mut progress) = (Outcomes::default(), log.watch_progress());
+        let receive_all = async {
+            while let Some((index, outcome)) = receiver.recv().await {
+                self.handle_outcome(index, outcome, &mut outcomes)?;
+            }
+            anyhow::Ok(())
+        };
+        let is_late = tokio::select! {
+            biased;
+            result = receive_all => result.map(|()| false)?,
+            is_late = async { timeout_at(deadline, progress.wait_for(is_past_end)).await.is_err() } => is_late,
+        };
+        for index in self.list_open_indexes().into_iter().filter(|_| is_late) {
+            self.report_unknown(index, UnknownCause::NoAnswer);
+        }
+        let (stores_receipts, is_stored_by_follower) = (self.stores_receipts, log.stores_receipts);
+        let commit = log.record.execute(move |tables: &mut Tables| {
+            let _in_flight = in_flight;
+            for receipt in &outcomes.receipts {
+                // The follower may have settled the transfer first, without storing its receipt.
+                if !tables.settle_transfer(receipt, stores_receipts)?
+                    && stores_receipts
+                    && !is_stored_by_follower
+                {
+                    tables.put_receipt(receipt)?;
+                }
+            }
+            (outcomes.expired_ids.into_iter()).try_for_each(|id| tables.remove_attempt_by_id(id))
+        });
+        // A caller that gets the receipts needs no commit: after a crash the log supplies them.
+        match self.receipts.is_empty() {
+            true => commit.await,
+            false => Ok(()),
+        }
+    }
+
+    async fn sign_attempts(&self) -> Result<Vec<(usize, Transfer)>> {
+        let indexes = self.list_open_indexes().into_iter();
+        let ids: Vec<_> = indexes
+            .map(|index| (index, self.attempts[&index].id))
+            .collect();
+        let (orders, account) = (self.orders.clone(), self.log.record.account.clone());
+        let sign =
+            move |(index, id): (usize, _)| Ok((index, account.sign_order(&orders[index], id)?));
+        let ids = ids.into_par_iter().with_min_len(MIN_SIGNATURES_PER_THREAD);
+        tokio::task::spawn_blocking(move || ids.map(sign).collect()).await?
+    }
+
+    async fn start_submissions(
+        &mut self,
+        transfers: Vec<(usize, Transfer)>,
+    ) -> mpsc::UnboundedReceiver<(usize, Outcome)> {
+        self.has_sent = true;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let needs_path = self.stores_receipts || !self.receipts.is_empty();
+        for (index, transfer) in transfers {
+            let (sender, signature) = (sender.clone(), transfer.to_ref().get_signature());
+            let send_outcome = move |outcome| {
+                let outcome = match outcome {
+                    // Another spelling, or an earlier release, may have sent the same contents.
+                    Outcome::Acknowledged(it)
+                        if it.transfer.to_ref().get_signature() != signature =>
+                    {
+                        Outcome::Conflict(it)
+                    }
+                    // A block's receipts arrive together, and their paths are most of their size.
+                    Outcome::Acknowledged(it) if !needs_path => Outcome::Acknowledged(Receipt {
+                        path: Vec::new(),
+                        ..it
+                    }),
+                    outcome => outcome,
+                };
+                // The call may have ended.
+                drop(sender.send((index, outcome)));
+            };
+            self.log
+                .client
+                .start_submission(transfer, None, send_outcome)
+                .await;
+        }
+        receiver
+    }
+
+    fn handle_outcome(
+        &mut self,
+        index: usize,
+        outcome: Outcome,
+        outcomes: &mut Outcomes,
+    ) -> Result<()> {
+        let id = self.attempts[&index].id;
+        match outcome {
+            Outcome::Acknowledged(receipt) => {
+                self.statuses[index] = Some(PaymentStatus::Paid {
+                    settlement: (&receipt).into(),
+                    is_recorded: false,
+                });
+                if let Some(returned) = self.receipts.get_mut(index) {
+                    *returned = Some(receipt.clone());
+                }
+                outcomes.receipts.push(receipt);
+            }
+            Outcome::Conflict(receipt) => outcomes.receipts.push(receipt),
+            Outcome::Expired => {
+                self.min_block_ms = self.min_block_ms.max(self.get_expiry_ms(id));
+                outcomes.expired_ids.push(id);
+            }
+            Outcome::Unknown(cause) => self.report_unknown(index, cause),
+            Outcome::Invalid => bail!("the signature of id {id} is invalid"),
+        }
+        Ok(())
+    }
+
+    fn report_unknown(&mut self, index: usize, cause: UnknownCause) {
+        let Attempt {
+            id, needs_proof, ..
+        } = self.attempts[&index];
+        let (network, head) = (
+            self.log.client.get_network(),
+            self.log.watch_progress().borrow().head,
+        );
+        let age =
+            head.map(|head| network.get_id_age(id.get_created_ms(), head.header.timestamp_ms));
+        let advice = match age {
+            Some(IdAge::Expired) if needs_proof => format!(
+                "{cause}. Run `morrow reconcile` with the --archive or the --receipt of id {id}, or with --assume-unpaid if your ledger lacks that id"
+            ),
+            // Only a migrated id can be early, because others are made from block time.
+            Some(IdAge::TooEarly) => format!(
+                "id {id} was signed with a clock that was ahead, and can be ordered when its time comes. Run the same command then, or run `morrow reconcile` with --assume-unpaid if you trust every validator to have discarded it"
+            ),
+            _ => format!("{cause}. {RETRY_ADVICE}"),
+        };
+        self.statuses[index] = Some(PaymentStatus::Unknown {
+            id: Some(id),
+            advice: advice.into(),
+        });
+    }
+
+    fn finish_open_orders(&mut self, advice: &str) {
+        let advice: Arc<str> = advice.into();
+        for index in self.list_open_indexes() {
+            self.statuses[index] = Some(PaymentStatus::Unknown {
+                id: self.attempts.get(&index).map(|attempt| attempt.id),
+                advice: advice.clone(),
+            });
+        }
+    }
+
+    /// Returns the first block time that cannot order `id`.
+    fn get_expiry_ms(&self, id: TransferId) -> u64 {
+        self.log
+            .client
+            .get_network()
+            .get_id_range(id.get_created_ms())
+            .end()
+            + 1
+    }
+
+    fn list_open_indexes(&self) -> Vec<usize> {
+        (0..self.statuses.len())
+            .filter(|index| self.statuses[*index].is_none())
+            .collect()
+    }
+}
