@@ -17,8 +17,6 @@ use crate::run::{Pass, Run};
 use crate::{Order, Record, Reference, ReferenceState, Refusal, Settlement};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
-/// The limit on a lookup's wait for the log, unless the configured timeout is shorter.
-const MAX_LOOKUP_DURATION: Duration = Duration::from_secs(10);
 /// A block is overdue this long after two block intervals.
 const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 
@@ -67,7 +65,6 @@ pub enum PaymentStatus {
 /// Pays for one key. Any number of tasks can share it, also for the same reference.
 pub struct Payer {
     log: LogReader,
-    timeout: Duration,
     stores_receipts: bool,
     /// The result of the first wait for the end of the log.
     catch_up: OnceCell<Result<(), String>>,
@@ -82,8 +79,8 @@ impl Payer {
     pub fn new(client: Client, record: Record, config: PayerConfig) -> Self {
         let network = client.get_network();
         assert_eq!(record.account.network.id, network.id);
+        let timeout = (config.timeout).unwrap_or(SubmitterConfig::new(network).timeout);
         Self {
-            timeout: (config.timeout).unwrap_or(SubmitterConfig::new(network).timeout),
             stores_receipts: config.stored_receipts != StoredReceipts::None,
             catch_up: OnceCell::new(),
             paid_height: AtomicU64::new(0),
@@ -92,6 +89,7 @@ impl Payer {
             log: LogReader::new(
                 client,
                 record,
+                timeout,
                 config.stored_receipts == StoredReceipts::All,
             ),
         }
@@ -123,12 +121,12 @@ impl Payer {
         Ok(run.statuses)
     }
 
-    /// Pays each order whose reference is not paid yet, and returns each order's status, at most a
-    /// second after the timeout. An error is one of the record's file. The call can be cancelled or
-    /// repeated at any time.
+    /// Pays each order whose reference is not paid yet, and returns each order's status, shortly
+    /// after the timeout at the latest. An error is one of the record's file. The call can be
+    /// cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
         let mut run = Run::new(&self.log, orders, self.stores_receipts);
-        run.pay_orders(Instant::now() + self.timeout).await?;
+        run.pay_orders(Instant::now() + self.log.timeout).await?;
         for status in &run.statuses {
             if let Some(PaymentStatus::Paid {
                 settlement,
@@ -150,7 +148,7 @@ impl Payer {
     ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
         let mut run = Run::new(&self.log, orders, self.stores_receipts);
         run.receipts.resize(run.statuses.len(), None);
-        run.pay_orders(Instant::now() + self.timeout).await?;
+        run.pay_orders(Instant::now() + self.log.timeout).await?;
         Ok(run
             .statuses
             .into_iter()
@@ -162,7 +160,6 @@ impl Payer {
     /// Returns the state of `reference`. Unless it is paid, no receipt of it existed at the time of
     /// this call. Fails if the validators cannot show that in time.
     pub async fn look_up_reference(&self, reference: Reference) -> Result<ReferenceState> {
-        let deadline = Instant::now() + self.timeout.min(MAX_LOOKUP_DURATION);
         let read_state = || {
             let reference = reference.clone();
             (self.log.record).execute(move |tables| find_state(tables, &reference))
@@ -170,7 +167,7 @@ impl Payer {
         if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
             return Ok(state);
         }
-        let freshness = self.log.wait_until_fresh(deadline).await;
+        let freshness = self.log.wait_until_fresh().await;
         let state = match read_state().await? {
             Some(state @ ReferenceState::Paid(_)) => Ok(state),
             state => freshness
@@ -214,7 +211,7 @@ impl Payer {
     pub async fn read_log(&self) -> Result<()> {
         (self
             .log
-            .wait_while_advancing(self.timeout, |it| it.head.is_some()))
+            .wait_while_advancing(self.log.timeout, |it| it.head.is_some()))
         .await
     }
 

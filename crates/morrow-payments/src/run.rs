@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::decision::{Attempt, Decision, decide_order, start_attempt};
 use crate::log::{LogReader, Progress};
 use crate::record::Tables;
-use crate::{Order, PaymentStatus};
+use crate::{Order, PaymentStatus, Refusal};
 
 /// The ids that one call gives an order before it reports an unknown result.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -89,7 +89,30 @@ impl<'a> Run<'a> {
 
     /// Gives a status to each open order that is paid or refused.
     pub async fn decide_orders(&mut self, pass: Pass) -> Result<()> {
-        let (orders, indexes) = (self.orders.clone(), self.list_open_indexes());
+        let conflicts = self.run_pass(pass, self.list_open_indexes()).await?;
+        if conflicts.is_empty() || pass == Pass::Offline {
+            return Ok(());
+        }
+        // Another copy of the key may just have paid these very contents under the attempt's id.
+        if let Err(error) = self.log.wait_until_fresh().await {
+            let advice: Arc<str> = format!(
+                "an attempt with other contents has no result yet, and {error:#}. {RETRY_ADVICE}"
+            )
+            .into();
+            for index in conflicts {
+                self.statuses[index] = Some(PaymentStatus::Unknown {
+                    id: None,
+                    advice: advice.clone(),
+                });
+            }
+            return Ok(());
+        }
+        self.run_pass(pass, conflicts).await.map(drop)
+    }
+
+    /// Decides the orders at `indexes`, and returns those that conflict with an unpaid attempt.
+    async fn run_pass(&mut self, pass: Pass, indexes: Vec<usize>) -> Result<Vec<usize>> {
+        let (orders, mut conflicts) = (self.orders.clone(), Vec::new());
         let returns_receipts = !self.receipts.is_empty();
         let decide_all = self.log.record.execute(move |tables| {
             let decide = if pass == Pass::Send {
@@ -121,6 +144,9 @@ impl<'a> Run<'a> {
                     is_recorded: !self.has_sent,
                 }),
                 Decision::Refused { refusal, is_final } => {
+                    if !is_final && refusal == Refusal::OtherContents {
+                        conflicts.push(index);
+                    }
                     (is_final || pass != Pass::Offline).then_some(PaymentStatus::Refused(refusal))
                 }
                 Decision::New(_) => None,
@@ -130,7 +156,7 @@ impl<'a> Run<'a> {
                 }
             };
         }
-        Ok(())
+        Ok(conflicts)
     }
 
     pub fn has_open_orders(&self) -> bool {

@@ -20,6 +20,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Record;
 
+/// The limit on the wait for a negative answer, unless the configured timeout is shorter.
+const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
+
 /// The latest block that was the end of the log when the record reached it.
 #[derive(Clone, Copy)]
 pub struct Head {
@@ -49,6 +52,7 @@ pub struct Progress {
 pub struct LogReader {
     pub client: Client,
     pub record: Record,
+    pub timeout: Duration,
     /// Whether the follower stores the receipts that it finds.
     pub stores_receipts: bool,
     quorum_reader: QuorumReader,
@@ -57,11 +61,12 @@ pub struct LogReader {
 }
 
 impl LogReader {
-    pub fn new(client: Client, record: Record, stores_receipts: bool) -> Self {
+    pub fn new(client: Client, record: Record, timeout: Duration, stores_receipts: bool) -> Self {
         Self {
             quorum_reader: QuorumReader::new(client.clone()),
             client,
             record,
+            timeout,
             stores_receipts,
             follower: OnceLock::new(),
         }
@@ -117,7 +122,8 @@ impl LogReader {
     }
 
     /// Waits until the record has every payment that had a receipt at the time of this call.
-    pub async fn wait_until_fresh(&self, deadline: Instant) -> Result<()> {
+    pub async fn wait_until_fresh(&self) -> Result<()> {
+        let deadline = Instant::now() + self.timeout.min(MAX_FRESHNESS_WAIT);
         let mut bounds = self.quorum_reader.join_next_read();
         let mut is_open = true;
         loop {

@@ -256,12 +256,19 @@ async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() 
             .await
             .unwrap();
         assert_eq!(lookup == Lookup::Expired, is_expired);
+        // Without enough claims, a submission is retried until the client's timeout.
+        let limit = if is_expired {
+            TIMEOUT
+        } else {
+            std::time::Duration::from_secs(5)
+        };
+        let (client, transfer) = (
+            network.create_client(),
+            fields.sign(&network.get_network(), &key).unwrap(),
+        );
+        let outcome = tokio::time::timeout(limit, client.submit(transfer)).await;
+        assert_eq!(outcome == Ok(Outcome::Expired), is_expired, "{outcome:?}");
     }
-    let transfer = fields.sign(&network.get_network(), &key).unwrap();
-    assert_eq!(
-        network.create_client().submit(transfer).await,
-        Outcome::Expired
-    );
 
     let network = &mut operators.network;
     network.stop_validator(0, Signal::TERM);

@@ -164,9 +164,12 @@ fn file_is_paid_once_across_kills_and_edits() {
         let mut command = network.create_client_command(SUBMIT_FILE);
         let mut child = command.stdout(Stdio::null()).spawn().unwrap();
         wait_until("the state file grows", || {
-            state_path
-                .metadata()
-                .is_ok_and(|metadata| metadata.len() > state_bytes)
+            let paths = [state_path.clone(), state_path.with_extension("state-wal")];
+            paths
+                .iter()
+                .filter_map(|path| Some(path.metadata().ok()?.len()))
+                .sum::<u64>()
+                > state_bytes
         });
         child.kill().unwrap();
         child.wait().unwrap();

@@ -24,13 +24,7 @@ fn payment_is_repeatable_and_its_receipt_verifies() {
     network.run_json("verify receipt.json --genesis genesis.json");
 
     client.assert_error(&put, &format_payment(9), 409, "other contents");
-    client.assert_error(
-        "PUT /v1/payments/INV%2F%C3%A9",
-        &format_payment(1),
-        409,
-        "spelling",
-    );
-    client.assert_error("GET /v1/payments/INV%2F%C3%A9", "", 409, "spelling");
+    client.assert_error("GET /v1/payments/INV%2F%C3%A9", "", 404, "not_found");
     client.assert_error(
         "PUT /v1/payments/null",
         &format_payment(9),
@@ -40,7 +34,7 @@ fn payment_is_repeatable_and_its_receipt_verifies() {
     client.assert_error("PUT /v1/payments/%FF", &format_payment(9), 400, "UTF-8");
     client.assert_error("GET /v1/payments/inv/1", "", 404, "unknown_path");
     client.wait_for_metric(r#"payments_total{result="repeated"} 1"#);
-    client.wait_for_metric(r#"responses_total{status="409"} 3"#);
+    client.wait_for_metric(r#"responses_total{status="409"} 1"#);
 
     // The command line shares the state file.
     network.run_json(&account.format_single("r2", 2));
@@ -73,18 +67,10 @@ fn batch_reports_each_payment_and_a_malformed_one_pays_nothing() {
             .0,
         200
     );
-    client.assert_error(
-        "PUT /v1/payments/1.1",
-        &format_payment(4),
-        409,
-        "set allow_repeat",
-    );
     assert_paid_once(&network, &account, 4, &client.pay_until_acknowledged(1..=3));
-    let mut repeat = create_payment(4);
-    repeat["allow_repeat"] = true.into();
     assert_eq!(
         client
-            .request_json("PUT /v1/payments/1.1", &repeat.to_string())
+            .request_json("PUT /v1/payments/1.1", &format_payment(4))
             .0,
         200
     );

@@ -123,8 +123,7 @@ fn restored_state_file_catches_up_before_it_answers() {
         .pay_until_acknowledged(1..=5);
     wait_for_time(account.get_slot_end_ms(&network));
     let restore_gateway = || {
-        // The kill may have left the journal of the newer file.
-        let _ = fs::remove_file(account.state_path.with_extension("state-journal"));
+        // The kill has left the write-ahead log of the newer file.
         account.restore_state(&backup);
         GatewayProcess::spawn(&network, &account, 0, "")
     };
@@ -154,9 +153,10 @@ fn stopped_network_gives_unknown_results_and_stored_receipts() {
         "Send the same request again",
     );
     client.wait_for_status("GET /readyz", 503);
-    client.wait_for_status("GET /v1/payments/r2", 202);
-    // The validators that still answer may be cut off from a network that has paid it.
-    client.assert_error("GET /v1/payments/r3", "", 503, "unavailable");
+    // The validators that still answer may be cut off from a network that has paid them.
+    for line in ["GET /v1/payments/r2", "GET /v1/payments/r3"] {
+        client.assert_error(line, "", 503, "may or may not be paid");
+    }
     for index in 0..2 {
         network.stop_validator(index, Signal::KILL);
     }

@@ -1,11 +1,14 @@
 //! `morrow gateway` as a real process beside real validators.
 
+mod answers;
 mod api;
 mod credentials;
 mod faults;
 mod node_lists;
+mod property;
 mod readiness;
 mod slow_clients;
+mod state_file;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -31,6 +34,16 @@ struct GatewayProcess {
 impl GatewayProcess {
     /// Waits until the gateway listens. `port_offset` is from 0 to 2.
     fn spawn(network: &TestNetwork, account: &Account, port_offset: u16, flags: &str) -> Self {
+        Self::try_spawn(network, account, port_offset, flags).unwrap()
+    }
+
+    /// Returns the log if the gateway exits instead.
+    fn try_spawn(
+        network: &TestNetwork,
+        account: &Account,
+        port_offset: u16,
+        flags: &str,
+    ) -> Result<Self, String> {
         let token_path = network.directory.path().join("token");
         if !token_path.exists() {
             morrow_node::create_secret_file(&token_path, format!("{TOKEN}\n")).unwrap();
@@ -51,10 +64,13 @@ impl GatewayProcess {
             log_path,
         };
         wait_until("the gateway listens", || {
-            assert_eq!(process.child.try_wait().unwrap(), None);
-            TcpStream::connect(&process.client.address).is_ok()
+            process.child.try_wait().unwrap().is_some()
+                || TcpStream::connect(&process.client.address).is_ok()
         });
-        process
+        match process.child.try_wait().unwrap() {
+            None => Ok(process),
+            Some(_) => Err(process.read_log()),
+        }
     }
 
     fn start(network: &TestNetwork, account: &Account, flags: &str) -> Self {

@@ -17,6 +17,9 @@ fn amount_with_a_comma_is_refused() {
         "12,50 €",
         "1,250 EUR",
         "1,2500,",
+        "1,2500",
+        "3,141593",
+        "1,20271301",
         "12,-",
         "12,--",
         "1,250 Euro",
@@ -98,6 +101,30 @@ fn recurring_payment_needs_no_flag_and_the_flag_allows_one_reference() {
     );
     network.run_json(&format!("{command} --allow-repeat 1.2"));
     account.assert_paid(&network, [1; 10]);
+}
+
+#[test]
+fn file_whose_rows_resemble_each_other_is_refused_whole() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let rows = Vec::from_iter((1..=12).map(|number| format!("7.{number},KEY,1,EUR,\n")));
+    let commands = [rows.concat(), rows.into_iter().rev().collect()]
+        .map(|rows| account.write_csv(&network, &(HEADER.to_owned() + &rows)));
+    for command in &commands {
+        for flags in ["", "--allow-repeat 7.1"] {
+            assert_failure(
+                &network.run_client(&format!("{command} {flags}")),
+                1,
+                "nothing was submitted",
+            );
+        }
+    }
+    account.assert_paid(&network, []);
+    network.run_json(&format!(
+        "{} --allow-repeat 7.1 --allow-repeat 7.10",
+        commands[0]
+    ));
+    account.assert_paid(&network, [1; 12]);
 }
 
 #[test]

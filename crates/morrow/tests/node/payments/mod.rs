@@ -1,7 +1,9 @@
 //! A reference is paid once, with the amount that the user meant, or `submit` names the cause.
 
+mod damage;
 mod files;
 mod getting_started;
+mod log_checks;
 mod outputs;
 mod property;
 mod records;
@@ -18,13 +20,13 @@ use serde_json::Value;
 
 use crate::support::{TestNetwork, wait_until};
 
-const HEADER: &str = "reference,receiver,amount,currency,memo\n";
+pub const HEADER: &str = "reference,receiver,amount,currency,memo\n";
 pub const SHORT_LIFETIME: [&str; 2] = ["--transfer-lifetime-ms", "10000"];
 
 /// A key from `keygen`, in the file `NAME.key`. It pays itself.
 pub struct Account {
     name: String,
-    key: PublicKey,
+    pub key: PublicKey,
     pub state_path: PathBuf,
 }
 
@@ -70,7 +72,7 @@ impl Account {
     }
 
     /// Writes a CSV file in which `KEY` stands for the key, and returns the command that pays it.
-    fn write_csv(&self, network: &TestNetwork, text: &str) -> String {
+    pub fn write_csv(&self, network: &TestNetwork, text: &str) -> String {
         let name = format!("{:016x}.csv", rand::random::<u64>());
         network.write_file(&name, text.replace("KEY", &self.key.to_string()));
         self.format_command("submit", &format!("--file {name}"))
@@ -110,7 +112,7 @@ impl Account {
     }
 
     #[track_caller]
-    fn assert_paid(&self, network: &TestNetwork, expected: impl IntoIterator<Item = u64>) {
+    pub fn assert_paid(&self, network: &TestNetwork, expected: impl IntoIterator<Item = u64>) {
         let amounts = self.list_amounts(&network.read_ordered_transfers());
         assert_eq!(amounts, Vec::from_iter(expected));
     }
@@ -118,4 +120,12 @@ impl Account {
 
 pub fn wait_for_time(unix_ms: u64) {
     wait_until("the slot ends", || get_unix_ms() > unix_ms);
+}
+
+/// Returns the seeds that `MORROW_FIRST_SEED` and `MORROW_SEED_COUNT` select.
+pub fn read_seeds(default_count: u64) -> std::ops::Range<u64> {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first_seed = read_variable("MORROW_FIRST_SEED", 0);
+    first_seed..first_seed + read_variable("MORROW_SEED_COUNT", default_count)
 }

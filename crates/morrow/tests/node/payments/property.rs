@@ -1,5 +1,6 @@
 //! Whatever happens to `submit` and its files, no reference is paid twice, and no payment is
 //! reported that the log lacks. Reference `rN` has the amount N, plus `EDIT` in an edited row.
+//! `RN` is another reference, whose amount is N plus `SPELLING`.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -10,12 +11,13 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Account, HEADER, SHORT_LIFETIME, wait_for_time};
+use super::{Account, HEADER, SHORT_LIFETIME, read_seeds, wait_for_time};
 use crate::client_support::parse_json_lines;
 use crate::disk_shim::compile_shim;
 use crate::support::TestNetwork;
 
 const EDIT: u64 = 1000;
+const SPELLING: u64 = 500;
 const STEP_COUNT: u64 = 24;
 const THREAD_COUNT: u64 = 6;
 
@@ -85,12 +87,10 @@ fn kill_at_every_step_and_rerun_pays_once() {
                 assert!(output.status.success(), "{output:?}");
                 break;
             }
-            if let Ok(journal) = account
-                .state_path
-                .with_extension("state-journal")
-                .metadata()
-            {
-                assert_eq!(journal.permissions().mode() & 0o777, 0o600);
+            for extension in ["state-journal", "state-wal", "state-shm"] {
+                if let Ok(metadata) = account.state_path.with_extension(extension).metadata() {
+                    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+                }
             }
             network.run_json(&line);
             accounts.push(account);
@@ -107,15 +107,11 @@ fn kill_at_every_step_and_rerun_pays_once() {
 /// `MORROW_FIRST_SEED` and `MORROW_SEED_COUNT` select other scenarios.
 #[test]
 fn seeded_scenarios_never_pay_twice_or_report_an_unpaid_reference() {
-    let read_variable =
-        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let (first_seed, seed_count) = (
-        read_variable("MORROW_FIRST_SEED", 0),
-        read_variable("MORROW_SEED_COUNT", 12),
-    );
     let fixture = Fixture::start();
     let scenarios = run_in_parallel(|index| {
-        let seeds = (first_seed + index..first_seed + seed_count).step_by(THREAD_COUNT as usize);
+        let seeds = read_seeds(12)
+            .skip(index as usize)
+            .step_by(THREAD_COUNT as usize);
         seeds.map(|seed| Scenario::run(&fixture, seed)).collect()
     });
     let transfers = fixture.network.read_ordered_transfers();
@@ -201,7 +197,7 @@ impl<'a> Scenario<'a> {
             if number == required_number || random.random_bool(density) {
                 rows.push(match random.random_range(0..40) {
                     0 => (format!("r{number}"), number + EDIT),
-                    1 => (format!("R{number}"), number),
+                    1 => (format!("R{number}"), number + SPELLING),
                     _ => (format!("r{number}"), number),
                 });
             }
@@ -251,17 +247,16 @@ impl<'a> Scenario<'a> {
 
     /// With the unused state file from `keygen`, each reference is paid or refused as edited.
     fn pay_remaining_references(&mut self) {
-        let line = self
-            .account
-            .write_rows(&self.fixture.network, 1..=STEP_COUNT);
-        let output = self.finish_submission(Submission {
-            child: self.fixture.spawn_client(&line, 0),
-            rows: (1..=STEP_COUNT)
-                .map(|number| (format!("r{number}"), number))
-                .collect(),
-        });
-        let is_edited = String::from_utf8_lossy(&output.stderr).contains("other contents");
-        assert!(output.status.success() || is_edited, "{output:?}");
+        for number in 1..=STEP_COUNT {
+            let reference = format!("r{number}");
+            let output = self.finish_submission(Submission {
+                child: (self.fixture)
+                    .spawn_client(&self.account.format_single(&reference, number), 0),
+                rows: vec![(reference, number)],
+            });
+            let is_edited = String::from_utf8_lossy(&output.stderr).contains("other contents");
+            assert!(output.status.success() || is_edited, "{output:?}");
+        }
     }
 
     fn check_log(&self, transfers: &[Value]) {
@@ -273,6 +268,11 @@ impl<'a> Scenario<'a> {
             .map(|amount| amount % EDIT)
             .collect();
         numbers.sort_unstable();
+        assert!(
+            numbers.is_sorted_by(|left, right| left < right),
+            "{name}: {numbers:?}"
+        );
+        numbers.retain(|number| *number < SPELLING);
         assert_eq!(numbers, Vec::from_iter(1..=STEP_COUNT), "{name}");
         for (line, amount) in &self.reports {
             let is_reported = |transfer: &Value| {

@@ -13,7 +13,6 @@ fn restored_state_file_pays_nothing_again() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
     let account = Account::generate_before_slot_end(&network, "bank");
     let (backup, slot_end_ms) = (account.read_state(), account.get_slot_end_ms(&network));
-    // The larger file is above the limit for lookups, so its rerun reads the blocks.
     let commands = [3, 2500].map(|row_count| account.write_rows(&network, 1..=row_count));
     network.run_json(&commands[1]);
     account.restore_state(&backup);
@@ -92,6 +91,9 @@ fn reference_is_not_paid_again_on_a_successor_network() {
         1,
         &format!("was paid on network {}", network.get_network().id),
     );
+    network.run_json(&redirect(
+        account.format_command("reconcile", "--switch-network"),
+    ));
     network.run_json(&redirect(account.write_rows(&network, [2])));
     account.assert_paid(&successor, [2]);
 }

@@ -97,6 +97,15 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
     );
     for index in 0..4 {
         network.stop_validator(index, Signal::TERM);
+        // Without its sender index, a validator is like one that pruned under an earlier release.
+        for entry in std::fs::read_dir(network.get_path(index, "data"))
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            if entry.file_name().to_string_lossy().starts_with("senders-") {
+                std::fs::remove_file(entry.path()).unwrap();
+            }
+        }
         network.edit_config(index, |config| {
             config.retention_hours = "0.001".parse().ok()
         });

@@ -1,0 +1,154 @@
+//! Two gateways of one key give true answers.
+
+use super::*;
+use crate::payments::{SHORT_LIFETIME, wait_for_time};
+use crate::support::VALIDATOR_COUNT;
+
+/// The second gateway has its own state file, and prefers validator 3.
+fn start_pair(network: &TestNetwork, account: &Account) -> [GatewayProcess; 2] {
+    network.write_file("copy.state", account.read_state());
+    [(0, ""), (1, "--state copy.state --validator 3")].map(|(port_offset, flags)| {
+        let gateway = GatewayProcess::spawn(network, account, port_offset, flags);
+        gateway.client.wait_for_status("GET /readyz", 200);
+        gateway
+    })
+}
+
+#[test]
+fn lookup_finds_what_another_gateway_has_just_paid_while_its_validator_is_paused() {
+    let network = TestNetwork::start(&[]);
+    let [first, second] = start_pair(&network, &Account::generate(&network, "bank"));
+    for amount in 1..=20 {
+        if amount == 10 {
+            network.signal_validator(3, Signal::STOP);
+        }
+        let line = format!("GET /v1/payments/r{amount}");
+        second.client.wait_for_status(&line, 404);
+        let receipt = first
+            .client
+            .pay_until_acknowledged(amount..=amount)
+            .remove(0);
+        wait_until("the lookup has a result", || {
+            let (status, body) = second.client.request_json(&line, "");
+            assert!(status == 503 || body == receipt, "{body}");
+            status == 200
+        });
+    }
+}
+
+#[test]
+fn each_spelling_has_its_own_receipt_at_both_gateways() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateways = start_pair(&network, &account);
+    let references = ["aB3x", "Ab3X", "ab3x", "aB3x%20", "0042", "42"];
+    let start_payment = |(index, reference): (usize, &&str)| {
+        let line = format!("PUT /v1/payments/{reference}");
+        gateways[index % 2]
+            .client
+            .start_request(&line, &format_payment(1))
+    };
+    let [receipts, repeats] = [0, 1].map(|first_index| {
+        let sockets = Vec::from_iter((first_index..).zip(&references).map(start_payment));
+        Vec::from_iter(
+            sockets
+                .into_iter()
+                .map(|socket| read_response(socket).unwrap()),
+        )
+    });
+    assert_eq!(receipts, repeats);
+    assert!(
+        receipts.iter().all(|(status, _)| *status == 200),
+        "{receipts:?}"
+    );
+    assert_eq!(
+        std::collections::BTreeSet::from_iter(receipts).len(),
+        references.len()
+    );
+    account.assert_paid(&network, references.map(|_| 1));
+}
+
+#[test]
+fn equal_payments_with_consecutive_long_references_are_all_paid() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let payments = Vec::from_iter((1000..1100).map(|number| {
+        let mut payment = create_payment(1);
+        payment["reference"] = format!("20270108{number:010}").into();
+        payment
+    }));
+    let body = json!({ "payments": payments }).to_string();
+    assert_eq!(
+        gateway.client.request_json("POST /v1/batches", &body).1["paid_count"],
+        100
+    );
+    account.assert_paid(&network, [1; 100]);
+}
+
+#[test]
+fn expired_attempt_frees_its_reference() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
+    let get_remaining_ms = |it: &Account| {
+        it.get_slot_end_ms(&network)
+            .saturating_sub(morrow_client::get_unix_ms())
+    };
+    let account = accounts
+        .find(|it| (12_000..16_000).contains(&get_remaining_ms(it)))
+        .unwrap();
+    let slot_end_ms = account.get_slot_end_ms(&network);
+    let gateway = GatewayProcess::start(&network, &account, "--timeout 2");
+    let client = &gateway.client;
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    client.assert_error(
+        "PUT /v1/payments/r1",
+        &format_payment(9),
+        504,
+        "unknown_result",
+    );
+    network.start_validators(0..VALIDATOR_COUNT);
+    client.wait_for_status("GET /v1/payments/r1", 202);
+    wait_for_time(slot_end_ms);
+    client.wait_for_status("GET /v1/payments/r1", 404);
+    assert_paid_once(&network, &account, 1, &client.pay_until_acknowledged(1..=1));
+}
+
+#[test]
+fn pruning_stops_only_a_state_file_that_missed_a_payment() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "5000"]);
+    network.start_with_retention();
+    let [account, idle, unused] =
+        ["bank", "idle", "unused"].map(|it| Account::generate(&network, it));
+    let ([first, second], backup) = (start_pair(&network, &account), idle.read_state());
+    network.run_json(&idle.format_single("r1", 1));
+    let receipt = first.client.pay_until_acknowledged(1..=1).remove(0);
+    let height = receipt["header"]["height"].as_f64().unwrap();
+    wait_until("the payments are pruned", || {
+        (0..VALIDATOR_COUNT).all(|it| network.get_metric(it, "morrow_first_height") > height + 10.0)
+    });
+    let repeat = second
+        .client
+        .request_json("PUT /v1/payments/r1", &format_payment(1));
+    assert_eq!(repeat, (200, receipt));
+    for account in [&idle, &unused] {
+        network.run_json(&account.format_single("r2", 2));
+    }
+    idle.restore_state(&backup);
+    let output = network.run_client(&idle.format_single("r1", 1));
+    crate::support::assert_failure(&output, 1, "--skip-pruned");
+}
+
+impl TestNetwork {
+    /// Starts validators that keep only the duplicate window.
+    pub(super) fn start_with_retention(&mut self) {
+        for index in 0..VALIDATOR_COUNT {
+            self.edit_config(index, |config| {
+                config.retention_hours = "0.001".parse().ok()
+            });
+        }
+        self.start_validators(0..VALIDATOR_COUNT);
+    }
+}

@@ -1,0 +1,69 @@
+//! Backups and restarts of a gateway's state file.
+
+use rusqlite::{Connection, OpenFlags};
+
+use super::*;
+
+/// Takes a backup as docs/payments.md describes.
+pub fn back_up_state(path: &std::path::Path) -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup");
+    let connection = Connection::open(path).unwrap();
+    connection
+        .execute("VACUUM INTO ?", [backup_path.to_str()])
+        .unwrap();
+    fs::read(backup_path).unwrap()
+}
+
+#[test]
+fn reader_blocks_no_payment_and_a_live_backup_replaces_a_killed_gateways_file() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::start(&network, &account, "--timeout 10");
+    let reader =
+        Connection::open_with_flags(&account.state_path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    reader.execute_batch("BEGIN").unwrap();
+    reader
+        .query_one("SELECT count(*) FROM payments", (), |_| Ok(()))
+        .unwrap();
+    assert_eq!(
+        gateway
+            .client
+            .request_json("PUT /v1/payments/r1", &format_payment(1))
+            .0,
+        200
+    );
+    drop(reader);
+    let clients = [gateway.client.clone()];
+    faults::run_under_load(
+        &mut network,
+        &account,
+        &clients,
+        |network, wait_for_progress| {
+            for _ in 0..3 {
+                wait_for_progress();
+                let backup = back_up_state(&account.state_path);
+                wait_for_progress();
+                gateway.stop(Signal::KILL);
+                account.restore_state(&backup);
+                gateway = GatewayProcess::start(network, &account, "");
+            }
+        },
+    );
+}
+
+#[test]
+fn start_after_a_kill_reads_little_of_the_state_file() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.write_rows(&network, 1..=30_000));
+    GatewayProcess::start(&network, &account, "").stop(Signal::KILL);
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let counters = fs::read_to_string(format!("/proc/{}/io", gateway.child.id())).unwrap();
+    let read_bytes = counters
+        .lines()
+        .find_map(|line| line.strip_prefix("rchar: "));
+    let read_bytes: u64 = read_bytes.unwrap().parse().unwrap();
+    let file_bytes = account.state_path.metadata().unwrap().len();
+    assert!(read_bytes < file_bytes / 2, "{read_bytes} of {file_bytes}");
+}
