@@ -64,13 +64,8 @@ impl Validator for Service {
         &self,
         request: Request<proto::ListTransfersRequest>,
     ) -> RpcResult<proto::ListTransfersResponse> {
-        list_transfers(
-            &self.0.blocks,
-            request,
-            self.0.network_id,
-            self.0.index.0.into(),
-        )
-        .await
+        let index = self.0.snapshot.get().status.index;
+        list_transfers(&self.0.blocks, request, self.0.network_id, index.0.into()).await
     }
 
     async fn stream_blocks(

@@ -786,14 +786,16 @@ class GetStatusResponse(_message.Message):
     SKIPPED_PROPOSERS_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     MEMBERS_FIELD_NUMBER: _builtins.int
+    PARTICIPATION_FIELD_NUMBER: _builtins.int
+    UNCONFIRMED_MEMBERS_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
     """The validator's member id. A founder's is its index in genesis."""
     view: _builtins.int
-    """The current view."""
+    """The current view. Unless `participation` is "member", it is that of the latest block."""
     leader: _builtins.int
-    """The index of the current view's leader."""
+    """The index of the current view's leader. Absent unless `participation` is "member"."""
     finalized_height: _builtins.int
     """The highest sequenced block."""
     durable_height: _builtins.int
@@ -822,6 +824,10 @@ class GetStatusResponse(_message.Message):
     """The congestion controller's limit on the upload of batches."""
     epoch: _builtins.int
     """The current epoch. Genesis defines epoch 0."""
+    participation: _builtins.str
+    """"member", or why the validator only follows the log: "joiner", "departed", "missing-share",
+    "unsupported-protocol" or "below-min-epoch".
+    """
     @_builtins.property
     def offenders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The indexes of validators with at least one offense, ascending."""
@@ -834,13 +840,17 @@ class GetStatusResponse(_message.Message):
     def members(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The ids of its members, ascending. Every validator index in this message is such an id."""
 
+    @_builtins.property
+    def unconfirmed_members(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The members that have sent no message of this epoch since the validator started, ascending."""
+
     def __init__(
         self,
         *,
         network_id: _builtins.bytes = ...,
         validator_index: _builtins.int = ...,
         view: _builtins.int = ...,
-        leader: _builtins.int = ...,
+        leader: _builtins.int | None = ...,
         finalized_height: _builtins.int = ...,
         durable_height: _builtins.int = ...,
         offenders: _abc.Iterable[_builtins.int] | None = ...,
@@ -857,12 +867,16 @@ class GetStatusResponse(_message.Message):
         skipped_proposers: _abc.Iterable[_builtins.int] | None = ...,
         epoch: _builtins.int = ...,
         members: _abc.Iterable[_builtins.int] | None = ...,
+        participation: _builtins.str = ...,
+        unconfirmed_members: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["backoff_ms", b"backoff_ms", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_voting", b"is_voting", "is_whole", b"is_whole", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "pending_transfer_count", b"pending_transfer_count", "skipped_proposers", b"skipped_proposers", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_voting", b"is_voting", "is_whole", b"is_whole", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
+    _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__leader) -> _WhichOneofReturnType__leader | None: ...
 
 Global___GetStatusResponse: _TypeAlias = GetStatusResponse  # noqa: Y015
 
@@ -1026,17 +1040,22 @@ class PendingPackage(_message.Message):
     ACTIVATION_MS_FIELD_NUMBER: _builtins.int
     UNPREPARED_FIELD_NUMBER: _builtins.int
     REPORTED_FIELD_NUMBER: _builtins.int
+    SKIPPED_FIELD_NUMBER: _builtins.int
     digest: _builtins.bytes
     """The digest of its configuration."""
     activation_ms: _builtins.int
     """The earliest time of the handover, in Unix milliseconds."""
     @_builtins.property
     def unprepared(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """The next members that lack their share, the history or the protocol version, or are silent."""
+        """The next members that the handover waits for, because they are silent or not prepared."""
 
     @_builtins.property
     def reported(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The current members that would vote for the handover now."""
+
+    @_builtins.property
+    def skipped(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The next members that are silent or not prepared, and that a quorum has signed to skip."""
 
     def __init__(
         self,
@@ -1045,10 +1064,11 @@ class PendingPackage(_message.Message):
         activation_ms: _builtins.int = ...,
         unprepared: _abc.Iterable[_builtins.int] | None = ...,
         reported: _abc.Iterable[_builtins.int] | None = ...,
+        skipped: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["activation_ms", b"activation_ms", "digest", b"digest", "reported", b"reported", "unprepared", b"unprepared"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["activation_ms", b"activation_ms", "digest", b"digest", "reported", b"reported", "skipped", b"skipped", "unprepared", b"unprepared"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
