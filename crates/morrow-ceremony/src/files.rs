@@ -1,7 +1,7 @@
 //! Public files that are written again, or read from an untrusted directory.
 
 use std::fs::{self, File, Permissions};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -47,9 +47,14 @@ pub fn sync_parent(path: &Path) -> Result<()> {
     Ok(File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?)
 }
 
+/// Succeeds if the file is already gone, because the validator erases secrets concurrently.
 pub fn delete_file(path: &Path) -> Result<()> {
-    fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
-    sync_parent(path)
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            Err(error).with_context(|| format!("cannot delete {}", path.display()))
+        }
+        _ => sync_parent(path),
+    }
 }
 
 /// Writes a public file atomically. The rename replaces a damaged copy, and does not follow a

@@ -5,6 +5,7 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use morrow_dkg::{CardState, ShareStatus};
@@ -22,6 +23,8 @@ use crate::Config;
 const RETIRED_EXTENSION: &str = "retired";
 /// A command that is killed while it writes a file leaves one with this prefix.
 const TEMPORARY_FILE_PREFIX: &[u8] = b".tmp";
+/// A running command may still be writing a file that was modified more recently.
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(60);
 
 /// Fails unless this process may delete every secret in the key directory.
 pub fn check_write_access(config: &Config) -> Result<()> {
@@ -100,7 +103,7 @@ fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) ->
     let mut paths = list_directory(&get_card_directory(config))?;
     paths.retain(|path| {
         let name = path.file_name().unwrap_or_default();
-        name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX)
+        name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX) && is_abandoned(path)
     });
     let cards = list_unfinished_cards(config)?.into_iter();
     paths.extend(
@@ -113,11 +116,13 @@ fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) ->
 
 fn erase_later_shares(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
     process_all(list_share_directories(config)?, |directory| {
+        // `finish` writes the configuration before the key file, so this test must come first.
+        let is_in_progress = !directory.join(KEY_FILE_NAME).exists() && !is_abandoned(&directory);
         let Some(configuration) = read_configuration(&directory)? else {
             // Nothing can load a share without its configuration, but it may be the missing one.
-            return match status {
-                ShareStatus::Missing => Ok(()),
-                _ => mark_retired(&directory),
+            return match is_in_progress || status == ShareStatus::Missing {
+                true => Ok(()),
+                false => mark_retired(&directory),
             };
         };
         let is_share_retired = current.retires_sharing(&configuration);
@@ -129,6 +134,11 @@ fn erase_later_shares(config: &Config, current: &Configuration, status: ShareSta
             Ok(())
         }
     })
+}
+
+fn is_abandoned(path: &Path) -> bool {
+    let modified_at = path.metadata().and_then(|metadata| metadata.modified());
+    modified_at.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MAX_WRITE_DURATION))
 }
 
 /// Deleting a directory is not atomic, so it is first renamed for [`finish_erasures`].
