@@ -45,7 +45,9 @@ async fn member_that_lost_its_disk_gets_a_new_identity_and_share() {
         "an empty vote log would deny earlier votes"
     );
     network.spawn(3, network.create_validator_command(3));
-    network.read_output("reconfigure submit --directory . --channel c --wait 90");
+    // Its validator can recover its lost votes only in the next epoch, so it does not prepare.
+    network.run_members(0..3, "skip --channel c --members 3");
+    network.read_output("reconfigure submit --directory . --channel c --skip 3 --wait 90");
     network.wait_until_ready(3);
     assert_last_member_votes(&mut network).await;
 }
