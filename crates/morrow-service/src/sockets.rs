@@ -1,7 +1,8 @@
-//! TCP listeners, the limit on open files, and the timeout of writes.
+//! TCP listeners, congestion control, the limit on open files, and the timeout of writes.
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -23,10 +24,26 @@ pub fn bind_listener(setting: &str, address: SocketAddr) -> Result<TcpListener> 
         };
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
+        select_congestion_control(&socket);
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
     listen().with_context(|| format!("cannot listen on {address} ({setting})"))
+}
+
+/// Selects BBR on Linux, also for the connections that `socket` accepts.
+///
+/// Batches and receipts leave in one burst per block. CUBIC, the usual default, starts slowly again
+/// after each pause, which costs up to three round trips. See `journal/slow-start.md`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn select_congestion_control(socket: &impl AsFd) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket2::SockRef::from(socket).set_tcp_congestion(b"bbr") {
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(%error, "cannot select BBR, so bursts are slower; run `modprobe tcp_bbr`");
+        });
+    }
 }
 
 /// Returns the next connection. An error such as a lack of descriptors is logged and retried.

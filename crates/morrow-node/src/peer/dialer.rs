@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use morrow_service::sockets::select_congestion_control;
 use morrow_types::MemberId;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -158,6 +159,7 @@ impl<'a> Dialer<'a> {
                 let socket = (timeout(limit, TcpStream::connect(address)).await.ok())
                     .with_context(|| format!("no answer within {limit:?}"))??;
                 socket.set_nodelay(true)?;
+                select_congestion_control(&socket);
                 is_accepted.store(true, Ordering::Relaxed);
                 let limit = scale_timeout(HANDSHAKE_TIMEOUT, delay_bound);
                 let result = timeout(limit, handshaker.authenticate_peer(socket, peer)).await;
