@@ -5,19 +5,21 @@
 //! therefore also sent on the peer's bulk connection. The receiver takes whichever arrives first,
 //! and still delivers each message once and in order. Measurements are in `journal/packet-loss.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use morrow_types::Channel;
+use morrow_types::{Channel, encode};
 
 use super::Wakeup;
 use crate::lock::Mutex;
 
 /// How long messages are copied after a loss. At 1% loss, an idle link loses a packet every 20 s.
 const COPY_DURATION: Duration = Duration::from_secs(60);
+/// More reports than a validator sends in the time that TCP needs to repair a loss.
+const MAX_HELD_COPIES: usize = 16;
 
 /// Identifies one message of one control connection.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -95,6 +97,29 @@ impl LossDetector {
 
     pub fn is_lossy(&self, now: Instant) -> bool {
         self.lost_at.is_some_and(|time| now < time + COPY_DURATION)
+    }
+}
+
+/// Copies that wait for the next one that is worth a packet. Most control messages are reports,
+/// which are not. They are still copied, because a lost one would block the vote behind it.
+#[derive(Default)]
+pub struct HeldCopies(VecDeque<MessageCopy>);
+
+impl HeldCopies {
+    pub fn push_copy(&mut self, copy: MessageCopy) {
+        if self.0.len() == MAX_HELD_COPIES {
+            self.0.pop_front();
+        }
+        self.0.push_back(copy);
+    }
+
+    /// Moves all copies to `queue`, and returns their number.
+    pub fn release_copies(&mut self, peer: usize, queue: &CopyQueue) -> usize {
+        let count = self.0.len();
+        for copy in self.0.drain(..) {
+            queue.push_copies(peer, &encode(&copy));
+        }
+        count
     }
 }
 
