@@ -37,7 +37,8 @@ def count_statuses(results: list[Result]) -> Counter[str]:
 def check_statuses(results: list[Result]) -> list[str]:
     run, statuses = results[0]["run"], count_statuses(results)
     expected_count = run["rate"] * (run["warmup_seconds"] + run["duration_seconds"])
-    if statuses != Counter(acknowledged=expected_count):
+    refused_count = statuses["unknown"] if run.get("allows_refusals") else 0
+    if statuses != Counter(acknowledged=expected_count - refused_count, unknown=refused_count):
         return [f"expected {expected_count} acknowledged transfers, got {dict(statuses)}"]
     return []
 
@@ -52,18 +53,29 @@ def merge_histories(results: list[Result]) -> dict[int, Fingerprint]:
     return blocks
 
 
+def count_surplus_transfers(results: list[Result]) -> dict[int, int]:
+    """Returns, for each block that was read, the number of its transfers without a receipt."""
+    receipt_counts = {
+        height: block["transfer_count"] for height, block in merge_histories(results).items()
+    }
+    return {
+        int(height): max(0, block["transfer_count"] - receipt_counts.get(int(height), 0))
+        for result in results
+        for height, block in result.get("blocks", {}).items()
+    }
+
+
 def check_histories(results: list[Result]) -> list[str]:
     """Each block must hold exactly the transfers whose receipts name it.
 
     A transfer without an outcome may be in the log too. Its block can be compared only by count.
     """
     history, statuses = merge_histories(results), count_statuses(results)
-    problems, surplus_counts = [], {}
+    problems, surplus_counts = [], count_surplus_transfers(results)
     for result in results:
         for height, block in result.get("blocks", {}).items():
             expected = history.get(int(height), Fingerprint(transfer_count=0, sum=0))
             surplus_count = block["transfer_count"] - expected["transfer_count"]
-            surplus_counts[int(height)] = max(surplus_count, 0)
             if block != expected and not 0 < surplus_count <= count_unresolved(statuses):
                 problems.append(
                     f"the fingerprint of block {height} at validator {result['index']} is {block}, "

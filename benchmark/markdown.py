@@ -67,7 +67,9 @@ TABLES: dict[str, dict[str, Column]] = {
         "Most blocks behind at the end": compute_height_lag,
         "Resends": lambda summary: summary.client.get("resend_count", 0),
         "`busy` answers": lambda summary: summary.client.get("busy_count", 0),
+        "Refused transfers": lambda summary: summary.status_counts.get("unknown", 0),
         "Their p99, ms": lambda summary: summary.refusal_p99_ms,
+        "Ordered without a receipt": lambda summary: summary.surplus_count,
     },
     "Resources per honest validator": {
         "Median cores": select_median(CPU),
@@ -154,6 +156,7 @@ def format_details(summary: Summary) -> str:
         f"Transfers: {format_pairs(summary.status_counts)}",
         f"Latency, ms: {format_pairs(summary.latency_ms)}",
         f"Worst honest bank: {summary.worst_bank}, p99 {format_number(summary.worst_bank_p99_ms)}",
+        f"Hosts whose clock was measured: {summary.measured_clock_count}",
         f"Clients: {format_pairs(summary.client)}",
         f"Highest of any generator: {format_pairs(summary.generator)}",
         f"Frequent warnings of honest validators: {format_pairs(summary.warning_counts)}",

@@ -34,6 +34,7 @@ class Run:
     attack_after_warmup: bool = True
     faulty_banks_send: bool = False
     failover: bool = True
+    allows_refusals: bool = False
     kill_busiest_at_seconds: int = 0
     restart_count: int = 0
     stop_at_seconds: int = 0

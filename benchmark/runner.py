@@ -3,10 +3,10 @@
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
-from threading import Thread
 
 from harness.fault_harness.network import Network
 
@@ -39,26 +39,27 @@ class Runner:
             directory.mkdir(parents=True, exist_ok=True)
         clock.start_time_server(self._get_clock_address(self.host))
         if self.sets_clock:
-            clock.correct_clock(self._measure_offset(FIRST_OFFSET_ATTEMPT_COUNT))
+            if (offset := self._measure_offset(FIRST_OFFSET_ATTEMPT_COUNT)) is None:
+                raise BenchmarkError("the first generator gave no time; open --clock-port for UDP")
+            clock.correct_clock(offset)
         error_count = 0
         for scheduled in schedule:
             result = self._create_result(scheduled)
-            # A copy of its own lets this thread encode `result` at any time.
-            observations = result.copy()
-            monitor = Thread(target=self._monitor_run, args=(scheduled, observations), daemon=True)
-            monitor.start()
-            with record_error(result):
+            with record_error(result), self._monitor_partition(scheduled, result):
                 self._execute_run(scheduled, result)
-            monitor.join()
-            result = observations | result
-            if self.sets_clock:
-                clock.correct_clock(result.get("clock_offset_ms", 0) / 1000)
+            # Under load, queues in one direction would pass for an offset.
+            sleep_until(scheduled.check_start_time)
+            if (offset := self._measure_offset(attempt_count=2)) is not None:
+                result["clock_offset_ms"] = round(1000 * offset, 1)
+                if self.sets_clock:
+                    clock.correct_clock(offset)
             write_result(result, self.output_directory)
             error_count += "error" in result
             spare_time = f"{scheduled.end_time - time.time():.1f} s before the next run"
             print(f"run {scheduled.number}, {spare_time}: {describe_result(result)}", flush=True)
-            # Other hosts may ask for the time until then.
-            sleep_until(scheduled.check_start_time + 1)
+        if schedule and self.host == self.bundle.hosts.generators[0]:
+            # Other hosts ask for its time until then.
+            sleep_until(schedule[-1].end_time)
         return error_count == 0
 
     def _execute_run(self, scheduled: ScheduledRun, result: Result) -> None:
@@ -75,19 +76,25 @@ class Runner:
             else:
                 result["load"] = generator.send_load(bundle.hosts, host, scheduled, network)
 
-    def _monitor_run(self, scheduled: ScheduledRun, result: Result) -> None:
-        with record_error(result):
-            validators = self.bundle.hosts.validators
-            half_count = len(validators) // 2
-            if scheduled.run.partition_seconds and self.host in validators[:half_count]:
-                address = self._get_clock_address(validators[self.host.index + half_count])
-                times = (scheduled.load_start_time, scheduled.load_end_time)
-                result["outage_times"] = clock.find_longest_outage(address, *times)
-            # The links are idle by then, and the clock has drifted for the whole run.
-            sleep_until(scheduled.check_start_time - 1)
-            result["clock_offset_ms"] = round(1000 * self._measure_offset(attempt_count=2), 1)
+    @contextmanager
+    def _monitor_partition(self, scheduled: ScheduledRun, result: Result) -> Iterator[None]:
+        validators = self.bundle.hosts.validators
+        half_count = len(validators) // 2
+        if not scheduled.run.partition_seconds or self.host not in validators[:half_count]:
+            yield
+            return
+        address = self._get_clock_address(validators[self.host.index + half_count])
+        with ThreadPoolExecutor() as pool:
+            outage = pool.submit(
+                clock.find_longest_outage,
+                address,
+                scheduled.load_start_time,
+                scheduled.load_end_time,
+            )
+            yield
+        result["outage_times"] = outage.result()
 
-    def _measure_offset(self, attempt_count: int) -> float:
+    def _measure_offset(self, attempt_count: int) -> float | None:
         reference = self.bundle.hosts.generators[0]
         if self.host == reference:
             return 0
@@ -95,7 +102,7 @@ class Runner:
         for _ in range(attempt_count):
             if (offset := clock.measure_offset(address)) is not None:
                 return offset
-        raise BenchmarkError(f"no time from UDP port {address[1]} of {reference.name}")
+        return None
 
     def _get_clock_address(self, host: Host) -> clock.Address:
         return host.name, self.clock_port + self.bundle.hosts.hosts.index(host)

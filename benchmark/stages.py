@@ -25,7 +25,8 @@ def measure_stages(records: list[Record], start_ms: int) -> dict[str, list[tuple
     """
     times: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
     for record in records:
-        times[record["step"], record.get("batch", record.get("view", 0))].append(record["unix_ms"])
+        key = record["batch"] if "batch" in record else record["view"]
+        times[record["step"], key].append(record["unix_ms"])
     creations = {record["batch"]: record for record in records if record["step"] == "created"}
     views = {record["height"]: record["view"] for record in records if record["step"] == "durable"}
     counts: dict[str, Counter[int]] = {name: Counter() for name in STAGE_NAMES}

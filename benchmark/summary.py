@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from .checks import count_statuses, find_problems
+from .checks import count_statuses, count_surplus_transfers, find_problems
 from .commands import run_command
 from .generator import SLOWEST_COUNT
 from .histogram import Histogram, compute_quantile_ms, create_histogram
@@ -38,6 +38,8 @@ class Summary:
     roles: Roles
     problems: list[str]
     status_counts: dict[str, int]
+    # Transfers in the log without a receipt. Their blocks were compared only by count.
+    surplus_count: int
     # At honest banks, after the warm-up. None means that no transfer was acknowledged.
     latency_ms: dict[str, int | None]
     worst_bank: int | None
@@ -49,6 +51,7 @@ class Summary:
     stages_ms: dict[str, list[int | None]]
     # Between the two hosts whose clocks were furthest apart.
     clock_spread_ms: float | None
+    measured_clock_count: int
     # As the validators observed it, in seconds. It is empty for a run without a partition.
     partition: dict[str, float]
     client: dict[str, int]
@@ -82,6 +85,7 @@ def summarize_run(results: list[Result], binary: Path) -> Summary:
         roles=roles,
         problems=find_problems(results),
         status_counts=dict(count_statuses(results)),
+        surplus_count=sum(count_surplus_transfers(results).values()),
         latency_ms={
             name: compute_quantile_ms(latencies, value) for name, value in QUANTILES.items()
         },
@@ -95,6 +99,7 @@ def summarize_run(results: list[Result], binary: Path) -> Summary:
         refusal_p99_ms=compute_quantile_ms([load["refusal_latency"] for load in loads], 0.99),
         stages_ms={name: merge_stage(steady, name) for name in STAGE_NAMES},
         clock_spread_ms=max(offsets) - min(offsets) if offsets else None,
+        measured_clock_count=len(offsets),
         partition=measure_partition(results),
         client=add_counts(load["client"] for load in loads),
         generator={

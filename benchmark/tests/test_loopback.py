@@ -89,14 +89,18 @@ def get_first_block(results: list[Result]) -> Fingerprint:
     return next(iter(results[0]["load"]["blocks"].values()))
 
 
-def test_unfinished_transfer_may_be_in_the_log(runs: list[list[Result]]) -> None:
+def test_transfer_without_an_outcome_may_be_in_the_log(runs: list[list[Result]]) -> None:
     results = copy.deepcopy(runs[1])
     get_first_block(results)["transfer_count"] -= 1
     statuses = results[0]["load"]["status_counts"]
     statuses["acknowledged"] -= 1
     assert check_histories(results)
-    statuses["unfinished"] = 1
+    statuses["unknown"] = 1
     assert check_histories(results) == []
+    assert find_problems(results)
+    for result in results:
+        result["run"]["allows_refusals"] = True
+    assert find_problems(results) == []
 
 
 def test_partition_is_timed_from_the_observed_outage(runs: list[list[Result]]) -> None:

@@ -178,15 +178,8 @@ impl Recorder {
             .status_counts
             .entry(record.status.to_owned())
             .or_default() += 1;
-        for attempt in &record.attempts {
-            if let Some((answered_at, answer)) = attempt.answer
-                && answer.starts_with("busy")
-            {
-                let latency = answered_at.duration_since(attempt.sent_at);
-                measurement
-                    .refusal_latency
-                    .record(latency.as_micros() as u64, 1);
-            }
+        if record.status == "unknown" {
+            measurement.refusal_latency.record(record.latency_us, 1);
         }
         if let Some((height, sequence)) = record.height.zip(record.sequence) {
             *measurement.blocks.entry(height.0).or_default() += Fingerprint::from_transfer(
