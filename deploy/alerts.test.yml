@@ -374,3 +374,13 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="MorrowRetiredShare",instance="a"}', value: 1}
+  - name: MorrowMemberNotInEpoch
+    interval: 1m
+    input_series:
+      - {series: 'morrow_unconfirmed_members{instance="a"}', values: '1x15'}
+      - {series: 'morrow_unconfirmed_members{instance="b"}', values: '0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="MorrowMemberNotInEpoch",instance="a"}', value: 1}

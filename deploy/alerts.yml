@@ -174,3 +174,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A retired key share could not be erased. The log names the file. Delete it and restart.
+      - alert: MorrowMemberNotInEpoch
+        expr: morrow_unconfirmed_members > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A member may have missed the latest change. The status page names it. It should start with --min-epoch.

@@ -3,7 +3,7 @@
 #![no_main]
 
 use morrow_fuzz::frame::{Frame, FrameDecoder};
-use morrow_types::{Channel, Message, encode};
+use morrow_types::{Channel, Envelope, encode};
 
 /// Returns the payloads before the first oversized frame, and whether there is one.
 fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<String>, bool) {
@@ -16,7 +16,7 @@ fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<String>, bool) {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    if let Ok(message) = borsh::from_slice::<Message>(bytes) {
+    if let Ok(message) = borsh::from_slice::<Envelope>(bytes) {
         assert_eq!(encode(&message), bytes);
     }
     if let Some((&read_bytes, stream)) = bytes.split_last() {

@@ -25,27 +25,39 @@ fn reshared_bls_keys_continue_the_log() {
     assert_eq!(report.counters.handovers, 1);
 }
 
+fn load_scenario(name: &str) -> Scenario {
+    let path = format!("{}/scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    Scenario::from_toml(&std::fs::read_to_string(path).unwrap()).unwrap()
+}
+
 #[test]
 fn removing_any_boundary_rule_is_caught() {
-    for (text, weakening, check) in [
+    use Weakening::*;
+    for (name, weakening, check) in [
+        ("wiped-joiner", UncheckedPreparation, "unprepared-handover"),
         (
-            include_str!("../scenarios/handover-descendants.toml"),
-            Weakening::HandoverDescendants,
-            "fork",
+            "joiner-without-blocks",
+            UncheckedPreparation,
+            "unprepared-handover",
         ),
         (
-            include_str!("../scenarios/uncertified-handover.toml"),
-            Weakening::EarlyHandover,
-            "not-durable",
+            "joiner-without-blocks",
+            UnreportedHandover,
+            "unprepared-handover",
         ),
-        (
-            include_str!("../scenarios/wipe-after-handover.toml"),
-            Weakening::ForgottenEpoch,
-            "forgotten-vote",
-        ),
+        ("handover-descendants", HandoverDescendants, "fork"),
+        ("uncertified-handover", EarlyHandover, "not-durable"),
+        ("departed-reader", ForgottenWindow, "duplicate-transfer"),
+        ("departed-reader", GenesisSeed, "wrong-seed"),
+        ("wipe-after-handover", ForgottenEpoch, "forgotten-vote"),
+        ("wiped-joiner", ErasureAtPreparation, "early-erasure"),
+        ("departed-reader", UnrestrictedReads, "disclosed-block"),
     ] {
-        let scenario = Scenario::from_toml(text).unwrap();
-        assert_eq!(run_without_violation(&scenario).counters.handovers, 1);
+        let scenario = load_scenario(name);
+        assert_eq!(
+            run_without_violation(&scenario).counters.handovers,
+            scenario.changes.len() as u64
+        );
         let weakened = run(&Scenario {
             weaken: Some(weakening),
             ..scenario
@@ -57,6 +69,12 @@ fn removing_any_boundary_rule_is_caught() {
             weakened.violations
         );
     }
+}
+
+#[test]
+fn network_grows_after_pruning_while_f_members_are_down() {
+    let report = run_without_violation(&load_scenario("pruned-growth"));
+    assert_eq!(report.counters.handovers, 1);
 }
 
 #[test]

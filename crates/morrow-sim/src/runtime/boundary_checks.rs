@@ -1,7 +1,7 @@
 //! Checks what a handover waits for, when shares are erased, and what departed members can read.
 
 use morrow_core::Machine;
-use morrow_types::{Change, LogHeader, MemberId};
+use morrow_types::{Change, LogHeader, MemberId, View};
 
 use super::World;
 use crate::scenario::Role;
@@ -45,6 +45,22 @@ impl World<'_, '_> {
                 next.epoch
             );
             (self.checkers.violations).add(self.now, Check::UnpreparedHandover, message);
+        }
+    }
+
+    /// Checks that the handover's certificate has elected `leader`, if `view` follows a handover.
+    pub(super) fn check_first_leader(&mut self, view: View, leader: MemberId) {
+        if let Some(expected) = self
+            .epochs
+            .first_leaders
+            .get(&view)
+            .filter(|expected| **expected != leader)
+        {
+            let message = format!(
+                "member {leader} leads the first view of epoch {}, expected {expected}",
+                view.get_epoch()
+            );
+            (self.checkers.violations).add(self.now, Check::WrongSeed, message);
         }
     }
 

@@ -1,12 +1,13 @@
 //! The operators that carry out a scenario's changes, and who may connect to whom in each epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use morrow_core::{PackageStatus, PeerTable};
+use morrow_core::{PackageStatus, PeerTable, elect_committee};
 use morrow_types::{
     AdminSignature, Change, Configuration, Envelope, EpochMember, Handover, Height, LanePolicy,
-    LogHeader, MemberId, Message, Network, Package, SkipList, ValidatorIndex, get_fault_count,
+    LogHeader, MemberId, Message, Network, Package, SkipList, ValidatorIndex, View,
+    get_fault_count,
 };
 
 use super::World;
@@ -40,6 +41,8 @@ pub(super) struct Epochs {
     pub able_members: BTreeSet<MemberId>,
     /// The members on any skip list of those packages.
     pub skipped_members: BTreeSet<MemberId>,
+    /// By the first view of each epoch after genesis.
+    pub first_leaders: BTreeMap<View, MemberId>,
     sequenced_height: Height,
     /// The latest epoch whose members have sequenced a block.
     pub sequenced_epoch: u64,
@@ -58,6 +61,7 @@ impl Epochs {
             skipped_members: BTreeSet::new(),
             sequenced_height: Height(0),
             sequenced_epoch: 0,
+            first_leaders: BTreeMap::new(),
         }
     }
 
@@ -156,6 +160,10 @@ impl<'a> World<'a, '_> {
             (self.epochs.entered_at, self.epochs.packages) = (self.now, Vec::new());
             let network = handover.to_network(&self.keys.network);
             self.epochs.networks.push(network);
+            let leader =
+                elect_committee(&handover.certified.certificate, network.validator_count, 1)[0];
+            let leader = handover.configuration.change.get_member_id(leader);
+            (self.epochs.first_leaders).insert(handover.certified.header.view.plus(1), leader);
             let secrets =
                 (self.epochs.ceremonies).get_secrets(|other| *other == *handover.configuration);
             self.checkers.enter_epoch(&network, secrets);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use morrow_api::NodeList;
 use morrow_node::SealingConfig;
 use rustix::process::{Signal, geteuid};
 
@@ -97,6 +98,35 @@ fn blocked_unseal_command_is_killed_and_repeated() {
     network.write_file("block", "");
     network.read_output(&format!("{SUBMIT} --wait 90"));
     network.wait_for_log(0, "did not end within sealing.timeout_seconds = 3");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocked_unseal_command_delays_no_transfer() {
+    let mut network = start_sealed_network(
+        "if rm block 2>/dev/null; then while kill -0 $PPID; do sleep 0.2; done; fi",
+    );
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.run_script("mv validator-0/epochs next-share");
+    network.stop_validator(0, Signal::TERM);
+    network.edit_config(0, |config| {
+        config.worker_threads = 1.try_into().ok();
+        config.sealing.as_mut().unwrap().timeout_seconds = 600.try_into().ok();
+    });
+    network.start_validators(0..1);
+    network.run_script("touch block; rm -rf validator-0/epochs; mv next-share validator-0/epochs");
+    network.read_output(SUBMIT);
+    wait_until("the command blocks", || {
+        !network.directory.path().join("block").exists()
+    });
+
+    // The quorum now needs member 0 to verify the other members' batches.
+    network.stop_validator(3, Signal::KILL);
+    let node = &network.read_nodes().nodes[1];
+    network.write_file(
+        "nodes.json",
+        serde_json::to_vec(&NodeList::new(vec![node.clone()])).unwrap(),
+    );
+    network.submit_transfers(10, 0).await;
 }
 
 #[test]
