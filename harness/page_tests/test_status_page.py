@@ -206,16 +206,20 @@ def test_equivocators_use_up_the_margin(binary: Path, tmp_path: Path, pages: lis
 
 
 def test_joiner_and_departed_member_blame_no_network(
-    processes: Processes, pages: list[Page]
+    binary: Path, tmp_path: Path, pages: list[Page]
 ) -> None:
-    network = processes.network
-    flags = ["--directory", str(network.directory), "--remove", "0"]
-    subprocess.run([str(network.binary), "reconfigure", "rehearse", *flags], check=True)
-    expect_state(pages, "departed", "This validator has left the network", "None", [])
-    expect(find_figure(pages[0], "View")).to_have_text(re.compile(r"^\d{1,3}$"))
-    expect(find_figure(pages[0], "Skipped proposers")).to_have_text("0")
+    names = [f"bank-{index}" for index in range(5)]
+    with start_network(binary, tmp_path, pages, names) as processes:
+        flags = ["--directory", str(processes.network.directory), "--remove", "0"]
+        subprocess.run([binary, "reconfigure", "rehearse", *flags], check=True)
+        expect_state(pages, "departed", "This validator has left the network", "None", [])
+        expect(find_figure(pages[0], "View")).to_have_text(re.compile(r"^\d{1,3}$"))
+        expect(find_figure(pages[0], "Skipped proposers")).to_have_text("0")
+        check_other_followers(pages)
 
-    # Every follower's report has this shape, and differs in the reason.
+
+def check_other_followers(pages: list[Page]) -> None:
+    """Every follower's report has the shape of the current one, and differs in the reason."""
     report = pages[0].evaluate("fetch('status.json').then((response) => response.json())")
     for page in pages:
         page.route("**/status.json", lambda route: route.fulfill(json=report))

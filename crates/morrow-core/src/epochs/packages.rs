@@ -71,8 +71,8 @@ impl PendingChange {
 pub(super) struct Packages {
     /// The changes that have a synced package, by the digest of the configuration.
     pub pending: BTreeMap<Digest, PendingChange>,
-    /// With the data log count at which each is synced.
-    unsynced: VecDeque<(u64, Arc<Package>)>,
+    /// With the data log count at which each is synced, and its digest.
+    unsynced: VecDeque<(u64, Digest, Arc<Package>)>,
     /// Each peer's latest status, with its time of arrival. A current member is under its current
     /// identity. Rival changes can give one id to two joiners, so the id alone is no key.
     claims: BTreeMap<Sender, (Duration, Arc<EpochStatus>)>,
@@ -80,33 +80,35 @@ pub(super) struct Packages {
 
 impl Packages {
     pub fn insert_package(&mut self, package: Arc<Package>, write_count: u64) {
-        self.unsynced.push_back((write_count, package));
+        self.unsynced
+            .push_back((write_count, package.compute_digest(), package));
     }
 
     /// Returns whether a package has become synced.
     pub fn record_sync(&mut self, synced_count: u64) -> bool {
         let unsynced_count = self.unsynced.len();
-        while let Some((_, package)) = self.unsynced.pop_front_if(|entry| entry.0 <= synced_count) {
+        while let Some((_, package_digest, package)) =
+            self.unsynced.pop_front_if(|entry| entry.0 <= synced_count)
+        {
             let digest = package.configuration.compute_digest();
             let pending = (self.pending.entry(digest))
                 .or_insert_with(|| PendingChange::new(digest, &package.configuration));
-            pending
-                .status
-                .package_digests
-                .push(package.compute_digest());
+            pending.status.package_digests.push(package_digest);
             pending.packages.push(package);
         }
         self.unsynced.len() < unsynced_count
     }
 
     pub fn find_package(&self, digest: &Digest) -> Option<&Arc<Package>> {
-        let mut synced = self
+        let synced = self
             .pending
             .values()
             .flat_map(|pending| pending.status.package_digests.iter().zip(&pending.packages));
-        let mut unsynced = self.unsynced.iter().map(|(_, package)| package);
-        (synced.find_map(|(other, package)| (other == digest).then_some(package)))
-            .or_else(|| unsynced.find(|package| package.compute_digest() == *digest))
+        let unsynced = self
+            .unsynced
+            .iter()
+            .map(|(_, digest, package)| (digest, package));
+        (synced.chain(unsynced)).find_map(|(other, package)| (other == digest).then_some(package))
     }
 
     /// Returns whether a pending change lists the id of `sender` with its identity.

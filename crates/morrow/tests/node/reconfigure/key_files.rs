@@ -7,7 +7,7 @@ use morrow_api::NodeList;
 use morrow_node::SealingConfig;
 use rustix::process::{Signal, geteuid};
 
-use crate::support::{TestNetwork, assert_failure};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1";
 
