@@ -2,7 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use morrow_core::{BoundaryRules, Config, LaneLimits, ManagerSetup, Timing, Validator};
+use morrow_core::{
+    BoundaryRules, Config, GuardRules, Justification, LaneLimits, ManagerSetup, Timing, Validator,
+};
 use morrow_types::{Network, Restored, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +76,10 @@ pub enum Weakening {
     NoGuard,
     /// Each validator keeps its own skip list of up to n / 2 proposers
     LocalSkipList,
+    /// A committee member may pass over a rank that has no closure
+    UnjustifiedEndorsement,
+    /// The view timeout keeps running while a view is guarded
+    StaleViewTimeout,
     /// The vote log is reported as synced, and written back a second later
     VoteBeforeSync,
     /// The data log is reported as synced, and written back a second later
@@ -118,10 +124,23 @@ impl Weakening {
         config: &Config,
         timing: &Timing,
     ) {
-        if self == Self::LocalSkipList {
-            let list = LocalSkipList::new(config.network, config.index, timing.skip_views);
-            validator.replace_skip_list(Box::new(list));
+        let mut rules = GuardRules::default();
+        match self {
+            Self::LocalSkipList => {
+                let list = LocalSkipList::new(config.network, config.index, timing.skip_views);
+                validator.replace_skip_list(Box::new(list));
+            }
+            Self::UnjustifiedEndorsement => {
+                rules.find_justification =
+                    |ranks, digest| match ranks.iter().any(|rank| rank.candidate == Some(*digest)) {
+                        true => Some(Justification::Candidate),
+                        false => Some(Justification::Closures),
+                    }
+            }
+            Self::StaleViewTimeout => rules.restart_timeout = |_, _| {},
+            _ => {}
         }
+        validator.replace_guard_rules(rules);
     }
 
     /// Changes what a process starts with, if that is this weakening's seam.

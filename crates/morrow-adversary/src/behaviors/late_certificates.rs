@@ -46,7 +46,6 @@ pub(super) struct LateCertificates {
     notarized: (View, Duration),
     /// The withheld finalizations that can still end a guard.
     finalizations: BTreeMap<View, Certificate>,
-    finalized_view: View,
     propose_at: Option<Duration>,
 }
 
@@ -168,12 +167,7 @@ impl Attack for LateCertificates {
                 return member.count_action("silent-leader");
             }
             Message::Propose { rank, proposal } => {
-                // The inclusion rule is off above the age of the first guarded view.
-                Arc::make_mut(proposal).cut =
-                    match member.view > self.finalized_view.plus(GUARD_AGE) {
-                        true => Vec::new(),
-                        false => member.tips.build_overdue_cut(member),
-                    };
+                Arc::make_mut(proposal).cut = member.tips.build_overdue_cut(member);
                 self.observe_proposal(member, member.index, proposal.view, *rank);
             }
             // Those who endorse it wait for the rank's longer timeout.
@@ -198,11 +192,6 @@ impl Attack for LateCertificates {
     }
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
-        if let Event::Certified(certificate) = event
-            && let Subject::Finalize { view, .. } = certificate.subject
-        {
-            self.finalized_view = self.finalized_view.max(view);
-        }
         if let Event::EnteredView { view, leader, .. } = *event {
             let is_proposing = leader == member.index && self.tactic != Tactic::StaleCandidate;
             self.propose_at =

@@ -8,4 +8,4 @@ mod timing;
 pub use self::mode::Mode;
 pub(crate) use self::mode::Policy;
 pub(crate) use self::ticks::Ticks;
-pub use self::timing::{GUARD_AGE, Timing, get_rank_count, scale_timeout};
+pub use self::timing::{GUARD_AGE, Timing, get_committee_size, get_rank_count, scale_timeout};

@@ -360,6 +360,7 @@ fn finalization_that_ends_a_guard_is_forwarded_at_once() {
         Subject::Notarize { view, proposal },
         Subject::Nullify { view: View(2) },
         Subject::Nullify { view: View(3) },
+        Subject::Nullify { view: View(4) },
         Subject::Finalize { view, proposal },
     ];
     for subject in subjects {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use morrow_core::{Event, elect_committee};
+use morrow_core::{Event, GUARD_AGE, elect_committee};
 use morrow_types::*;
 
 use crate::cluster::Cluster;
@@ -18,11 +18,12 @@ fn compute_committee(cluster: &Cluster, view: View) -> Vec<usize> {
     committee.iter().map(|member| member.as_usize()).collect()
 }
 
-/// Returns the next view that follows an honest leader's, and begins four views with hostile leaders.
+/// Returns the next view that follows an honest leader's, and begins five views with hostile leaders.
 fn find_hostile_run(cluster: &Cluster, after: View, hostile: &Range<usize>) -> View {
     let is_hostile = |view| hostile.contains(&compute_committee(cluster, View(view))[0]);
     let mut views = after.0 + 2..;
-    let first = views.find(|view| !is_hostile(view - 1) && (*view..view + 4).all(is_hostile));
+    let first =
+        views.find(|view| !is_hostile(view - 1) && (*view..view + GUARD_AGE).all(is_hostile));
     View(first.unwrap())
 }
 
@@ -48,12 +49,12 @@ fn start_guarded_view() -> (Cluster, View, Message) {
     let mut first_view = View(60);
     loop {
         first_view = find_hostile_run(&cluster, first_view, &HOSTILE);
-        let committee = compute_committee(&cluster, first_view.plus(3));
+        let committee = compute_committee(&cluster, first_view.plus(GUARD_AGE - 1));
         if compute_committee(&cluster, first_view)[0] == 7 && committee[0] > 7 && committee[1] < 7 {
             break;
         }
     }
-    let guarded_view = first_view.plus(3);
+    let guarded_view = first_view.plus(GUARD_AGE - 1);
     cluster.set_filter(move |from, to, message| {
         let subject = match message {
             _ if !HOSTILE.contains(&from) => return true,
@@ -136,7 +137,13 @@ fn finalization_that_ends_the_guard_lists_no_honest_member() {
         cluster.run_for(release_ms);
         cluster.inject(7, MUTED, finalization);
         cluster.run_for(900);
-        assert!((0..7).all(|index| count_listers(&cluster, 0..7, index) == 0));
+        // The filter fails the turns of later views.
+        let is_wrong = |event: &&Event| {
+            matches!(event, Event::ProposerAccused { proposer, view: accused_view }
+            if proposer.as_usize() < 7 && *accused_view <= view)
+        };
+        let mut events = cluster.nodes[..7].iter().flat_map(|node| &node.events);
+        assert_eq!(events.find(is_wrong), None);
     }
 }
 
@@ -149,7 +156,7 @@ fn hostile_member_stalls_only_one_guarded_view_per_term() {
     let (mut first_view, mut stalls) = (cluster.get_status(0).view, Vec::new());
     while stalls.len() < 4 {
         first_view = find_hostile_run(&cluster, first_view, &(5..7));
-        let view = first_view.plus(3);
+        let view = first_view.plus(GUARD_AGE - 1);
         if compute_committee(&cluster, view)[0] != 6 {
             continue;
         }
