@@ -2,8 +2,8 @@
 
 mod common;
 
-use common::{generate, has_failed_check, run_without_violation};
-use morrow_sim::{Weakening, run};
+use common::{generate, has_failed_check, run_without_violation, sweep_without_violation};
+use morrow_sim::{Scenario, Weakening, run};
 
 #[test]
 fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
@@ -34,4 +34,15 @@ fn votes_for_invented_blocks_cost_no_job_time() {
         report.resources.job_cpu_ms / report.views as f64
     });
     assert!(attacked_ms < 1.2 * control_ms, "{attacked_ms} {control_ms}");
+}
+
+#[test]
+fn accusations_that_are_completed_late_get_no_honest_leader_accused_again() {
+    let scenario =
+        Scenario::from_toml(include_str!("../scenarios/delayed-accusations.toml")).unwrap();
+    let summary = sweep_without_violation(8, |seed| Scenario {
+        seed,
+        ..scenario.clone()
+    });
+    assert!(summary.max_views_to_finalize > 1, "no leader was skipped");
 }

@@ -19,6 +19,8 @@ mod explain;
 mod faults;
 mod gateway;
 mod largest_block;
+#[cfg(feature = "simulation")]
+mod leadership;
 mod load;
 mod observer;
 mod payments;
