@@ -1,5 +1,5 @@
 //! `excused-nullify`: a hostile leader proposes nothing, and the members have its view nullified
-//! just inside the Δ after the tick for which a leader is not listed.
+//! just after the tick. No timeout expires, so the view looks as if its leader had been skipped.
 //!
 //! A muted validator votes nullify on entry, so the members' votes complete the f + 1 that all follow.
 
