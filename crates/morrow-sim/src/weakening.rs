@@ -8,7 +8,7 @@ use morrow_core::{
 use morrow_types::{Network, Restored, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::local_skip_list::LocalSkipList;
+use crate::skip_lists::{FullSkipList, LocalSkipList};
 
 /// A naive design.
 #[derive(
@@ -76,6 +76,8 @@ pub enum Weakening {
     NoGuard,
     /// Each validator keeps its own skip list of up to n / 2 proposers
     LocalSkipList,
+    /// Every proposer is on the skip list
+    FullSkipList,
     /// A committee member may pass over a rank that has no closure
     UnjustifiedEndorsement,
     /// The view timeout keeps running while a view is guarded
@@ -137,7 +139,8 @@ impl Weakening {
                         false => Some(Justification::Closures),
                     }
             }
-            Self::StaleViewTimeout => rules.restart_timeout = |_, _| {},
+            Self::FullSkipList => validator.replace_skip_list(Box::new(FullSkipList)),
+            Self::StaleViewTimeout => rules.reset_timeout = |_| {},
             _ => {}
         }
         validator.replace_guard_rules(rules);

@@ -30,8 +30,8 @@ pub enum Justification {
 pub struct GuardRules {
     /// Takes the outcomes of all earlier ranks, and the digest of a proposed block.
     pub find_justification: fn(&[RankOutcome], &Digest) -> Option<Justification>,
-    /// Takes the start of the view timeout, and the time at which a finalization has ended the guard.
-    pub restart_timeout: fn(&mut Duration, Duration),
+    /// Takes the start of the view timeout when a finalization has ended the guard.
+    pub reset_timeout: fn(&mut Option<Duration>),
 }
 
 impl Default for GuardRules {
@@ -39,7 +39,7 @@ impl Default for GuardRules {
         Self {
             find_justification,
             // Validators did not vote for the leader's block while the view was guarded.
-            restart_timeout: |started_at, now| *started_at = now,
+            reset_timeout: |started_at| *started_at = None,
         }
     }
 }

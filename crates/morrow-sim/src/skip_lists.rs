@@ -1,5 +1,4 @@
-//! The weakening `local-skip-list`: each validator lists the proposers that it saw fail, and tells
-//! nobody. One validator's entry can then fail an honest view, which the others count as a failure.
+//! The skip lists that weakenings use in place of the agreed one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,6 +9,8 @@ use morrow_types::{Accusation, Network, ValidatorIndex, View};
 /// A turn is judged within this many views.
 const MAX_TURN_AGE_VIEWS: u64 = 32;
 
+/// Each validator lists the proposers that it saw fail, and tells nobody. One validator's entry can
+/// then fail an honest view, which the others count as a failure.
 pub(crate) struct LocalSkipList {
     network: Network,
     index: ValidatorIndex,
@@ -62,19 +63,16 @@ impl SkipPolicy for LocalSkipList {
         ]);
     }
 
-    fn receive_accusations(&mut self, _: Duration, _: ValidatorIndex, _: &[Accusation]) -> bool {
-        false
-    }
-
-    fn list_sent_accusations(&self) -> Vec<Accusation> {
-        Vec::new()
-    }
-
     fn poll_output(&mut self, _: Duration) -> Option<SkipOutput> {
         self.outputs.pop_front()
     }
+}
 
-    fn get_deadline(&self) -> Duration {
-        Duration::MAX
+/// Lists every proposer, so that each block must come from the second half of a guarded view.
+pub(crate) struct FullSkipList;
+
+impl SkipPolicy for FullSkipList {
+    fn is_listed(&self, _: ValidatorIndex) -> bool {
+        true
     }
 }
