@@ -1,10 +1,9 @@
 """Decides from all hosts' results whether a run is valid."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
-from .results import Fingerprint, Result
+from .results import Fingerprint, Result, add_fingerprints
 
-FINGERPRINT_MODULUS = 1 << 64
 # The share of `partition_seconds` that each validator must have been cut off for.
 MIN_OUTAGE_FRACTION = 0.9
 
@@ -44,13 +43,11 @@ def check_statuses(results: list[Result]) -> list[str]:
 
 
 def merge_histories(results: list[Result]) -> dict[int, Fingerprint]:
-    blocks: dict[int, Fingerprint] = {}
+    parts = defaultdict(list)
     for load in (result["load"] for result in results if "load" in result):
         for height, part in load["blocks"].items():
-            total = blocks.setdefault(int(height), Fingerprint(transfer_count=0, sum=0))
-            total["transfer_count"] += part["transfer_count"]
-            total["sum"] = (total["sum"] + part["sum"]) % FINGERPRINT_MODULUS
-    return blocks
+            parts[int(height)].append(part)
+    return {height: add_fingerprints(parts[height]) for height in parts}
 
 
 def count_surplus_transfers(results: list[Result]) -> dict[int, int]:

@@ -81,6 +81,8 @@ def expand_table(table: dict[str, Any]) -> list[Run]:
     repeat_count = table.pop("repeats", 1)
     if type(repeat_count) is not int or repeat_count < 0:
         raise BenchmarkError(f"repeats is {repeat_count!r}, expected a non-negative integer")
+    # Binaries before 0.3.0 cannot delay an attack, and a comparison needs equal conditions.
+    table.setdefault("attack_after_warmup", "binary" not in table)
     lists = {key: value for key, value in table.items() if isinstance(value, list)}
     runs = []
     for values in itertools.product(*lists.values()):

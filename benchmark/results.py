@@ -10,6 +10,7 @@ from .histogram import Histogram, create_histogram
 
 FORMAT_VERSION = 2
 SUFFIX = ".json.xz"
+FINGERPRINT_MODULUS = 1 << 64
 
 
 class Fingerprint(TypedDict):
@@ -64,6 +65,13 @@ class Result(TypedDict):
     timeline: NotRequired[list[dict[str, Any]]]
 
 
+def add_fingerprints(parts: list[Fingerprint]) -> Fingerprint:
+    return Fingerprint(
+        transfer_count=sum(part["transfer_count"] for part in parts),
+        sum=sum(part["sum"] for part in parts) % FINGERPRINT_MODULUS,
+    )
+
+
 def encode_result(result: Result) -> bytes:
     text = json.dumps(result, separators=(",", ":"))
     # The default dictionary of 8 MiB takes longer to allocate than a result takes to compress.
@@ -79,12 +87,21 @@ def write_result(result: Result, output_directory: Path) -> None:
     temporary_path.rename(output_directory / f"{name}{SUFFIX}")
 
 
-def upgrade_result(result: dict[str, Any]) -> None:
-    """Version 1 has no fingerprints by height, so its figures are reported as unchecked."""
-    result["run"]["attack_after_warmup"] = False
-    if "load" in result:
-        result["load"] |= {"refusal_latency": create_histogram([])}
-        result["load"] |= {key: {} for key in ("receipt_counts", "last_receipts_ms", "blocks")}
+def upgrade_results(results: list[dict[str, Any]]) -> None:
+    """Converts one run from version 1, whose fingerprints of the whole log go to the last block."""
+    checks = [result["check"] for result in results if "check" in result]
+    last_height = max((check["last_receipt_height"] for check in checks), default=0)
+    for result in results:
+        result["run"]["attack_after_warmup"] = False
+        if "load" in result:
+            result["load"] |= {"refusal_latency": create_histogram([])}
+            result["load"] |= {key: {} for key in ("receipt_counts", "last_receipts_ms", "blocks")}
+        if "check" in result:
+            result["load"]["blocks"][str(last_height)] = result["check"]["history"]
+    results[0]["blocks"] = {
+        str(height): add_fingerprints([check["log"] for check in checks if height == last_height])
+        for height in range(1, last_height + 1)
+    }
 
 
 def read_results(directories: list[Path]) -> list[list[Result]]:
@@ -96,13 +113,14 @@ def read_results(directories: list[Path]) -> list[list[Result]]:
                 result: Result = json.loads(lzma.decompress(path.read_bytes()))
             except (lzma.LZMAError, ValueError) as error:
                 raise BenchmarkError(f"{path} is not a result file: {error}") from error
-            if (version := result.get("format_version")) == 1:
-                upgrade_result(cast(dict[str, Any], result))
-            elif version != FORMAT_VERSION:
+            if (version := result.get("format_version")) not in (1, FORMAT_VERSION):
                 raise BenchmarkError(
                     f"{path}: format_version is {version}, expected 1 to {FORMAT_VERSION}"
                 )
             runs.setdefault(result["load_start_time"], {})[result["role"], result["index"]] = result
     if not runs:
         raise BenchmarkError(f"no {SUFFIX} file is in {', '.join(map(str, directories))}")
+    for results in runs.values():
+        if old_results := [result for result in results.values() if result["format_version"] == 1]:
+            upgrade_results(cast(list[dict[str, Any]], old_results))
     return [[results[key] for key in sorted(results)] for _, results in sorted(runs.items())]

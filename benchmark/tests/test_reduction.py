@@ -1,8 +1,11 @@
 """The histograms and timeline excerpts that hosts keep."""
 
 import random
+from pathlib import Path
 
+from benchmark.checks import find_problems
 from benchmark.histogram import compute_quantile_ms, create_histogram
+from benchmark.results import read_results
 from benchmark.stages import measure_stages
 from benchmark.timeline import Record, select_records
 
@@ -49,3 +52,11 @@ def test_stages_add_up_despite_a_missing_step_and_a_late_proposal() -> None:
     expected = [[(1000 * time_ms, 5)] for time_ms in (20, 50, 150, 40, 60, 0, 29, 330)]
     assert list(measure_stages(records, 100).values()) == expected
     assert not any(measure_stages(records, 101).values())
+
+
+def test_results_of_format_version_1_keep_their_checks() -> None:
+    [results] = read_results([Path(__file__).parent / "fixtures" / "results-v1"])
+    assert find_problems(results) == []
+    for block in results[0]["load"]["blocks"].values():
+        block["sum"] += 1
+    assert "fingerprint" in find_problems(results)[0]
