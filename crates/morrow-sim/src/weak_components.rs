@@ -12,9 +12,7 @@ use morrow_crypto::{
     CertificateVerifier, CombinedSignature, ShareJob, ShareOutcome, SignedMessage, SignedShares,
     Statement, Verifier,
 };
-use morrow_types::{
-    BatchId, BlockBody, DurableBlock, Envelope, MerkleTree, Message, Network, Offense,
-};
+use morrow_types::{BatchId, DurableBlock, Envelope, Message, Network, Offense};
 
 use crate::Weakening;
 
@@ -66,7 +64,7 @@ pub(crate) struct WeakMachine {
     machine: Box<dyn Machine>,
     weakening: Weakening,
     added_outputs: Vec<MemberOutput>,
-    reported_ids: Vec<BatchId>,
+    echoed_ids: Vec<BatchId>,
 }
 
 impl WeakMachine {
@@ -75,7 +73,7 @@ impl WeakMachine {
             machine,
             weakening,
             added_outputs: Vec::new(),
-            reported_ids: Vec::new(),
+            echoed_ids: Vec::new(),
         }
     }
 
@@ -96,8 +94,8 @@ impl WeakMachine {
                     ..
                 }),
             ) => {
-                self.reported_ids.extend(&report.held);
-                Arc::make_mut(report).held.clone_from(&self.reported_ids);
+                self.echoed_ids.extend(&report.available);
+                Arc::make_mut(report).available.clone_from(&self.echoed_ids);
             }
             (
                 BlamedTimeouts,
@@ -116,26 +114,30 @@ impl WeakMachine {
                     offense: Offense::InvalidBlock,
                 }));
             }
-            (TruncatedBlocks, Output::Durable { block, .. }) => {
-                *block = Arc::new(truncate_block(block))
+            (TruncatedBlocks, Output::Durable { block, receipts }) => {
+                receipts.clear();
+                change_block(block, |block| block.body.parts.clear());
             }
+            (FinalizationReceipts, Output::Durable { block, .. }) => change_block(block, |block| {
+                if let Some(finality) = &block.finality {
+                    block.certified.certificate = finality.finalization.signature.vote;
+                }
+            }),
             _ => {}
         }
         true
     }
 }
 
-fn truncate_block(block: &DurableBlock) -> DurableBlock {
-    DurableBlock {
+fn change_block(block: &mut Arc<DurableBlock>, change: impl FnOnce(&mut DurableBlock)) {
+    let mut copy = DurableBlock {
         certified: block.certified,
         lane_indexes: block.lane_indexes.clone(),
-        body: BlockBody {
-            parts: Vec::new(),
-            keys: Vec::new(),
-            tree: MerkleTree::new(Vec::new()),
-        },
-        finality: None,
-    }
+        body: block.body.clone(),
+        finality: block.finality.clone(),
+    };
+    change(&mut copy);
+    *block = Arc::new(copy);
 }
 
 impl Machine for WeakMachine {

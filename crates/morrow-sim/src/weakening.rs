@@ -50,11 +50,13 @@ pub enum Weakening {
     EagerExpiry,
     /// A durable block reaches the driver without its transfers
     TruncatedBlocks,
+    /// A receipt carries the signature of the finalization instead of the durability certificate
+    FinalizationReceipts,
     /// Validators serve no stored blocks
     NoBlockService,
     /// Members do not tell each other that they are prepared for a change
     NoEpochStatus,
-    /// Each report repeats all earlier ones
+    /// Each report repeats all earlier echoes
     CumulativeReports,
     /// Invalid input is dropped without naming its sender
     NoAttribution,
