@@ -6,7 +6,9 @@ from .records import Fault, Genesis, Report, Sample
 RECENT_SECONDS = 5
 UNHEALTHY_SYNC_SECONDS = 10
 # Covers the block interval until the next write, and the messages that were in flight.
-SLACK_SECONDS = 2
+MARGIN_SECONDS = 2
+# A victim that answers no probe for this long would pass the check without being tested.
+MAX_SAMPLE_GAP_SECONDS = 5
 
 SERVICE_DELAYS = dict.fromkeys(("ready", "voting", "safe_to_stop"), RECENT_SECONDS)
 SYNC_DELAYS = {**SERVICE_DELAYS, "healthy": UNHEALTHY_SYNC_SECONDS}
@@ -33,9 +35,12 @@ def check_signals(
         for index, series in samples.items():
             delays = SIGNAL_DELAYS[fault["name"]] if index in fault["validators"] else peer_delays
             for signal, delay_seconds in delays.items():
-                start = fault["start"] + delay_seconds + SLACK_SECONDS
+                start = fault["start"] + delay_seconds + MARGIN_SECONDS
                 late = [s for s in series if start < s["request_time"] and s["time"] < fault["end"]]
                 checked_count += len(late)
+                is_sample_due = fault["end"] - start > MAX_SAMPLE_GAP_SECONDS
+                if is_sample_due and not late and index in fault["validators"]:
+                    report.add_violation("unchecked-signal", f"{signal} of {index} in {fault}")
                 if false := [sample for sample in late if sample.get(f"is_{signal}")]:
                     seconds = false[-1]["request_time"] - fault["start"]
                     detail = f"validator {index} reports it {seconds:.1f} s into {fault}"

@@ -126,6 +126,7 @@ impl<C> Submitter<C> {
         let claim_count = pending.expired_by.len();
         let missing_count = self.expiry_rule.count_missing_claims(&pending.expired_by);
         if missing_count == 0 {
+            self.record_progress(now, from);
             return self.finish(tag, Outcome::Expired);
         }
         if claim_count == self.config.validators.len() {
@@ -166,6 +167,17 @@ impl<C> Submitter<C> {
         if reason != BusyReason::TooEarly || self.pending[&tag].expires_at <= horizon {
             self.record_refusal(now, from, sent_at);
         }
+    }
+
+    /// A receipt or a confirmed expiry ends a stall. After a long one, a whole backlog can be expired.
+    pub(super) fn record_progress(&mut self, now: Duration, from: ValidatorIndex) {
+        if self.is_stalled(now) {
+            self.links
+                .iter_mut()
+                .for_each(|link| link.pacer.forget_outage());
+        }
+        self.progress_at = now;
+        self.links[from.as_usize()].pacer.forget_outage();
     }
 
     fn record_refusal(&mut self, now: Duration, from: ValidatorIndex, sent_at: Duration) {

@@ -37,13 +37,7 @@ impl<C> Submitter<C> {
         }
         let pending = self.pending.get_mut(&tag);
         let other_holders = pending.map_or(Vec::new(), |it| std::mem::take(&mut it.other_holders));
-        if self.is_stalled(now) {
-            self.links
-                .iter_mut()
-                .for_each(|link| link.pacer.forget_outage());
-        }
-        self.progress_at = now;
-        self.links[from.as_usize()].pacer.forget_outage();
+        self.record_progress(now, from);
         match awaited {
             None => self.record_needless_resend(now, from),
             Some(attempt) if height <= attempt.known_height => {}

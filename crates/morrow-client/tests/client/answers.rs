@@ -335,13 +335,15 @@ fn slow_client_clock_confirms_an_expiry_and_suspends_nobody() {
     assert_eq!(script.submitter.get_statistics().suspension_count, 0);
 }
 
-#[test]
-fn expired_backlog_of_an_unresponsive_validator_moves_within_seconds() {
+/// Submits 4,000 transfers that expire after 5 s, and returns when the last one has that outcome.
+/// `create_answer` gets the validator and the time of each attempt.
+fn measure_expiry_time(create_answer: fn(u16, Duration) -> Option<Answer>) -> Duration {
     let mut script = Script::new(|config| config.timeout = Duration::MAX);
     let network = script.log.network;
     let created_ms = START_UNIX_MS - network.parameters.transfer_lifetime_ms + 5_000;
     for number in 0..4_000 {
-        script.submit(sign_transfer(&network, created_ms, number));
+        let transfer = sign_transfer(&network, created_ms, number);
+        (script.submitter).submit(script.now, START_UNIX_MS, transfer, ValidatorIndex(0), ());
     }
     let mut expired_count = 0;
     while let Some(deadline) = script.submitter.get_deadline() {
@@ -349,13 +351,10 @@ fn expired_backlog_of_an_unresponsive_validator_moves_within_seconds() {
         script.submitter.handle(deadline, Input::Tick);
         while let Some(output) = script.submitter.poll_output(deadline) {
             match output {
-                Output::Send {
-                    to: ValidatorIndex(0),
-                    ..
-                } => {}
                 Output::Send { to: from, tag, .. } => {
-                    let answer = Answer::Expired;
-                    (script.submitter).handle(deadline, Input::Answer { from, tag, answer });
+                    if let Some(answer) = create_answer(from.0, deadline) {
+                        (script.submitter).handle(deadline, Input::Answer { from, tag, answer });
+                    }
                 }
                 Output::Done { outcome, .. } => {
                     expired_count += usize::from(outcome == Outcome::Expired)
@@ -364,5 +363,20 @@ fn expired_backlog_of_an_unresponsive_validator_moves_within_seconds() {
         }
     }
     assert_eq!(expired_count, 4_000);
-    assert!(script.now < Duration::from_secs(10), "{:?}", script.now);
+    script.now
+}
+
+#[test]
+fn expired_backlog_of_an_unresponsive_validator_ends_within_seconds() {
+    let time = measure_expiry_time(|validator, _| (validator != 0).then_some(Answer::Expired));
+    assert!(time < Duration::from_secs(10), "{time:?}");
+}
+
+#[test]
+fn backlog_that_expired_in_a_stall_ends_within_seconds() {
+    let time = measure_expiry_time(|_, now| match now.as_secs() {
+        0..20 => Some(Answer::Busy(BusyReason::Behind)),
+        _ => Some(Answer::Expired),
+    });
+    assert!(time < Duration::from_secs(30), "{time:?}");
 }

@@ -55,7 +55,12 @@ fn wiped_or_restored_validator_misses_blocks_until_all_are_synced() {
         cluster.start(0);
         for step in 0..5000 {
             if !has_every_block(&cluster, 0, height) {
-                assert_ne!(cluster.get_status(0).missing_block_count, 0, "step {step}");
+                // The count is positive for a whole lease in any case, but `has_history` follows the disk.
+                let status = cluster.get_status(0);
+                assert!(
+                    !status.has_history && status.missing_block_count > 0,
+                    "step {step}"
+                );
             }
             cluster.nodes[0].is_data_held = step % 100 != 0;
             cluster.run_for(1);

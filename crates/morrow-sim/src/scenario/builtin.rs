@@ -174,7 +174,7 @@ fn generate_disk_rollback(builder: &mut ScheduleBuilder) {
 fn generate_chaos(builder: &mut ScheduleBuilder) {
     draw_chaos_settings(builder);
     let min_member_count = match builder.random.u8(..4) {
-        0 => super::change::draw_changes(builder),
+        0 => super::change::draw_changes(builder, 0),
         _ => builder.scenario.validators,
     };
     let victims = assign_chaos_roles(builder, get_fault_count(min_member_count));

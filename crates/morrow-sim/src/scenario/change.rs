@@ -100,7 +100,13 @@ impl Scenario {
 /// At most f validators of the smallest epoch are ever faulty.
 pub(super) fn generate_reconfigure(builder: &mut ScheduleBuilder) {
     builder.enable_retries();
-    let min_count = draw_changes(builder);
+    let mut at_ms = 0;
+    if builder.random.u8(..5) == 0 {
+        builder.scenario.protocol.transfer_lifetime_ms = SHORT_LIFETIME_MS;
+        builder.scenario.protocol.retention_ms = Some(SHORT_RETENTION_MS);
+        at_ms = FIRST_PRUNING_MS;
+    }
+    let min_count = draw_changes(builder, at_ms);
     let faulty = builder.draw_honest(get_fault_count(min_count));
     let (byzantine, victims): (Vec<_>, Vec<_>) =
         faulty.into_iter().partition(|_| builder.random.bool());
@@ -138,18 +144,12 @@ pub(super) fn generate_reconfigure(builder: &mut ScheduleBuilder) {
     }
 }
 
-/// Returns the number of members in the smallest epoch.
-pub(super) fn draw_changes(builder: &mut ScheduleBuilder) -> usize {
+/// Draws changes after `at_ms`, and returns the number of members in the smallest epoch.
+pub(super) fn draw_changes(builder: &mut ScheduleBuilder, mut at_ms: u64) -> usize {
     let (scenario, random) = (&mut builder.scenario, &mut builder.random);
     let total_count = scenario.validators as u16;
     let mut next_id = random.u16((total_count / 3).max(MIN_VALIDATORS as u16)..=total_count);
     let (mut members, mut min_count) = (Vec::from_iter(0..next_id), usize::from(next_id));
-    let mut at_ms = 0;
-    if random.u8(..5) == 0 {
-        scenario.protocol.transfer_lifetime_ms = SHORT_LIFETIME_MS;
-        scenario.protocol.retention_ms = Some(SHORT_RETENTION_MS);
-        at_ms = FIRST_PRUNING_MS;
-    }
     let min_change_count = random.usize(1..=4);
     while scenario.changes.len() < min_change_count || next_id < total_count {
         at_ms += random.u64(2_500..5_000);
