@@ -73,8 +73,6 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    #[cfg(target_os = "linux")]
-    process_flags::set_huge_pages(false);
     let command_line = match CommandLine::try_parse() {
         Ok(command_line) => command_line,
         Err(error) if error.use_stderr() => return output::report_parse_error(&error),

@@ -8,13 +8,9 @@ pub fn set_process_flags() {
     if let Err(error) = set_dumpable_behavior(DumpableBehavior::NotDumpable) {
         tracing::warn!(%error, "cannot disable core dumps");
     }
-}
-
-/// Huge pages must be off before the first allocation: each thread and size class would hold 2 MiB,
-/// which doubles a validator's resident memory. The simulator turns them on again, because the
-/// states of 150 validators exceed the processor's cache of page addresses.
-pub fn set_huge_pages(is_enabled: bool) {
-    if let Err(error) = disable_transparent_huge_pages(!is_enabled) {
-        tracing::debug!(%error, is_enabled, "cannot set transparent huge pages");
+    // With the system setting `always`, each thread and size class would hold a page of 2 MiB.
+    // mimalloc's `no_thp` only stops it from asking for them.
+    if let Err(error) = disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
     }
 }

@@ -29,8 +29,6 @@ enum Command {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    #[cfg(target_os = "linux")]
-    crate::process_flags::set_huge_pages(true);
     match arguments.command {
         Command::List(arguments) => list::run(&arguments),
         Command::Run(arguments) => run::run(&arguments),
