@@ -6,12 +6,14 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 from itertools import pairwise
+from unittest.mock import patch
 
 import grpc
 import pytest
 
 from mock_network import MockNetwork, fail_call, wait_for_cancellation
-from morrow_client import Acknowledged
+from morrow_client import Acknowledged, Unknown
+from morrow_client._connection import Connection
 from morrow_client._proto import morrow_pb2 as proto
 from test_submit import BUSY, order_transfers, respond_with
 
@@ -74,6 +76,16 @@ def test_validator_that_answers_first_does_not_take_over(mock: MockNetwork) -> N
         both_calls.wait()
         return respond_with(other)(context)
 
-    mock.set_responders(record_deadline, record_deadline, wait_for_cancellation)
+    mock.set_responders(record_deadline)
     assert client.submit(other.transfer) == Acknowledged(other)
     assert abs(deadlines[0] - deadlines[1]) < ATTEMPT_TIMEOUT_S
+
+
+def test_stall_causes_few_resends(mock: MockNetwork) -> None:
+    transfers = [mock.log.create_transfer(number) for number in range(500)]
+    mock.set_responders(wait_for_cancellation)
+    client = mock.create_ordered_client()
+    with patch.object(Connection, "start_call", autospec=True, side_effect=Connection.start_call) as start_call:
+        outcomes = client.submit_all(transfers, timeout_s=2)
+    assert all(isinstance(outcome, Unknown) for outcome in outcomes)
+    assert start_call.call_count < 1.5 * len(transfers)

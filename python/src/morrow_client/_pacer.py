@@ -1,0 +1,76 @@
+"""Keeps the rate of transfers to one validator below the rate at which it said `busy`.
+
+A validator refuses only once its queue is full. A client that sent until each refusal would keep
+that queue full, and every transfer would wait in it.
+"""
+
+import math
+from enum import Enum, auto
+
+# In units of Δ: the time over which the load decays, and for which a refusal is remembered.
+_LOAD_PERIOD = 5
+_REFUSAL_MEMORY = 100
+# Below this fraction of the refused load, the validator's queue drains and stays empty.
+_TARGET_UTILIZATION = 0.5
+# The load that a validator gets after a pause, even if it had accepted nothing.
+_MIN_LOAD = 2.0
+_MAX_PAUSE_EXPONENT = 5
+
+
+class QueueState(Enum):
+    """What one more transfer would meet at a validator."""
+
+    EMPTY = auto()
+    FILLING = auto()
+    FULL = auto()
+
+
+class Pacer:
+    def __init__(self, delay_bound_s: float) -> None:
+        self._delay_bound_s = delay_bound_s
+        # The number of accepted transfers at `_load_at`, each with a weight that decays from 1.
+        self._load = 0.0
+        self._load_at = -math.inf
+        self._refused_load = 0.0
+        self._paused_until = -math.inf
+        # The number of consecutive pauses without a recent receipt.
+        self.pause_count = 0
+
+    def get_queue_state(self, now: float) -> QueueState:
+        age = (now - self._paused_until) / self._delay_bound_s
+        if age < 0:
+            return QueueState.FULL
+        if age >= _REFUSAL_MEMORY:
+            return QueueState.EMPTY
+        load = self._load * self._get_weight(now, self._load_at)
+        if load < _TARGET_UTILIZATION * self._refused_load:
+            return QueueState.EMPTY
+        # The limit rises slowly for one load period, and then doubles every Δ.
+        growth = (1 + age / _LOAD_PERIOD) * 2 ** max(0, int(age) - _LOAD_PERIOD)
+        is_full = load + 1 > max(self._refused_load, _MIN_LOAD) * growth
+        return QueueState.FULL if is_full else QueueState.FILLING
+
+    def record_send(self, now: float) -> None:
+        self._add_load(now, 1)
+
+    def record_refusal(self, now: float, sent_at: float, *, is_delivering: bool) -> None:
+        """All transfers that were sent before a pause share that pause."""
+        self._add_load(now, -self._get_weight(now, sent_at))
+        self._refused_load = self._load
+        if sent_at >= self._paused_until:
+            exponent = min(self.pause_count, _MAX_PAUSE_EXPONENT)
+            self._paused_until = now + self._delay_bound_s * 2**exponent
+            self.pause_count += not is_delivering
+
+    def forget_outage(self) -> None:
+        """Forgets a refusal that showed an outage and no rate."""
+        if self.pause_count > 1 and self._refused_load < _MIN_LOAD:
+            self._paused_until = -math.inf
+        self.pause_count = 0
+
+    def _add_load(self, now: float, amount: float) -> None:
+        self._load = max(0, self._load * self._get_weight(now, self._load_at) + amount)
+        self._load_at = max(now, self._load_at)
+
+    def _get_weight(self, now: float, time: float) -> float:
+        return math.exp(min(0, time - now) / (_LOAD_PERIOD * self._delay_bound_s))

@@ -1,0 +1,213 @@
+"""Chooses the validator for each submission, and limits resends. It has no clock and does no IO.
+
+The rules are those of the Rust client, which `docs/client-guide.md` lists. Validators are named by
+their position in the client's order, in which the preferred one is first.
+"""
+
+import math
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import chain
+from statistics import median_high
+
+from ._pacer import Pacer, QueueState
+
+PREFERRED = 0
+
+_MIN_PROVEN_COUNT = 4
+# At most one of this many transfers probes an unproven validator that is not needed.
+_PROBE_INTERVAL = 512
+# In units of Δ, the delay that a transfer risks.
+_PREFERRED_QUEUE_COST = 1
+_UNPROVEN_COST = 2
+_QUEUE_COST = 3
+# A lag is remembered for this many times its length.
+_LAG_MEMORY_FACTOR = 200
+_BLOCK_HISTORY_LENGTH = 32
+# Honest validators deliver the receipts of one block within this many Δ of each other.
+_RECEIPT_SPREAD = 3
+# A token pays for a resend without evidence that another validator would be faster.
+_MAX_TOKENS = 128.0
+_TOKENS_PER_S = 5
+_SUBMISSIONS_PER_TOKEN = 200
+# In attempt timeouts, how long every validator must be full for an overload to be lasting.
+_OVERLOAD_FACTOR = 2
+# In units of Δ, how long a transfer may wait for capacity in a lasting overload.
+_MAX_OVERLOAD_WAIT = 2
+
+
+@dataclass
+class _Link:
+    pacer: Pacer
+    is_proven: bool = False
+    delivered_at: float = -math.inf
+    lag_forgotten_at: float = -math.inf
+
+    def get_lag(self, now: float) -> float:
+        return max(0, self.lag_forgotten_at - now) / _LAG_MEMORY_FACTOR
+
+
+@dataclass
+class _BlockTimes:
+    first_received_at: float
+    latest_sent_at: float
+
+
+class Router:
+    """All threads of a client share one router, and hold `lock` while they use it."""
+
+    def __init__(self, validator_count: int, delay_bound_s: float, attempt_timeout_s: float) -> None:
+        self.lock = threading.Lock()
+        self.attempt_timeout_s = attempt_timeout_s
+        self._delay_bound_s = delay_bound_s
+        self._links = [_Link(Pacer(delay_bound_s)) for _ in range(validator_count)]
+        self._cursor = 1
+        self._proven_count = 0
+        self._lag_tolerance_s = 0.0
+        self._blocks: dict[int, _BlockTimes] = {}
+        # The arrival and send times of the receipts that `_on_time_sent_at` does not count yet.
+        self._recent_receipts = deque[tuple[float, float]]()
+        self._tokens = _MAX_TOKENS
+        self._submissions_since_probe = 0
+        self._updated_at = self._progress_at = self._on_time_sent_at = -math.inf
+        self._saturated_since = self._saturated_at = -math.inf
+
+    def record_submission(self) -> None:
+        self._submissions_since_probe += 1
+        self._tokens += 1 / _SUBMISSIONS_PER_TOKEN
+
+    def choose_validator(self, now: float, is_allowed: Callable[[int], bool]) -> int | None:
+        """Returns the allowed validator with the lowest cost, or `None` if all are full."""
+        self._update_estimates(now)
+        best, best_cost = None, math.inf
+        if is_allowed(PREFERRED):
+            state = self._links[PREFERRED].pacer.get_queue_state(now)
+            if state is QueueState.EMPTY:
+                return PREFERRED
+            if state is QueueState.FILLING:
+                best, best_cost = PREFERRED, _PREFERRED_QUEUE_COST
+        is_probe_due = self._submissions_since_probe >= _PROBE_INTERVAL
+        self._submissions_since_probe *= not is_probe_due
+        for position in filter(is_allowed, self._iter_open(now)):
+            link = self._links[position]
+            excess_lag_s = max(0, link.get_lag(now) - self._lag_tolerance_s)
+            if is_probe_due and not link.is_proven and excess_lag_s == 0:
+                return position
+            cost = (
+                excess_lag_s / self._delay_bound_s
+                + _UNPROVEN_COST * (not link.is_proven or self._proven_count < _MIN_PROVEN_COUNT)
+                + _QUEUE_COST * (link.pacer.get_queue_state(now) is QueueState.FILLING)
+            )
+            if cost < best_cost:
+                best, best_cost = position, cost
+            if cost == 0 and not is_probe_due:
+                break
+        return best
+
+    def has_capacity(self, now: float, position: int) -> bool:
+        return self._links[position].pacer.get_queue_state(now) is not QueueState.FULL
+
+    def is_proven(self, position: int) -> bool:
+        return self._links[position].is_proven
+
+    def is_overtaken(self, now: float, sent_at: float) -> bool:
+        """Returns whether a transfer that was sent after `sent_at` had its receipt on time."""
+        self._update_estimates(now)
+        return self._on_time_sent_at > sent_at + self._delay_bound_s
+
+    def take_token(self, now: float) -> bool:
+        self._update_estimates(now)
+        has_token = self._tokens >= 1
+        self._tokens -= has_token
+        return has_token
+
+    def record_send(self, now: float, position: int) -> None:
+        if position != PREFERRED:
+            self._cursor = position + 1
+            if self._is_stall_probe(now, position):
+                self.take_token(now)
+        self._links[position].pacer.record_send(now)
+
+    def record_refusal(self, now: float, position: int, sent_at: float) -> None:
+        link = self._links[position]
+        is_delivering = now <= link.delivered_at + self.attempt_timeout_s
+        link.pacer.record_refusal(now, sent_at, is_delivering=is_delivering)
+
+    def record_receipt(self, now: float, position: int, sent_at: float) -> None:
+        """Records any receipt, even one that the validator may have relayed."""
+        for link in self._links if self._is_stalled(now) else [self._links[position]]:
+            link.pacer.forget_outage()
+        self._progress_at = now
+        if now <= sent_at + self.attempt_timeout_s:
+            self._recent_receipts.append((now, sent_at))
+
+    def record_delivery(self, now: float, position: int, sent_at: float, height: int) -> None:
+        """Records the receipt of a transfer that no other validator held."""
+        earlier = (times.latest_sent_at for key, times in self._blocks.items() if key < height)
+        previous_sent_at = max(earlier, default=-math.inf)
+        times = self._blocks.setdefault(height, _BlockTimes(now, sent_at))
+        # A block that was known before the send proves nothing about the present service.
+        if sent_at > times.first_received_at:
+            return
+        times.latest_sent_at = max(times.latest_sent_at, sent_at)
+        if len(self._blocks) > _BLOCK_HISTORY_LENGTH:
+            del self._blocks[min(self._blocks)]
+        self.record_lag(now, position, previous_sent_at - sent_at + now - times.first_received_at)
+        link = self._links[position]
+        link.delivered_at = now
+        link.is_proven |= now <= sent_at + self.attempt_timeout_s
+
+    def record_lag(self, now: float, position: int, lag_s: float) -> None:
+        link = self._links[position]
+        forgotten_at = now + _LAG_MEMORY_FACTOR * min(lag_s, self.attempt_timeout_s)
+        link.lag_forgotten_at = max(link.lag_forgotten_at, forgotten_at)
+
+    def record_saturation(self, now: float) -> None:
+        """Records that no validator can take a new transfer."""
+        if now >= self._saturated_at + self.attempt_timeout_s / 2 or self._is_stalled(now):
+            self._saturated_since = now
+        self._saturated_at = now
+
+    def is_saturated(self, now: float) -> bool:
+        """Spares each waiting transfer a search that has just failed."""
+        return now < self._saturated_at + self._delay_bound_s / 4
+
+    def is_excess(self, now: float, submitted_at: float) -> bool:
+        """Returns whether a transfer that no validator holds is the excess of an overload."""
+        max_wait_s = _MAX_OVERLOAD_WAIT * self._delay_bound_s
+        return (
+            submitted_at + max_wait_s <= now < self._saturated_at + max_wait_s
+            and now >= self._saturated_since + _OVERLOAD_FACTOR * self.attempt_timeout_s
+        )
+
+    def _iter_open(self, now: float) -> Iterator[int]:
+        """Starts after the latest recipient, so that load spreads evenly over equal validators."""
+        for position in chain(range(self._cursor, len(self._links)), range(1, self._cursor)):
+            if self.has_capacity(now, position) and (
+                self._tokens >= 1 or not self._is_stall_probe(now, position)
+            ):
+                yield position
+
+    def _is_stalled(self, now: float) -> bool:
+        return now > self._progress_at + self.attempt_timeout_s
+
+    def _is_stall_probe(self, now: float, position: int) -> bool:
+        """In a stall every validator refuses, so asking one again costs a token."""
+        return self._links[position].pacer.pause_count > 0 and self._is_stalled(now)
+
+    def _update_estimates(self, now: float) -> None:
+        if now < self._updated_at + self._delay_bound_s / 4:
+            return
+        self._tokens = min(self._tokens + _TOKENS_PER_S * (now - self._updated_at), _MAX_TOKENS)
+        self._updated_at = now
+        cutoff = now - _RECEIPT_SPREAD * self._delay_bound_s
+        while self._recent_receipts and self._recent_receipts[0][0] <= cutoff:
+            self._on_time_sent_at = max(self._on_time_sent_at, self._recent_receipts.popleft()[1])
+        # A hostile minority cannot raise the median above the lag of an honest validator.
+        lags = [link.get_lag(now) for link in self._links if link.is_proven]
+        self._proven_count = len(lags)
+        self._lag_tolerance_s = median_high(lags or [0]) + self._delay_bound_s
+        for link in self._links:
+            link.is_proven &= link.get_lag(now) <= self._lag_tolerance_s
