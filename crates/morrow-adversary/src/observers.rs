@@ -21,8 +21,8 @@ const ROUND_TRIP_COUNT: usize = 12;
 /// Finds the start of the view timeout.
 #[derive(Default)]
 pub(crate) struct TimeoutObserver {
-    /// The latest view that each honest validator has announced.
-    announced: BTreeMap<ValidatorIndex, View>,
+    /// By index, the latest view that each honest validator has announced.
+    announced: Vec<View>,
     started: (View, Duration),
 }
 
@@ -35,7 +35,8 @@ impl TimeoutObserver {
         }) = message
             && !member.is_colluder(from)
         {
-            let announced = self.announced.entry(from).or_default();
+            (self.announced).resize(member.network.validator_count, View(0));
+            let announced = &mut self.announced[from.as_usize()];
             *announced = (*view).max(*announced);
             self.update_start(member);
         }
@@ -43,7 +44,7 @@ impl TimeoutObserver {
 
     /// Call on entering a view too, because `Ready` can precede it.
     pub fn update_start(&mut self, member: &Member) {
-        let ready = self.announced.values().filter(|view| **view >= member.view);
+        let ready = self.announced.iter().filter(|view| **view >= member.view);
         if self.started.0 < member.view && ready.count() >= member.network.quorum {
             self.started = (member.view, member.now.monotonic);
         }
