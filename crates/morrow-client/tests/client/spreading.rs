@@ -95,3 +95,17 @@ fn lasting_overload_fills_the_lanes_and_refuses_the_rest_at_once() {
         .filter(|(at_ms, _)| *at_ms >= 10_000);
     assert!(refusals.all(|(_, delay_ms)| *delay_ms <= 400));
 }
+
+#[test]
+fn backlog_of_an_outage_waits_in_the_client_and_drains_promptly() {
+    let mut model = Model::with_shedding(150, true);
+    model.run_load(3, 2000, |_| 0);
+    model.behaviors.fill(Behavior::AlwaysBusy);
+    model.run_load(12, 2000, |_| 0);
+    model.behaviors.fill(Behavior::Honest);
+    model.run_load(5, 2000, |_| 0);
+    assert!(model.finish().resend_count < 12 * 2000 / 4);
+    assert!(model.refusals_ms.is_empty());
+    assert!(model.get_latency_ms(0, 1.0) <= 12_000 + 3000);
+    assert!(model.get_latency_ms(15, 1.0) <= 3000);
+}
