@@ -85,7 +85,9 @@ def test_stall_causes_few_resends(mock: MockNetwork) -> None:
     transfers = [mock.log.create_transfer(number) for number in range(500)]
     mock.set_responders(wait_for_cancellation)
     client = mock.create_ordered_client()
-    with patch.object(Connection, "start_call", autospec=True, side_effect=Connection.start_call) as start_call:
+    with patch.object(
+        Connection, "start_call", autospec=True, side_effect=Connection.start_call
+    ) as start_call:
         outcomes = client.submit_all(transfers, timeout_s=2)
     assert all(isinstance(outcome, Unknown) for outcome in outcomes)
     assert start_call.call_count < 1.5 * len(transfers)

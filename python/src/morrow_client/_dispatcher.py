@@ -34,9 +34,6 @@ _FALSE_ANSWER_SUSPENSION_S = 300.0
 _FAN_OUT_PER_FAILURE = 3
 # In attempt timeouts. Failures that together took less, such as one prompt `busy`, add none.
 _FAN_OUT_DELAY_FACTOR = 1 / 6
-# A token bucket limits these copies, because in a stalled network they only add load.
-_MAX_COPY_TOKENS = 1024.0
-_COPY_TOKENS_PER_S = 50
 
 
 @dataclass(frozen=True)
@@ -51,7 +48,7 @@ class _Call:
 
 
 @dataclass(eq=False)
-class _Pending(Generic[Result]):
+class Pending(Generic[Result]):
     index: int
     request: Request[Result]
     deadline: float
@@ -62,6 +59,15 @@ class _Pending(Generic[Result]):
     paused_until: float = 0.0
     # The start times of the calls to other validators than the preferred one.
     failover_times: list[float] = field(default_factory=list)
+    # The time of the latest send, while a validator may hold the transfer.
+    held_since: float | None = None
+
+    def can_call(self, connection: Connection, now: float) -> bool:
+        return (
+            connection not in self.calls
+            and connection not in self.excluded
+            and self.retry_at.get(connection, 0) <= now
+        )
 
 
 class Dispatcher(Generic[Result]):
@@ -78,13 +84,12 @@ class Dispatcher(Generic[Result]):
         self._connections = connections
         self._epochs = epochs
         self._method_name = method_name
-        self._copy_tokens = _MAX_COPY_TOKENS
         self._attempt_timeout_s = attempt_timeout_s
         self._timeout_s = timeout_s
         # More than a third of the validators, so that f failures in a row cost no delay.
         self._max_immediate_retries = len(connections) // 3 + 1
-        self._completed = queue.SimpleQueue[tuple[_Pending[Result], Connection]]()
-        self._pending: dict[int, _Pending[Result]] = {}
+        self._completed = queue.SimpleQueue[tuple[Pending[Result], Connection]]()
+        self._pending: dict[int, Pending[Result]] = {}
         self._results: dict[int, Result] = {}
 
     def run_requests(self, requests: Iterable[Request[Result]]) -> list[Result]:
@@ -97,13 +102,11 @@ class Dispatcher(Generic[Result]):
                 if not started and not self._pending:
                     return [self._results[index] for index in range(len(self._results))]
                 for index, request in started:
-                    pending = _Pending(index, request, time.monotonic() + self._timeout_s)
+                    pending = Pending(index, request, time.monotonic() + self._timeout_s)
                     self._pending[index] = pending
                     self._advance_request(pending)
                 self._handle_completed_calls(0 if started else _TICK_S)
                 if time.monotonic() >= next_tick:
-                    tokens = self._copy_tokens + _COPY_TOKENS_PER_S * _TICK_S
-                    self._copy_tokens = min(tokens, _MAX_COPY_TOKENS)
                     for pending in list(self._pending.values()):
                         self._advance_request(pending)
                     next_tick = time.monotonic() + _TICK_S
@@ -123,7 +126,7 @@ class Dispatcher(Generic[Result]):
                 self._handle_call(pending, connection)
                 self._advance_request(pending)
 
-    def _handle_call(self, pending: _Pending[Result], connection: Connection) -> None:
+    def _handle_call(self, pending: Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
             if (answer := self._read_answer(pending, connection, call, now)) is None:
@@ -158,7 +161,7 @@ class Dispatcher(Generic[Result]):
             self._suspend_connection(connection, now)
 
     def _read_answer(
-        self, pending: _Pending[Result], connection: Connection, call: _Call, now: float
+        self, pending: Pending[Result], connection: Connection, call: _Call, now: float
     ) -> proto.TransferResult | None:
         """Returns `None` after it starts a further call that an expiry needs before it counts."""
         request, response = pending.request, call.future.result()
@@ -185,7 +188,7 @@ class Dispatcher(Generic[Result]):
         self._add_call(pending, connection, proof)
         return None
 
-    def _advance_request(self, pending: _Pending[Result]) -> None:
+    def _advance_request(self, pending: Pending[Result]) -> None:
         request, now = pending.request, time.monotonic()
         if request.result is not None:
             return self._finish_request(pending, request.result, now)
@@ -195,15 +198,8 @@ class Dispatcher(Generic[Result]):
             self._start_missing_calls(pending, now)
         return None
 
-    def _start_missing_calls(self, pending: _Pending[Result], now: float) -> None:
+    def _start_missing_calls(self, pending: Pending[Result], now: float) -> None:
         preferred = self._connections[0]
-
-        def is_candidate(connection: Connection) -> bool:
-            return (
-                connection not in pending.calls
-                and connection not in pending.excluded
-                and pending.retry_at.get(connection, 0) <= now
-            )
 
         def get_rank(connection: Connection) -> tuple[float, float]:
             # Only the preferred validator regains its rank when a suspension ends.
@@ -215,33 +211,32 @@ class Dispatcher(Generic[Result]):
         # A preferred validator that is only busy or late always gets the request too, so that
         # hostile ones cannot hold it. While it is suspended, another is asked beside it.
         is_suspended = now < preferred.suspended_until
-        if is_candidate(preferred) and (not is_suspended or preferred.is_merely_late):
+        if pending.can_call(preferred, now) and (not is_suspended or preferred.is_merely_late):
             self._start_call(pending, preferred, now)
         timely = {connection for connection, call in pending.calls.items() if now < call.overdue_at}
         other_count = len(timely - {preferred})
         timely_count = other_count if is_suspended else len(timely)
         missing_count = max(0, pending.request.get_concurrency() - timely_count)
-        fan_out_delay_s = _FAN_OUT_DELAY_FACTOR * self._attempt_timeout_s
-        times = pending.failover_times
-        if timely_count == 0 and times and now >= times[0] + fan_out_delay_s:
-            max_copy_count = min(len(self._connections) // 3, int(self._copy_tokens))
-            copy_count = min(_FAN_OUT_PER_FAILURE * len(times), max_copy_count)
-        elif missing_count:
-            copy_count = 0
-        else:
+        if missing_count == 0:
             return
+        copy_count = self._count_copies(pending, now) if timely_count == 0 else 0
+        candidates = (it for it in self._connections if pending.can_call(it, now))
         # The sort is stable: within each rank, the order of preference remains.
-        candidates = sorted(filter(is_candidate, self._connections), key=get_rank)
-        recipients = candidates[: missing_count + copy_count]
-        self._copy_tokens -= len(recipients[missing_count:])
-        for connection in recipients:
+        for connection in sorted(candidates, key=get_rank)[: missing_count + copy_count]:
             if connection is not preferred:
-                times.append(now)
+                pending.failover_times.append(now)
             self._start_call(pending, connection, now)
+
+    def _count_copies(self, pending: Pending[Result], now: float) -> int:
+        """Returns the number of further recipients of an attempt that follows failed ones."""
+        times = pending.failover_times
+        if not times or now < times[0] + _FAN_OUT_DELAY_FACTOR * self._attempt_timeout_s:
+            return 0
+        return min(_FAN_OUT_PER_FAILURE * len(times), len(self._connections) // 3)
 
     def _start_call(
         self,
-        pending: _Pending[Result],
+        pending: Pending[Result],
         connection: Connection,
         now: float,
         expiry: proto.TransferResult | None = None,
@@ -257,11 +252,11 @@ class Dispatcher(Generic[Result]):
         call = _Call(future, now + self._attempt_timeout_s, expiry, epoch)
         self._add_call(pending, connection, call)
 
-    def _add_call(self, pending: _Pending[Result], connection: Connection, call: _Call) -> None:
+    def _add_call(self, pending: Pending[Result], connection: Connection, call: _Call) -> None:
         pending.calls[connection] = call
         call.future.add_done_callback(lambda _: self._completed.put((pending, connection)))
 
-    def _finish_request(self, pending: _Pending[Result], result: Result, now: float) -> None:
+    def _finish_request(self, pending: Pending[Result], result: Result, now: float) -> None:
         self._results[pending.index] = result
         del self._pending[pending.index]
         for connection, call in pending.calls.items():

@@ -58,7 +58,9 @@ class _BlockTimes:
 class Router:
     """All threads of a client share one router, and hold `lock` while they use it."""
 
-    def __init__(self, validator_count: int, delay_bound_s: float, attempt_timeout_s: float) -> None:
+    def __init__(
+        self, validator_count: int, delay_bound_s: float, attempt_timeout_s: float
+    ) -> None:
         self.lock = threading.Lock()
         self.attempt_timeout_s = attempt_timeout_s
         self._delay_bound_s = delay_bound_s

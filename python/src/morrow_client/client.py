@@ -15,6 +15,8 @@ from ._epoch_proof import EpochProver
 from ._follower import Follower
 from ._membership import MAX_MEMBER_IDS, Membership
 from ._requests import ReceiptLookup, Submission
+from ._router import Router
+from ._submit_dispatcher import SubmitDispatcher
 from .chain import Block
 from .errors import FormatError
 from .network import Network
@@ -36,12 +38,14 @@ class Client:
         *,
         preferred: int | None = None,
         trusted: int | None = None,
+        sheds_overload: bool = False,
     ) -> None:
         """Checks the arguments. Connections open at their first use.
 
         `preferred` is the index of the validator to ask first; the others follow in random order.
         `trusted` is the index of a validator whose `expired` is believed alone. If that validator
-        lies, the bank may pay twice.
+        lies, the bank may pay twice. With `sheds_overload`, a lasting overload ends the excess
+        submissions at once as `Unknown`; otherwise they wait, which suits a large batch.
         """
         _check_nodes(nodes, {"preferred": preferred, "trusted": trusted})
         self.network = network
@@ -52,15 +56,27 @@ class Client:
         self._connections = [Connection(node, network.id) for node in shuffled]
         self._epochs = EpochProver(self._membership, self._connections)
         self._block_time = BlockTimeCache(network, self._connections)
+        self._sheds_overload = sheds_overload
+        delay_bound_s = network.parameters.delay_bound_ms / 1000
+        # The wait for a proposal, six message delays between validators and two to the client.
+        attempt_timeout_s = network.parameters.block_interval_ms / 1000 + 8 * delay_bound_s
+        self._router = Router(len(nodes), delay_bound_s, attempt_timeout_s)
 
     @classmethod
     def from_directory(
-        cls, directory: StrPath, *, preferred: int | None = None, trusted: int | None = None
+        cls,
+        directory: StrPath,
+        *,
+        preferred: int | None = None,
+        trusted: int | None = None,
+        sheds_overload: bool = False,
     ) -> Self:
         """Reads `genesis.json` and `nodes.json` from `directory`."""
         network = Network.load(Path(directory, "genesis.json"))
         nodes = load_nodes(Path(directory, "nodes.json"))
-        return cls(network, nodes, preferred=preferred, trusted=trusted)
+        return cls(
+            network, nodes, preferred=preferred, trusted=trusted, sheds_overload=sheds_overload
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -96,13 +112,14 @@ class Client:
 
         The log may order them differently. `timeout_s` applies to each transfer.
         """
-        parameters = self.network.parameters
-        # The wait for a proposal, six message delays between validators and two to the client.
-        attempt_timeout_s = (parameters.block_interval_ms + 8 * parameters.delay_bound_ms) / 1000
         if timeout_s is None:
-            timeout_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * attempt_timeout_s)
-        dispatcher = Dispatcher[Outcome](
-            self._connections, self._epochs, "Submit", attempt_timeout_s, _check_timeout(timeout_s)
+            timeout_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * self._router.attempt_timeout_s)
+        dispatcher = SubmitDispatcher(
+            self._connections,
+            self._epochs,
+            self._router,
+            _check_timeout(timeout_s),
+            sheds_overload=self._sheds_overload,
         )
         return dispatcher.run_requests(
             Submission(self._membership, self._trusted, transfer) for transfer in transfers
