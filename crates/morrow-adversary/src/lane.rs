@@ -148,7 +148,6 @@ fn create_fragment(
     );
     let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
     Fragment {
-        threshold: network.get_honest_threshold() as u16,
         batch: BatchId {
             lane,
             index: get_max_index(member.view),

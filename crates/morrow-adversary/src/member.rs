@@ -267,12 +267,6 @@ impl Member {
 }
 
 /// Returns the members of `set` that are not in `excluded`.
-pub(crate) fn subtract_set(set: ValidatorSet, excluded: ValidatorSet) -> ValidatorSet {
-    set.iter()
-        .filter(|index| !excluded.contains(*index))
-        .collect()
-}
-
 fn create_random(parts: &[&[u8]]) -> Rng {
     let digest = hash_parts(parts).0;
     Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|i| digest[i])))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_types::{BatchId, Message, Report, ValidatorIndex, ValidatorSet};
 
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 
 /// With one more entry per validator, a report still fits in a control message.
 pub(crate) const MAX_REPORTED_IDS: usize = 400;
@@ -13,7 +13,7 @@ pub(crate) const MAX_REPORTED_IDS: usize = 400;
 /// A repeated number is no gap, so recipients can get different reports.
 fn create_report([held, available]: [Vec<BatchId>; 2]) -> Message {
     Message::Report(Arc::new(Report {
-        number: 0,
+        number: Some(0),
         held,
         available,
     }))
@@ -25,7 +25,7 @@ pub(crate) fn create_statements(
 ) -> Arc<Report> {
     let held: Vec<BatchId> = ids.into_iter().collect();
     Arc::new(Report {
-        number,
+        number: Some(number),
         available: held.clone(),
         held,
     })
@@ -77,11 +77,11 @@ pub(crate) fn send_joint_statements(
 }
 
 fn send_statements(member: &mut Member, ids: &[BatchId], [reported, echoed]: [ValidatorSet; 2]) {
-    let only_reported = subtract_set(reported, echoed);
+    let only_reported = reported.subtract(echoed);
     for (recipients, lists) in [
-        (subtract_set(reported, only_reported), [ids, ids]),
+        (reported.subtract(only_reported), [ids, ids]),
         (only_reported, [ids, &[]]),
-        (subtract_set(echoed, reported), [&[], ids]),
+        (echoed.subtract(reported), [&[], ids]),
     ] {
         member.send(recipients, create_report(lists.map(Vec::from)));
     }

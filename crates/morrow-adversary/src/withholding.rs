@@ -8,7 +8,7 @@ use std::time::Duration;
 use morrow_types::{Height, Message, Progress, Subject, ValidatorIndex, ValidatorSet, View};
 
 use crate::behaviors::Attack;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 
 /// The wrapped validator broadcasts at least once per heartbeat period, and a validator counts as
 /// inactive after two periods.
@@ -69,13 +69,13 @@ impl Withholding {
     }
 
     pub fn exclude_muted(&self, recipients: ValidatorSet) -> ValidatorSet {
-        subtract_set(recipients, self.muted)
+        recipients.subtract(self.muted)
     }
 
     /// Returns a minimal quorum that has no muted validator.
     pub fn draw_voters(&self, member: &Member, view: View) -> ValidatorSet {
         let quorum = self.exclude_muted(member.draw_minimal_quorum(view));
-        let others = subtract_set(self.exclude_muted(member.coalition.honest), quorum);
+        let others = self.exclude_muted(member.coalition.honest).subtract(quorum);
         let missing_count = member.network.quorum.saturating_sub(quorum.len());
         quorum
             .iter()

@@ -7,7 +7,7 @@ use morrow_types::{Message, Offense, RestartAnswer, Subject, ValidatorIndex, Vie
 use serde::Serialize;
 
 use crate::consensus::Voter;
-use crate::fetch::choose_peers;
+use crate::fetch::list_reachable_peers;
 use crate::io::{Event, Io, Priority, Timer};
 use crate::policy::delays::{POLL_HEARTBEATS, ROUND_TRIP, get_heartbeat_period};
 
@@ -231,8 +231,9 @@ impl Restart {
 
     fn send_queries(&mut self, io: &mut Io, is_lost: bool, view: View) {
         let (peers, period) = if self.resumed_in.is_some() {
+            let peers = list_reachable_peers(io, None);
             (
-                choose_peers(io, None, 1),
+                vec![peers[io.draw_index(peers.len())]],
                 get_heartbeat_period(&io.network) * POLL_HEARTBEATS,
             )
         } else {

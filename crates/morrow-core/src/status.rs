@@ -30,6 +30,27 @@ pub struct PeerStatus {
     pub lane_ordered_index: u64,
     /// The bytes of its lane that are held and not yet durable.
     pub lane_pending_bytes: usize,
+    /// The cost of its admitted batches that are not available, or that no block has ordered.
+    pub lane_window_bytes: usize,
+    /// The part of the data budget that its lane is guaranteed.
+    pub lane_guaranteed_bytes_per_second: usize,
+    /// What its lane may send now, with the capacity that other lanes leave unused.
+    pub lane_budget_bytes_per_second: usize,
+    /// What recent blocks have ordered from its lane, in the same units.
+    pub lane_usage_bytes_per_second: usize,
+}
+
+/// The network's data budget, as this validator sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct FlowStatus {
+    /// The data budget. It also limits the upload of answers to peers.
+    pub upload_bytes_per_second: usize,
+    /// What recent blocks have used of it.
+    pub data_usage_bytes_per_second: usize,
+    /// Whether the validator leaves a part of the signature checks and shards to its peers.
+    pub is_work_divided: bool,
+    /// Whether final blocks take so long to become durable that the load exceeds the capacity.
+    pub is_too_slow: bool,
 }
 
 /// Whether a validator takes part in the current epoch. In every other case it follows the log.
@@ -130,8 +151,9 @@ pub struct Status {
     pub mode: Mode,
     /// What timeouts add because this machine is short of CPU time.
     pub backoff_ms: u64,
-    /// The congestion controller's limit on the upload of batches.
-    pub upload_bytes_per_second: usize,
+    /// The data budget and its use.
+    #[serde(flatten)]
+    pub flow: FlowStatus,
     /// The timer that expires next.
     pub next_timer: Timer,
     /// Time since the current view was entered.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use morrow_core::{
     BoundaryRules, Config, GuardRules, Justification, LaneLimits, ManagerSetup, Timing, Validator,
 };
-use morrow_types::{Network, Restored, ValidatorIndex};
+use morrow_types::{Network, Restored, ValidatorIndex, ValidatorSet};
 use serde::{Deserialize, Serialize};
 
 use crate::skip_lists::{FullSkipList, LocalSkipList};
@@ -96,8 +96,10 @@ pub enum Weakening {
     UnboundedLanes,
     /// All lanes draw on one pool of 1 MiB, first come first served
     SharedLanePool,
-    /// One validator allows a smaller window than owners use
+    /// One validator allows less memory than owners use
     SmallReceiverWindow,
+    /// The statements of a restarted validator's earlier process still count
+    StaleStatements,
     /// The seed of a block's parent shuffles its lanes
     ParentLaneSeed,
     /// The finalized descendants of a handover are sequenced
@@ -186,11 +188,15 @@ impl Weakening {
                 limits.availability_threshold = network.get_honest_threshold()
             }
             Self::UnboundedLanes => {
-                (limits.unordered_count, limits.statement_count) = (1 << 20, 1 << 21);
-                (limits.base_window_bytes, limits.report_bytes_per_second) = (1 << 30, 1 << 30);
+                (limits.unordered_count, limits.base_window_bytes) = (1 << 20, 1 << 30);
+                limits.receiver_rate_percent = 1 << 20;
             }
-            Self::SharedLanePool => limits.has_memory = |_, _, total_bytes| total_bytes < 1 << 20,
-            Self::SmallReceiverWindow if validator.0 == 0 => limits.base_window_bytes = 24 << 10,
+            Self::SharedLanePool => {
+                limits.get_guaranteed_memory = |_| 0;
+                limits.pool_bytes = 2 << 20;
+            }
+            Self::SmallReceiverWindow if validator.0 == 0 => limits.pool_bytes = 0,
+            Self::StaleStatements => limits.select_withdrawn = |_| ValidatorSet::default(),
             Self::ParentLaneSeed => limits.choose_lane_seed = |_, parent_seed| parent_seed,
             _ => {}
         }

@@ -103,6 +103,13 @@ impl ValidatorSet {
         self.words[index.as_usize() / 64] &= !(1 << (index.0 % 64));
     }
 
+    /// Returns the members that are not in `other`.
+    pub fn subtract(self, other: Self) -> Self {
+        let words: [u64; _] = std::array::from_fn(|index| self.words[index] & !other.words[index]);
+        let count = words.iter().map(|word| word.count_ones() as u16).sum();
+        Self { words, count }
+    }
+
     /// Returns whether `index` is in the set.
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         let word = self.words.get(index.as_usize() / 64);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// The data budget in bytes per second of a configuration that sets none.
-pub const DEFAULT_DATA_BUDGET: u64 = 50_000_000;
+pub const DEFAULT_DATA_BUDGET: u64 = 64_000_000;
 /// The valid data budgets in bytes per second.
 pub const DATA_BUDGETS: RangeInclusive<u64> = 1_000_000..=10_000_000_000;
 /// The valid weights of a lane.

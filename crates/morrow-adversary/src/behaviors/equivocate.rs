@@ -7,7 +7,7 @@ use morrow_crypto::Digest;
 use morrow_types::{Message, Proposal, Subject, ValidatorIndex, ValidatorSet, View};
 
 use super::Attack;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 
 #[derive(Default)]
 pub(super) struct Equivocate {
@@ -69,7 +69,7 @@ impl Attack for Equivocate {
                 let proposal = Arc::new(self.derive_variant(proposal));
                 member.count_action("conflicting-proposal");
                 member.send(second_half, Message::Propose { rank, proposal });
-                member.send(subtract_set(to, second_half), message);
+                member.send(to.subtract(second_half), message);
             }
             Message::Vote(vote) => {
                 let Some((other, is_proposed)) = self.swap_digest(vote.subject) else {

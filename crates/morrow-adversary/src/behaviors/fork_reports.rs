@@ -11,7 +11,7 @@ use morrow_types::{DurableBlock, Message, TransferList, ValidatorSet, View};
 use super::Attack;
 use crate::Parameter;
 use crate::lane::HostileLane;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::reports::send_joint_statements;
 
 /// Selects the targets. It differs from the draw of the muted validators.
@@ -31,13 +31,12 @@ fn list_fork_holders(member: &Member, targets: ValidatorSet) -> Vec<ValidatorSet
     if holder_count == 0 {
         let quorums = numbers.map(|number| member.draw_minimal_quorum(View(number)));
         return quorums
-            .map(|quorum| subtract_set(quorum, member.coalition.members))
+            .map(|quorum| quorum.subtract(member.coalition.members))
             .collect();
     }
-    let holders = subtract_set(
-        member.draw_honest(TARGET_DRAW, targets.len() + holder_count),
-        targets,
-    );
+    let holders = member
+        .draw_honest(TARGET_DRAW, targets.len() + holder_count)
+        .subtract(targets);
     let sets = holders
         .iter()
         .map(|holder| ValidatorSet::from_iter([holder]));

@@ -19,7 +19,7 @@ use super::Attack;
 use crate::Parameter;
 use crate::combiner::Combiner;
 use crate::lane::HostileLane;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::reports::report_jointly;
 use crate::withholding::Withholding;
 
@@ -35,7 +35,7 @@ pub(super) struct FrameLeaders {
 
 fn draw_targets(member: &Member) -> ValidatorSet {
     let targets = member.draw_honest_share(1, Parameter::FramingTargetPercent);
-    subtract_set(targets, ValidatorSet::from_iter([member.leader]))
+    targets.subtract(ValidatorSet::from_iter([member.leader]))
 }
 
 impl FrameLeaders {
@@ -56,8 +56,10 @@ impl FrameLeaders {
         let view = certificate.subject.get_view();
         if view.is_some_and(|view| self.hostile_views.contains(&view)) {
             let next_leader = member.find_next_leader(&certificate);
-            let recipients =
-                subtract_set(member.coalition.honest, next_leader.into_iter().collect());
+            let recipients = member
+                .coalition
+                .honest
+                .subtract(next_leader.into_iter().collect());
             member.count_action("certificate-hidden-from-leader");
             member.send(recipients, Message::Certificate(Arc::new(certificate)));
         }

@@ -12,7 +12,7 @@ use morrow_types::{Message, Subject, ValidatorIndex, ValidatorSet, get_fault_cou
 
 use super::Attack;
 use crate::combiner::Combiner;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::withholding::Withholding;
 
 #[derive(Default)]
@@ -30,10 +30,10 @@ fn select_fast_validators(member: &Member) -> ValidatorSet {
         .honest
         .iter()
         .filter(|index| index.0 % 3 == 2);
-    subtract_set(
-        member.coalition.everyone,
-        remote.take(fault_count).collect(),
-    )
+    member
+        .coalition
+        .everyone
+        .subtract(remote.take(fault_count).collect())
 }
 
 impl Attack for Overtake {

@@ -13,7 +13,7 @@ use morrow_types::{
 use super::Attack;
 use crate::Parameter;
 use crate::lane::{HostileLane, insert_tip};
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::reports::{read_report, report_jointly};
 use crate::withholding::Withholding;
 
@@ -41,10 +41,9 @@ impl ScarceAllLanes {
         let batch = self
             .lane
             .create_batch(member, copies.map(Transfer::to_ref).collect());
-        let holders = subtract_set(
-            member.draw_minimal_quorum(View(period)),
-            member.coalition.members,
-        );
+        let holders = member
+            .draw_minimal_quorum(View(period))
+            .subtract(member.coalition.members);
         // With f + 1 of these the batch is confirmed, and an honest leader orders it too.
         let recipients = member.draw_honest_share(period, Parameter::ScarceReportPercent);
         report_jointly(member, &[batch.id], recipients);

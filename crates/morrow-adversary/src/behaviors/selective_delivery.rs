@@ -13,7 +13,7 @@ use morrow_types::{Batch, DurableBlock, Message, ValidatorIndex, ValidatorSet, V
 use super::Attack;
 use crate::Parameter;
 use crate::lane::HostileLane;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::reports::{read_echoes, send_joint_statements};
 use crate::withholding::Withholding;
 
@@ -59,7 +59,7 @@ impl Delivery {
     fn release_part(&self, member: &mut Member) {
         let recipients = match member.random.u8(..3) {
             0 => self.restarted,
-            1 => subtract_set(member.coalition.honest, self.restarted),
+            1 => member.coalition.honest.subtract(self.restarted),
             _ => draw_recipients(member, member.network.get_honest_threshold()),
         };
         let part = PARTS[member.random.usize(..PARTS.len())];

@@ -17,7 +17,7 @@ use morrow_core::{DeltaPercent, Event, GUARD_AGE, scale_timeout};
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, View};
 
 use crate::Parameter;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 
 /// Beyond this age the five-view bound is broken, and a late finalization would hide that.
 const MAX_RELEASE_AGE: u64 = 5;
@@ -58,7 +58,10 @@ impl GuardAttack {
         }
         if self.victim.is_none_or(|(other, _)| other != view) {
             let mut random = member.create_shared_random("victim", view.0);
-            let honest: Vec<_> = subtract_set(member.coalition.honest, self.muted)
+            let honest: Vec<_> = member
+                .coalition
+                .honest
+                .subtract(self.muted)
                 .iter()
                 .collect();
             let victim = random
@@ -99,7 +102,7 @@ impl GuardAttack {
             Subject::Notarize { .. } => {}
             _ => {
                 member.count_action("skewed-entry");
-                let others = subtract_set(audience, ValidatorSet::from_iter([victim]));
+                let others = audience.subtract(ValidatorSet::from_iter([victim]));
                 member.send(others, Message::Certificate(certificate));
             }
         }
@@ -184,7 +187,9 @@ impl GuardAttack {
             let delay = member.random.u32(..max_delay);
             let time = member.now.monotonic + member.get_delay(delay);
             let count = member.random.usize(1..=member.coalition.honest.len());
-            let recipients = subtract_set(member.draw_honest(member.view.0, count), self.muted);
+            let recipients = member
+                .draw_honest(member.view.0, count)
+                .subtract(self.muted);
             member.count_action("late-finalization");
             member.send_at(time, recipients, Message::Certificate(finalization));
         }

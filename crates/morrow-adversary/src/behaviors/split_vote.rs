@@ -15,7 +15,7 @@ use super::Attack;
 use super::split_guard::GuardAttack;
 use crate::Parameter;
 use crate::combiner::Combiner;
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::observers::TimeoutObserver;
 use crate::withholding::Withholding;
 
@@ -116,10 +116,7 @@ impl SplitVote {
                 {
                     member.count_action("two-certificates");
                     member.send(half, Message::Certificate(notarization));
-                    member.send(
-                        subtract_set(audience, half),
-                        Message::Certificate(certificate),
-                    );
+                    member.send(audience.subtract(half), Message::Certificate(certificate));
                 }
             }
             _ => self

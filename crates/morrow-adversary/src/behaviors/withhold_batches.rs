@@ -15,7 +15,7 @@ use super::Attack;
 use crate::Parameter;
 use crate::false_answers::FalseAnswers;
 use crate::lane::{HostileLane, alter_amount, forge_fragment, insert_tip};
-use crate::member::{Member, subtract_set};
+use crate::member::Member;
 use crate::reports::report_jointly;
 use crate::withholding::Withholding;
 
@@ -101,7 +101,7 @@ impl WithholdBatches {
             .collect();
         let chain = self.lane.create_chain(member, contents);
         let (holders, tip) = (
-            subtract_set(holders, member.coalition.members),
+            holders.subtract(member.coalition.members),
             chain[length - 1].id,
         );
         for batch in chain {
@@ -244,7 +244,7 @@ impl Attack for WithholdBatches {
             Tactic::Fork => {
                 member.count_action("forked-lane");
                 self.send_chain(member, quorum, 2);
-                self.send_chain(member, subtract_set(member.coalition.honest, quorum), 3);
+                self.send_chain(member, member.coalition.honest.subtract(quorum), 3);
             }
             Tactic::Invalid => {
                 let batch = self.lane.create_batch(member, alter_amount(&transfers));

@@ -6,6 +6,7 @@
 //! - `transition` lets the old machine finish its jobs and writes, and passes the log to the new one.
 //! - `follower` holds the log in an epoch in which the member cannot vote.
 
+mod answers;
 mod epoch;
 mod exchange;
 mod exchange_state;

@@ -79,6 +79,8 @@ impl EpochManager {
         let previous = transition
             .next
             .map(|next| std::mem::replace(&mut self.epoch, next));
+        let data_budget = self.epoch.configuration.change.get_data_budget();
+        self.budgets.enter_epoch(&self.epoch.network, data_budget);
         let mut submissions = self.replace_machine(true);
         self.advance_change();
         submissions.extend(transition.submissions);

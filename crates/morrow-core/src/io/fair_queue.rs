@@ -1,14 +1,14 @@
-//! Start-time fair queueing: flows share a resource in proportion to their weights.
+//! Self-clocked fair queueing: flows share a resource in proportion to their weights.
 
 use std::collections::BTreeMap;
 
 /// A queue that serves each flow in order, and all backlogged flows at an equal cost per time.
-/// An item of a flow that has used less than its share is served before those of all other flows.
+/// An item waits for no more than its own cost from each other flow, however large their items are.
 pub struct FairQueue<T> {
-    /// By virtual start time and insertion number.
+    /// By virtual finish time and insertion number.
     items: BTreeMap<(u64, u64), (usize, T)>,
     flows: Vec<Flow>,
-    /// The start time of the latest served item.
+    /// The finish time of the latest served item.
     virtual_time: u64,
     insertion_count: u64,
 }
@@ -43,22 +43,17 @@ impl<T> FairQueue<T> {
     /// Appends `item` to `flow`. For unequal shares, divide `cost` by the flow's weight.
     pub fn push(&mut self, flow: usize, cost: u64, item: T) {
         let state = &mut self.flows[flow];
-        let start_time = state.finish_time.max(self.virtual_time);
-        state.finish_time = start_time + cost;
+        state.finish_time = state.finish_time.max(self.virtual_time) + cost;
         state.item_count += 1;
         self.insertion_count += 1;
-        (self.items).insert((start_time, self.insertion_count), (flow, item));
+        (self.items).insert((state.finish_time, self.insertion_count), (flow, item));
     }
 
     /// Removes the next item, and returns it with its flow.
     pub fn pop(&mut self) -> Option<(usize, T)> {
-        let ((start_time, _), (flow, item)) = self.items.pop_first()?;
+        let ((finish_time, _), (flow, item)) = self.items.pop_first()?;
         self.flows[flow].item_count -= 1;
-        // Use of an idle resource is not held against a flow.
-        self.virtual_time = match self.items.is_empty() {
-            true => self.flows[flow].finish_time,
-            false => start_time,
-        };
+        self.virtual_time = finish_time;
         Some((flow, item))
     }
 
@@ -83,15 +78,23 @@ mod tests {
         let mut queue = FairQueue::new(2);
         (0..9).for_each(|_| queue.push(0, 30, ()));
         (0..9).for_each(|_| queue.push(1, 10, ()));
-        assert_eq!(pop_flows(&mut queue, 8), [0, 1, 1, 1, 0, 1, 1, 1]);
+        assert_eq!(pop_flows(&mut queue, 8), [1, 1, 0, 1, 1, 1, 0, 1]);
     }
 
     #[test]
-    fn idle_flow_overtakes_every_backlog() {
+    fn small_item_of_an_idle_flow_overtakes_every_backlog() {
         let mut queue = FairQueue::new(4);
         (0..30).for_each(|index| queue.push(index % 3, 100, ()));
         pop_flows(&mut queue, 6);
-        queue.push(3, 100, ());
+        queue.push(3, 99, ());
+        assert_eq!(pop_flows(&mut queue, 1), [3]);
+    }
+
+    #[test]
+    fn small_item_overtakes_large_items_that_arrived_with_it() {
+        let mut queue = FairQueue::new(4);
+        (0..3).for_each(|flow| queue.push(flow, 1000, ()));
+        queue.push(3, 10, ());
         assert_eq!(pop_flows(&mut queue, 1), [3]);
     }
 }

@@ -1,26 +1,18 @@
-//! Local knowledge about each peer: activity, offenses, request budget and response time.
+//! Local knowledge about each peer: activity, offenses and penalties.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use morrow_types::{Offense, ValidatorIndex};
 
-use super::token_bucket::TokenBucket;
-
 /// How long after an offense the same kind of costly input from that peer is ignored.
 const PENALTY_PERIOD: Duration = Duration::from_secs(30);
-/// The rate at which one peer's requests are answered, with a burst of one second.
-const RESPONSE_BYTES_PER_SECOND: usize = 32 << 20;
-/// The charge for a request, which limits small ones to 1,024 a second.
-const REQUEST_COST: usize = 32 << 10;
 
 #[derive(Clone, Default)]
 struct Peer {
     heard_at: Option<Duration>,
     /// The time of the latest offense of each kind. `None` if an earlier run found it.
     offenses: BTreeMap<Offense, Option<Duration>>,
-    budget: TokenBucket,
-    response_time: Duration,
 }
 
 pub(crate) struct Peers {
@@ -98,31 +90,5 @@ impl Peers {
             .copied()
             .flatten();
         offense_at.is_some_and(|offense_at| now < offense_at + PENALTY_PERIOD)
-    }
-
-    /// Charges a request to the peer, and returns whether its budget allows an answer.
-    pub fn charge_request(&mut self, peer: ValidatorIndex, now: Duration) -> bool {
-        let is_allowed = self.peers[peer.as_usize()]
-            .budget
-            .get_ready_time(Duration::from_secs(1))
-            <= now;
-        if is_allowed {
-            self.charge_response(peer, REQUEST_COST, now);
-        }
-        is_allowed
-    }
-
-    pub fn charge_response(&mut self, peer: ValidatorIndex, byte_count: usize, now: Duration) {
-        (self.peers[peer.as_usize()].budget).charge(now, byte_count, RESPONSE_BYTES_PER_SECOND);
-    }
-
-    pub fn record_response_time(&mut self, peer: ValidatorIndex, elapsed: Duration) {
-        let average = &mut self.peers[peer.as_usize()].response_time;
-        *average = (*average + elapsed) / 2;
-    }
-
-    /// Zero for a peer that was never asked, so that each is tried.
-    pub fn get_response_time(&self, peer: ValidatorIndex) -> Duration {
-        self.peers[peer.as_usize()].response_time
     }
 }

@@ -36,7 +36,6 @@ pub(crate) struct AssemblyKey {
     pub batch: BatchId,
     pub root: Digest,
     pub shard_length: usize,
-    pub threshold: usize,
 }
 
 impl AssemblyKey {
@@ -45,7 +44,6 @@ impl AssemblyKey {
             batch: fragment.batch,
             root: fragment.root,
             shard_length: fragment.data.len(),
-            threshold: fragment.threshold.into(),
         }
     }
 
@@ -55,7 +53,6 @@ impl AssemblyKey {
             batch: self.batch,
             root: Digest([byte; 32]),
             shard_length: number,
-            threshold: number,
         };
         create_key(0, 0)..=create_key(u8::MAX, usize::MAX)
     }

@@ -12,7 +12,7 @@ mod handover;
 mod history;
 mod jobs;
 mod sequencer;
-mod sources;
+
 mod state;
 
 pub(crate) use self::block_sync::MAX_PENDING_BLOCKS;

@@ -81,8 +81,7 @@ pub(super) struct SequencedBlock {
     pub placements: Vec<(BatchId, Vec<Placement>)>,
     /// The data log count at which the block's batches are synced.
     pub write_count: u64,
-    /// The bytes of the block's batches, duplicates included.
-    pub batch_bytes: usize,
+
     pub expected_at: Option<Duration>,
 }
 
@@ -106,12 +105,7 @@ impl SequenceTask {
                 clock.reach_witnessed_time(network, timestamp_ms, proposal.witnessed_ms)
             }
         };
-        let batch_bytes = self
-            .expansion
-            .batches
-            .iter()
-            .map(|hashed| hashed.batch.get_byte_count())
-            .sum();
+
         let input = BodyInput {
             version: proposal.version,
             timestamp_ms,
@@ -161,7 +155,7 @@ impl SequenceTask {
             finality: self.finality,
             placements,
             write_count,
-            batch_bytes,
+
             expected_at,
         };
         SequenceOutcome { block, window }

@@ -1,6 +1,7 @@
 //! Timing policy: the timing numbers, the mode, and the times that follow from them.
 
 pub(crate) mod delays;
+pub(crate) mod flow;
 mod mode;
 mod ticks;
 mod timing;

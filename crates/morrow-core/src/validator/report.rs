@@ -7,7 +7,7 @@ use morrow_types::Subject;
 
 use super::state::Validator;
 use crate::io::Now;
-use crate::status::{Participation, PeerStatus, Status};
+use crate::status::{FlowStatus, Participation, PeerStatus, Status};
 
 impl Validator {
     /// Returns a snapshot. The epoch manager adds what it knows about changes.
@@ -37,6 +37,7 @@ impl Validator {
             .log
             .get_awaited_subject()
             .map(|subject| self.tally.get_voters(&subject));
+        let budgets = self.lanes.get_table().get_budgets();
         let ordered_indexes = self.lanes.get_table().list_ordered_indexes();
         let peer_statuses = io.network.iter_validators().map(|peer| PeerStatus {
             silent_ms: io
@@ -55,7 +56,11 @@ impl Validator {
             is_skipped: self.consensus.is_listed(peer),
             offenses: io.peers.get_offenses(peer),
             lane_ordered_index: ordered_indexes[peer.as_usize()],
-            lane_pending_bytes: self.lanes.get_table().get_held_bytes(peer),
+            lane_pending_bytes: budgets.get_held_bytes(peer),
+            lane_window_bytes: budgets.get_window_cost(peer),
+            lane_guaranteed_bytes_per_second: budgets.get_guaranteed_rate(peer),
+            lane_budget_bytes_per_second: budgets.get_rate(peer),
+            lane_usage_bytes_per_second: budgets.get_usage(peer),
         });
         let change = &self.configuration.change;
         let mut peers = vec![PeerStatus::default(); change.next_member_id.as_usize()];
@@ -74,7 +79,12 @@ impl Validator {
             is_guarded: self.consensus.is_guarded(),
             mode: self.policy.get_mode(io),
             backoff_ms: self.policy.get_backoff(io).as_millis() as u64,
-            upload_bytes_per_second: self.lanes.get_upload_limit(),
+            flow: FlowStatus {
+                upload_bytes_per_second: budgets.get_total_rate(),
+                data_usage_bytes_per_second: budgets.get_total_usage().cost,
+                is_work_divided: self.lanes.is_work_divided(),
+                is_too_slow: self.policy.is_too_slow(io),
+            },
             next_timer: io.get_next_timer().1,
             view_duration_ms: get_age_ms(self.consensus.get_entered_at()),
             finalized_view: self.consensus.store.get_finalized_view(),

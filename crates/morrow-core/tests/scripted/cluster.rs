@@ -60,7 +60,7 @@ type Filter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
 
 pub struct Cluster {
     pub network: Network,
-    genesis: Arc<Configuration>,
+    pub genesis: Arc<Configuration>,
     /// What the keyrings hold. Jobs run with `verifier`, which a test may replace.
     genesis_verifier: Arc<KeySet<Model>>,
     pub verifier: KeySet<Model>,

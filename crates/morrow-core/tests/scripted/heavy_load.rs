@@ -25,7 +25,12 @@ fn order_large_transfers(cluster: &mut Cluster, first_ticket: u64, count: u64) {
 
 /// Returns a cluster that has just ordered 25 MB in one block.
 fn start_under_heavy_load() -> Cluster {
-    let mut cluster = Cluster::start_all(VALIDATOR_COUNT);
+    let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+    // One lane's queue must hold a burst of 13 MB.
+    Arc::make_mut(&mut cluster.genesis)
+        .change
+        .set_data_budget(200_000_000);
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
     cluster.run_for(2050);
     order_large_transfers(&mut cluster, 10_000, 3000);
     submit_large_transfers(&mut cluster, 0, 3000);
@@ -110,4 +115,41 @@ fn f_false_reports_do_not_get_a_batch_past_its_check() {
     cluster.run_for(3000);
     assert_eq!(cluster.get_status(1).offenders, [to_member(12)]);
     assert_eq!(cluster.get_status(1).peers[12].lane_ordered_index, 0);
+}
+
+/// Fills the budgets of `lane_count` lanes for `seconds`. Returns the signature checks per transfer.
+fn saturate_lanes(cluster: &mut Cluster, lane_count: usize, seconds: usize) -> f64 {
+    let (signature_count, transfer_count) = (cluster.signature_count, cluster.read_log(0).len());
+    for _ in 0..seconds * 1000 {
+        for lane in 0..lane_count {
+            let transfer = cluster.create_transfer();
+            cluster.submit(lane, &transfer);
+        }
+        cluster.run_for(1);
+    }
+    (cluster.signature_count - signature_count) as f64
+        / (cluster.read_log(0).len() - transfer_count) as f64
+}
+
+#[test]
+fn signature_checks_are_divided_under_heavy_load_and_survive_f_silent_validators() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+    Arc::make_mut(&mut cluster.genesis)
+        .change
+        .set_data_budget(2_000_000);
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
+    cluster.run_for(2200);
+    saturate_lanes(&mut cluster, VALIDATOR_COUNT, 3);
+    // f + 1 validators and two more check each batch.
+    let check_count = saturate_lanes(&mut cluster, VALIDATOR_COUNT, 3);
+    assert!(
+        (6.5..7.5).contains(&check_count),
+        "check_count={check_count}"
+    );
+    assert!(cluster.get_status(0).flow.is_work_divided);
+
+    // These four are among the first seven of lane 8.
+    (9..VALIDATOR_COUNT).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(400);
+    assert!(cluster.measure_receipt_ms(8) < 1500);
 }

@@ -177,10 +177,14 @@ fn junk_at_one_validator_does_not_slow_a_busy_honest_lane() {
     cluster.cut_power(1);
     cluster.start(1);
     cluster.run_for(4000);
-    let window_bytes = LaneLimits::new(&cluster.network).base_window_bytes;
-    for peer in &cluster.get_status(1).peers[hostile] {
-        assert!((window_bytes..=2 * window_bytes).contains(&peer.lane_pending_bytes));
-    }
+    let junk_bytes: usize = cluster.get_status(1).peers[hostile]
+        .iter()
+        .map(|peer| peer.lane_pending_bytes)
+        .sum();
+    assert!(
+        (5 << 20..=20 << 20).contains(&junk_bytes),
+        "junk_bytes={junk_bytes}"
+    );
     let mut submissions = Vec::new();
     for _ in 0..1000 {
         let transfer = cluster.create_large_transfer();
@@ -204,11 +208,10 @@ fn forwarded_shards_of_batches_that_do_not_exist_stay_within_the_windows() {
     cluster.start(0);
     for round in 0..70_u64 {
         let digest = hash_parts(&[&round.to_le_bytes()]);
-        let data = digest.0.repeat(162);
+        let data = digest.0.repeat(64);
         let tree = MerkleTree::new(vec![hash_leaf(&data); 150]);
         for lane in 101..150 {
             let fragment = Fragment {
-                threshold: morrow_core::get_shard_threshold(&cluster.network) as u16,
                 batch: BatchId {
                     lane: to_index(lane),
                     index: 1,
@@ -222,18 +225,15 @@ fn forwarded_shards_of_batches_that_do_not_exist_stay_within_the_windows() {
             cluster.inject(lane, 0, Message::Fragment(Arc::new(fragment)));
         }
         cluster.run_for(143);
-        // Without these, congestion control alone would stop the forwarding.
-        let now_ns = cluster.get_now().monotonic.as_nanos() as u64;
-        (1..150).for_each(|from| cluster.inject(from, 0, Message::ProbeAcknowledgement(now_ns)));
     }
     let shards = cluster
         .iter_sent(0)
         .filter(|message| matches!(message, Message::Fragment(_)));
     let uploaded_bytes: usize = shards.map(|message| encode(message).len() * 149).sum();
-    // A receiver allows two windows, and erasure coding less than doubles the bytes.
+    // Two of these batches exceed a window, so each lane has one, or borrows the shared part for it.
     let window_bytes = 49 * LaneLimits::new(&cluster.network).base_window_bytes;
     assert!(
-        (window_bytes..4 * window_bytes).contains(&uploaded_bytes),
+        (window_bytes..2 * window_bytes).contains(&uploaded_bytes),
         "{uploaded_bytes}"
     );
 }
@@ -277,12 +277,7 @@ fn measure_rotation(cluster: &mut Cluster, is_attacked: bool) -> Vec<u64> {
         latencies_ms.extend(answered.map(|(_, submitted_ms)| time_ms - submitted_ms));
     }
     assert_eq!(pending, []);
-    // The attack must take effect, and only at the validators that got a batch first.
-    assert_eq!(forced_indexes.is_empty(), !is_attacked);
-    assert!(
-        forced_indexes.iter().all(|index| *index < 4),
-        "forced_indexes={forced_indexes:?}"
-    );
+    assert_eq!(forced_indexes, BTreeSet::new());
     if let Some(batch) = delayed {
         let peer = &cluster.get_status(0).peers[batch.id.lane.as_usize()];
         assert_eq!(peer.lane_ordered_index, batch.id.index);
@@ -292,7 +287,7 @@ fn measure_rotation(cluster: &mut Cluster, is_attacked: bool) -> Vec<u64> {
 }
 
 #[test]
-fn short_interval_that_rotating_lanes_force_raises_no_latency_and_ends() {
+fn rotating_lanes_neither_force_the_short_interval_nor_raise_latency() {
     let (mut baseline, mut cluster) = (Cluster::start_all(13), Cluster::start_all(13));
     let baseline_ms = measure_rotation(&mut baseline, false);
     let attacked_ms = measure_rotation(&mut cluster, true);
@@ -304,14 +299,8 @@ fn short_interval_that_rotating_lanes_force_raises_no_latency_and_ends() {
             "attacked_ms={attacked_ms} baseline_ms={baseline_ms}"
         );
     }
-    // At most one for each delayed batch.
-    assert!(
-        extra_block_count <= 10,
-        "extra_block_count={extra_block_count}"
-    );
-    // No block was a whole interval late.
-    cluster.run_for(256_000);
-    assert!((0..9).all(|index| cluster.get_status(index).mode == Mode::Normal));
+    assert_eq!(extra_block_count, 0);
+
     let height = cluster.get_status(0).durable_height;
     cluster.run_for(5000);
     assert_eq!(cluster.get_status(0).durable_height, height.plus(5));

@@ -2,36 +2,12 @@
 
 use std::sync::Arc;
 
-use morrow_core::{LaneLimits, get_shard_threshold};
 use morrow_crypto::hash_parts;
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index};
+use crate::lane_claims::{assert_within_base_window, create_inflated_shard};
 use crate::messages::{create_batch, create_child, create_report};
-
-/// Returns a shard for validator 0 which claims that `batch` has the maximum size.
-fn create_oversized_shard(network: &Network, batch: BatchId) -> Message {
-    let data = vec![7; MAX_BATCH_BYTES / get_shard_threshold(network)];
-    let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
-    Message::Fragment(Arc::new(Fragment {
-        threshold: morrow_core::get_shard_threshold(network) as u16,
-        batch,
-        root: tree.get_root(),
-        index: to_index(0),
-        path: tree.get_path(0),
-        data,
-    }))
-}
-
-#[track_caller]
-fn assert_within_base_window(cluster: &Cluster, lane: usize) {
-    let max_bytes = 2 * LaneLimits::new(&cluster.network).base_window_bytes;
-    let pending_bytes = cluster.get_status(0).peers[lane].lane_pending_bytes;
-    assert!(
-        pending_bytes <= max_bytes,
-        "pending_bytes={pending_bytes} max_bytes={max_bytes}"
-    );
-}
 
 #[test]
 fn oversized_shards_of_available_batches_stay_within_the_window() {
@@ -48,9 +24,13 @@ fn oversized_shards_of_available_batches_stay_within_the_window() {
     (5..7).for_each(|from| cluster.inject(from, 0, create_report(&ids, &[])));
     cluster.run_until(|cluster| cluster.list_statements(0, |report| &report.available) == ids);
     for id in ids {
-        cluster.inject(6, 0, create_oversized_shard(&cluster.network, id));
+        cluster.inject(
+            6,
+            0,
+            create_inflated_shard(&cluster.network, id, MAX_BATCH_BYTES),
+        );
     }
-    assert_within_base_window(&cluster, 6);
+    assert_eq!(cluster.get_status(0).peers[6].lane_window_bytes, 0);
 }
 
 #[test]

@@ -135,8 +135,8 @@ fn owner_moves_its_lane_once_the_forks_that_fill_every_window_expire() {
     }
     assert_eq!(
         cluster.get_status(1).peers[0].lane_pending_bytes,
-        48 * 157,
-        "the window bounds the junk"
+        96 * 157,
+        "a lane has at most 96 unordered batches"
     );
     cluster.start(0);
     let transfer = cluster.create_transfer();
@@ -155,4 +155,30 @@ fn full_queue_refuses_at_once() {
         cluster.answers[&tickets[5999]],
         Answer::Refused(Refusal::Overloaded)
     );
+}
+
+/// f hostile reports precede a batch with an invalid signature, and its child follows it.
+#[test]
+fn hostile_reports_do_not_skip_the_signature_check() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (0..5).for_each(|index| cluster.start(index));
+    cluster.run_for(4200);
+    let signature = cluster.create_transfer().to_ref().get_signature();
+    let forged = (cluster.create_fields()).sign_with(&cluster.network, |_| signature);
+    let index = get_first_index(cluster.get_status(0).view);
+    let parent = create_batch(6, index, &[forged.unwrap()]);
+    let child = crate::messages::create_child(parent.id, index + (4 << 16), &[]);
+    let ids = [parent.id, child.id];
+    (5..7).for_each(|from| cluster.inject_to_all(from, create_report(&ids, &ids)));
+    cluster.inject_to_all(6, Message::Batch(child));
+    cluster.inject_to_all(5, Message::FetchedBatch(Arc::clone(&parent)));
+    cluster.inject_to_all(6, Message::Batch(Arc::clone(&parent)));
+    // The child becomes reportable when the parent's index expires.
+    for _ in 0..800 {
+        cluster.inject_to_all(5, Message::FetchedBatch(Arc::clone(&parent)));
+        cluster.run_for(50);
+    }
+    assert!((cluster.list_statements(0, |report| &report.available)).contains(&ids[1]));
+    assert!((0..5).all(|index| cluster.read_log(index).is_empty()));
+    assert!(cluster.measure_receipt_ms(0) < 1500);
 }

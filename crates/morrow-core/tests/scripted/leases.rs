@@ -68,7 +68,7 @@ fn owner_that_restarts_with_a_full_window_moves_its_lane_at_once() {
             cluster.submit(0, &transfer);
         }
         cluster.run_for(1000);
-        assert!(cluster.get_status(1).peers[0].lane_pending_bytes > 1_000_000);
+        assert!(cluster.get_status(1).peers[0].lane_window_bytes > (2 << 20) / 3);
         cluster.cut_power(0);
         if is_wiped {
             cluster.nodes[0].disk.wipe();
@@ -83,4 +83,48 @@ fn owner_that_restarts_with_a_full_window_moves_its_lane_at_once() {
             "is_wiped={is_wiped} receipt_ms={receipt_ms}"
         );
     }
+}
+
+/// A notarized block stays unfinalized while more than a lease of views is nullified.
+#[test]
+fn notarized_cut_survives_a_nullified_stretch_longer_than_the_lease() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(3200);
+    let view = cluster.get_status(0).view;
+    // Validators 5 and 6 lack the batch, and nobody gets a finalization of its block.
+    cluster.set_filter(move |_, to, message| match message {
+        Message::Batch(_) | Message::FetchedBatch(_) => to < 5,
+        Message::Vote(vote) => !matches!(vote.subject, Subject::Finalize { .. }),
+        _ => true,
+    });
+    let transfers = [cluster.create_transfer(), cluster.create_transfer()];
+    let first_ticket = cluster.submit(0, &transfers[0]);
+    cluster.run_until(|cluster| (0..7).all(|index| cluster.get_status(index).view > view));
+    cluster.set_filter(|_, to, message| match message {
+        Message::Batch(_) | Message::FetchedBatch(_) => to < 5,
+        Message::Vote(_) | Message::Propose { .. } => false,
+        _ => true,
+    });
+    let second_ticket = cluster.submit(0, &transfers[1]);
+    cluster.run_for(1500);
+    for offset in 1..=2 * cluster.network.get_lease_views() {
+        let view = view.plus(offset);
+        let message = Message::Certificate(cluster.certify(Subject::Nullify { view }));
+        (0..7).for_each(|to| cluster.inject((to + 1) % 7, to, message.clone()));
+    }
+    cluster.run_for(50);
+    for index in [1, 2] {
+        cluster.cut_power(index);
+        cluster.start(index);
+    }
+    cluster.heal();
+    assert_eq!(
+        cluster.wait_for_receipt(first_ticket).certified.header.view,
+        view
+    );
+    cluster.wait_for_receipt(second_ticket);
+    let (id, stage) = (cluster.list_batches(0)[1].id, BatchStage::Requeued);
+    assert!((cluster.nodes[0].events).contains(&Event::Batch { id, stage }));
+    cluster.run_for(3000);
+    assert!((0..7).all(|index| cluster.read_log(index) == transfers));
 }

@@ -23,7 +23,7 @@ pub fn create_batch(lane: usize, index: u64, transfers: &[Transfer]) -> Arc<Batc
 
 pub fn create_report(held: &[BatchId], available: &[BatchId]) -> Message {
     Message::Report(Arc::new(Report {
-        number: 0,
+        number: Some(0),
         held: held.to_vec(),
         available: available.to_vec(),
     }))
@@ -58,7 +58,7 @@ impl Cluster {
         select: fn(&Report) -> &[BatchId],
     ) -> Vec<BatchId> {
         let to_ids = |message: &Message| match message {
-            Message::Report(report) => select(report).to_vec(),
+            Message::Report(report) if report.number.is_some() => select(report).to_vec(),
             _ => Vec::new(),
         };
         self.iter_sent(sender).flat_map(to_ids).collect()

@@ -106,7 +106,7 @@ impl Validator for Service {
             first_height: self.0.metrics.first_height.get() as u64,
             mode: crate::metrics::get_variant_name(status.mode),
             backoff_ms: status.backoff_ms,
-            upload_bytes_per_second: status.upload_bytes_per_second as u64,
+            upload_bytes_per_second: status.flow.upload_bytes_per_second as u64,
             skipped_proposers: (0..)
                 .zip(&status.peers)
                 .filter_map(|(index, peer)| peer.is_skipped.then_some(index))

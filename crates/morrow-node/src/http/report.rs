@@ -149,7 +149,7 @@ impl Reporter {
             ("peer_twins", "Peers whose key two processes use.", twins.count() as f64),
             ("view", "The current view.", status.view.0 as f64),
             ("backoff_seconds", "What timeouts add because the machine is short of CPU time.", status.backoff_ms as f64 / 1000.0),
-            ("upload_limit_bytes_per_second", "The congestion controller's limit on the upload of batches.", status.upload_bytes_per_second as f64),
+            ("upload_limit_bytes_per_second", "The congestion controller's limit on the upload of batches.", status.flow.upload_bytes_per_second as f64),
             ("skipped_proposers", "Validators whose turns as a proposer are skipped.", status.peers.iter().filter(|peer| peer.is_skipped).count() as f64),
             ("finalized_height", "The highest sequenced block.", status.finalized_height.0 as f64),
             ("durable_height", "The highest durable block.", status.durable_height.0 as f64),

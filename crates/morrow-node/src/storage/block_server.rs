@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
+use morrow_core::Input;
 use morrow_types::{Envelope, Height, MAX_MEMBER_IDS, MemberId};
 
 use super::Reader;
@@ -45,6 +46,8 @@ impl BlockServer {
                 let message = Envelope::from_stored_chunk(height, chunk);
                 sender.send(Destination::Peer(MemberId(peer as u16)), message);
                 sender.flush();
+                let to = MemberId(peer as u16);
+                reader.inputs.send(Input::BlockServed { to, byte_count });
                 read_bytes.inc_by(byte_count as u64);
                 limiter.charge(Instant::now(), REQUEST_COST + byte_count);
                 std::thread::sleep(limiter.get_delay(Instant::now()));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use morrow_core::{BodyInput, BodyOutput, JobCache, encode_shards};
+use morrow_core::{BodyInput, BodyOutput, JobCache, encode_fragments, get_shard_threshold};
 use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, Fragment, HashedBatch, Network, ValidatorSet};
 
@@ -36,7 +36,7 @@ pub(super) struct SharedJobCache<'a> {
     now: Micros,
     batches: BTreeMap<BatchId, BatchEntry>,
     /// By claimed Merkle root and threshold.
-    codewords: BTreeMap<(Digest, usize), Codeword>,
+    codewords: BTreeMap<Digest, Codeword>,
     /// Newest first.
     bodies: VecDeque<(BodyInput, BodyOutput)>,
 }
@@ -118,9 +118,9 @@ impl JobCache for SharedJobCache<'_> {
     ) -> Option<Batch> {
         let (root, threshold) = (
             fragments.first()?.root,
-            usize::from(fragments.first()?.threshold),
+            get_shard_threshold(&self.keys.network),
         );
-        if let Some(codeword) = self.codewords.get_mut(&(root, threshold)) {
+        if let Some(codeword) = self.codewords.get_mut(&root) {
             codeword.used_at = self.now;
             let mut indexes = ValidatorSet::default();
             let is_hit = fragments.len() >= threshold
@@ -134,13 +134,13 @@ impl JobCache for SharedJobCache<'_> {
             };
         }
         let batch = decode()?;
-        let fragments = encode_shards(&self.keys.network, &batch, threshold);
+        let fragments = encode_fragments(&self.keys.network, &batch);
         let codeword = Codeword {
             batch: batch.clone(),
             fragments: fragments.unwrap_or_default(),
             used_at: self.now,
         };
-        self.codewords.insert((root, threshold), codeword);
+        self.codewords.insert(root, codeword);
         Some(batch)
     }
 

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use morrow_core::{Status, VotingState};
-use morrow_types::{
-    Batch, BatchId, Envelope, Fragment, MemberId, Message, Proposal, ValidatorIndex,
-};
+use morrow_crypto::Digest;
+use morrow_types::{Batch, BatchId, Envelope, Fragment, MemberId, Message, ValidatorIndex};
 
 use super::World;
 use crate::scenario::Role;
@@ -25,15 +24,20 @@ pub(super) fn index_by_lane(mut status: Status) -> Option<Status> {
 }
 
 impl World<'_, '_> {
-    /// A validator logs a proposal before its vote leaves.
-    pub(super) fn check_logged_proposal(&mut self, proposal: &Arc<Proposal>) {
+    /// Checks invariant 1 when a quorum has first voted for the proposal with `digest`.
+    pub(super) fn check_certified_proposal(&mut self, digest: &Digest) {
         let configuration = self.epochs.get_latest();
-        if proposal.view.get_epoch() != configuration.change.epoch
-            || !self.checkers.holders.register_proposal(proposal)
-        {
+        let Some(proposal) = &self
+            .checkers
+            .holders
+            .take_proposal(digest)
+            .filter(|proposal| proposal.view.get_epoch() == configuration.change.epoch)
+        else {
             return;
-        }
-        let (trusted, required_count) = self.list_trusted_disks(configuration);
+        };
+        let (trusted, quorum_count) = self.list_trusted_disks(configuration);
+        // Availability takes a fifteenth of the validators fewer than a quorum.
+        let required_count = quorum_count.saturating_sub(configuration.change.members.len() / 15);
         let disks: Vec<_> = trusted
             .iter()
             .map(|index| &self.processes[*index].synced.restored)

@@ -38,7 +38,7 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
         Message::GetBatch(batch.id),
         Message::GetReports,
         Message::Report(Arc::new(Report {
-            number: 3,
+            number: Some(3),
             held: vec![batch.id],
             available: vec![batch.id],
         })),

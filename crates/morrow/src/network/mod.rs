@@ -46,7 +46,7 @@ pub struct ParameterArguments {
     /// How long after its creation a transfer can be ordered [default: 300000]
     #[arg(long, value_name = "MS")]
     pub transfer_lifetime_ms: Option<u64>,
-    /// The limit on the data of all lanes together, in bytes per second [default: 50000000]
+    /// The limit on the data of all lanes together, in bytes per second [default: 64000000]
     #[arg(long, value_name = "RATE")]
     pub data_budget: Option<u64>,
     /// A validator's relative share of the data budget, from 1 to 100. Repeat it for several validators [default: 1]

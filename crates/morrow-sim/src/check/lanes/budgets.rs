@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use morrow_core::{LaneLimits, Status, Ticket};
+use morrow_core::{LaneLimits, Status, Ticket, get_shard_threshold};
 use morrow_types::{Batch, BatchId, Fragment, Height, Network, View};
 
 use crate::check::Violations;
@@ -17,8 +17,8 @@ const STARVATION_BLOCK_COUNT: u64 = 10;
 const STARVATION_DELAY_BOUNDS: u64 = 100;
 /// The most that a batch's other fields add to its transfers before erasure coding.
 const MAX_BATCH_OVERHEAD_BYTES: usize = 128;
-/// The limit on control traffic, in units of the rate of reports: reports, twice as many echoes, and the rest.
-const CONTROL_RATE_FACTOR: u64 = 4;
+/// The limit on one validator's control traffic: half of the reference link.
+const MAX_CONTROL_BYTES_PER_SECOND: u64 = 64 << 20;
 
 /// The oldest unanswered submission, and the time and the durable height since which it has been so.
 #[derive(Clone, Copy)]
@@ -148,10 +148,9 @@ impl BudgetChecker {
         violations: &mut Violations,
     ) {
         let byte_count = sent_bytes - std::mem::replace(&mut self.control_bytes, sent_bytes);
-        let rate =
-            CONTROL_RATE_FACTOR * LaneLimits::new(&self.network).report_bytes_per_second as u64;
+
         let burst = self.network.parameters.delay_bound_ms * MILLISECOND;
-        let max_bytes = rate * (interval + burst) / SECOND;
+        let max_bytes = MAX_CONTROL_BYTES_PER_SECOND * (interval + burst) / SECOND;
         if byte_count > max_bytes {
             let message = format!(
                 "validator {} sent {byte_count} control bytes in {} ms, expected at most {max_bytes}",
@@ -175,8 +174,9 @@ impl BudgetChecker {
             return;
         }
         // Padding adds less than two bytes to each shard.
-        let min_bytes = (fragment.data.len().saturating_sub(2) * usize::from(fragment.threshold))
-            .saturating_sub(MAX_BATCH_OVERHEAD_BYTES);
+        let min_bytes = (fragment.data.len().saturating_sub(2)
+            * get_shard_threshold(&self.network))
+        .saturating_sub(MAX_BATCH_OVERHEAD_BYTES);
         let BatchId { lane, index, .. } = fragment.batch;
         self.shard_claims.insert(fragment.batch, min_bytes);
         self.shard_claims

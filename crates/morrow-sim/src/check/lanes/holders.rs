@@ -1,20 +1,19 @@
-//! Invariant 1: a batch that an honest validator votes for is on n - 2f honest disks.
+//! Invariant 1: a batch that a quorum has voted for is on n - 2f - n / 15 honest disks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use morrow_crypto::Digest;
 use morrow_types::{BatchId, Network, Proposal, Restored, View};
 
 use crate::check::Violations;
 use crate::time::Micros;
 use crate::violation::Check;
 
-/// A proposal is checked again only if it is logged after this many others.
-const RECENT_PROPOSAL_COUNT: usize = 16;
-
 pub(crate) struct HolderChecker {
     network: Network,
-    recent_proposals: VecDeque<Arc<Proposal>>,
+    /// Every logged proposal, until it is checked.
+    proposals: BTreeMap<Digest, Option<Arc<Proposal>>>,
     /// By lane, the highest tip so far. A lower ancestor may be on a fork that holders have dropped.
     proposed_indexes: Vec<u64>,
 }
@@ -23,19 +22,21 @@ impl HolderChecker {
     pub fn new(network: &Network) -> Self {
         Self {
             network: *network,
-            recent_proposals: VecDeque::new(),
+            proposals: BTreeMap::new(),
             proposed_indexes: vec![0; network.validator_count],
         }
     }
 
-    /// Returns whether `proposal` is new, and so must be checked.
-    pub fn register_proposal(&mut self, proposal: &Arc<Proposal>) -> bool {
-        let is_new = !self.recent_proposals.contains(proposal);
-        if is_new {
-            self.recent_proposals.push_front(proposal.clone());
-            self.recent_proposals.truncate(RECENT_PROPOSAL_COUNT);
-        }
-        is_new
+    /// A validator logs a proposal before its vote leaves.
+    pub fn register_proposal(&mut self, proposal: &Arc<Proposal>) {
+        self.proposals
+            .entry(proposal.compute_digest())
+            .or_insert_with(|| Some(proposal.clone()));
+    }
+
+    /// Returns the proposal with `digest`, unless it was returned before.
+    pub fn take_proposal(&mut self, digest: &Digest) -> Option<Arc<Proposal>> {
+        self.proposals.get_mut(digest)?.take()
     }
 
     /// Checks that `required_count` of `disks` hold each batch of `proposal`, or a block past it.
@@ -76,7 +77,7 @@ impl HolderChecker {
                     + holders.get(&id).map_or(0, |(count, _)| *count);
                 if count < required_count {
                     let message = format!(
-                        "batch {lane}:{} has an honest vote in view {} and is on {count} honest disks, expected at least {required_count}",
+                        "batch {lane}:{} has a certificate in view {} and is on {count} honest disks, expected at least {required_count}",
                         id.index, proposal.view
                     );
                     violations.add(now, Check::TooFewHolders, message);

@@ -1,0 +1,73 @@
+//! Divides the data budget among the lanes.
+//!
+//! Each lane has a guaranteed rate, which follows from its configured weight. Only a part of what
+//! the lanes leave unused is lent, because any of them may take its guarantee back at once.
+
+/// The part of the unused guaranteed rates that is lent, in percent.
+const LENT_PERCENT: usize = 40;
+/// A lane asks for this multiple of its usage, so that its traffic can grow between two blocks.
+const DEMAND_FACTOR: usize = 2;
+
+/// All rates are costs per second.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Allocation {
+    /// By lane.
+    pub rates: Vec<usize>,
+    /// What is lent to no lane, and goes to whichever needs it first.
+    pub spare_rate: usize,
+}
+
+/// Takes each lane's guaranteed rate, which is positive, and its usage. The loans are max-min fair,
+/// in proportion to the guaranteed rates.
+pub(super) fn allocate_rates(lanes: &[(usize, usize)]) -> Allocation {
+    let unused_rates = lanes
+        .iter()
+        .map(|(rate, usage)| rate.saturating_sub(*usage));
+    let mut spare_rate = unused_rates.sum::<usize>() * LENT_PERCENT / 100;
+    let mut rates: Vec<usize> = lanes.iter().map(|(rate, _)| *rate).collect();
+    let mut remaining_weight: usize = rates.iter().sum();
+    let mut indexes: Vec<usize> = (0..lanes.len()).collect();
+    indexes.sort_by_cached_key(|index| (lanes[*index].1 << 16) / lanes[*index].0);
+    for index in indexes {
+        let (guaranteed_rate, usage) = lanes[index];
+        let fair_share = spare_rate as u128 * guaranteed_rate as u128 / remaining_weight as u128;
+        let loan =
+            (fair_share as usize).min((DEMAND_FACTOR * usage).saturating_sub(guaranteed_rate));
+        rates[index] += loan;
+        spare_rate -= loan;
+        remaining_weight -= guaranteed_rate;
+    }
+    Allocation { rates, spare_rate }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allocate(lanes: &[(usize, usize)]) -> (Vec<usize>, usize) {
+        let allocation = allocate_rates(lanes);
+        (allocation.rates, allocation.spare_rate)
+    }
+
+    #[test]
+    fn idle_lanes_leave_a_spare_rate() {
+        assert_eq!(allocate(&[(100, 0); 5]), (vec![100; 5], 200));
+    }
+
+    #[test]
+    fn busy_lane_borrows_up_to_twice_its_usage() {
+        let lanes = [(100, 120), (1000, 0)];
+        assert_eq!(allocate(&lanes), (vec![240, 1000], 260));
+    }
+
+    #[test]
+    fn saturating_lanes_share_by_weight_what_a_modest_lane_leaves() {
+        let lanes = [(100, 900), (100, 60), (300, 9000), (1010, 0)];
+        assert_eq!(allocate(&lanes), (vec![200, 120, 600, 1010], 0));
+    }
+
+    #[test]
+    fn nothing_is_lent_while_every_lane_uses_its_guarantee() {
+        assert_eq!(allocate(&[(100, 500), (200, 200)]), (vec![100, 200], 0));
+    }
+}

@@ -1,0 +1,289 @@
+//! The budget of each lane: a rate, a window and a share of memory.
+//!
+//! All three follow from the configuration and from the batches that were really delivered, so no
+//! claim moves them, and an owner and its receivers compute nearly the same values. The owner keeps
+//! to its budget. A receiver allows a little more, because it may be a message or a block behind.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use morrow_types::{Change, ValidatorIndex, View};
+
+use super::allocation::allocate_rates;
+use super::cost::Charge;
+use super::limits::LaneLimits;
+use crate::io::{Io, TokenBucket, get_drain_time};
+use crate::policy::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST, WINDOW_PERIOD};
+
+/// The memory of a validator that is downloading blocks, and so needs its time for those.
+const LAGGING_POOL_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Default)]
+struct LaneBudget {
+    guaranteed_rate: usize,
+    /// The configured limit on transfer bytes per second.
+    max_byte_rate: Option<usize>,
+    /// The guaranteed rate plus the lane's loan.
+    rate: usize,
+    bucket: TokenBucket,
+    /// A moving average of what blocks have ordered per second.
+    usage: Charge,
+    /// The cost of the batches that are not yet available, and of the wasted ones.
+    window_cost: usize,
+    /// When recent batches became available, with their verified costs.
+    deliveries: VecDeque<(Duration, usize)>,
+    /// Batches that were stored and never ordered, each with the view in which its charge ends.
+    wasted_costs: Vec<(View, usize)>,
+    held_bytes: usize,
+}
+
+pub(crate) struct LaneBudgets {
+    limits: LaneLimits,
+    lanes: Vec<LaneBudget>,
+    total_rate: usize,
+    spare_rate: usize,
+    spare_bucket: TokenBucket,
+    held_bytes: usize,
+    allocated_at: Duration,
+}
+
+impl LaneBudgets {
+    pub fn new(io: &Io, limits: LaneLimits, change: &Change) -> Self {
+        let total_rate = change.get_data_budget() as usize;
+        let policies = change.members.iter().map(|member| member.lane);
+        let total_weight: usize = policies.clone().map(|lane| usize::from(lane.weight)).sum();
+        let lanes = policies.map(|policy| LaneBudget {
+            guaranteed_rate: (total_rate * usize::from(policy.weight) / total_weight).max(1),
+            max_byte_rate: policy.max_bytes_per_second.map(|rate| rate as usize),
+            ..LaneBudget::default()
+        });
+        let mut budgets = Self {
+            limits,
+            lanes: lanes.collect(),
+            total_rate,
+            spare_rate: 0,
+            spare_bucket: TokenBucket::default(),
+            held_bytes: 0,
+            allocated_at: io.now,
+        };
+        budgets.update_rates(io.now);
+        budgets
+    }
+
+    pub fn get_total_rate(&self) -> usize {
+        self.total_rate
+    }
+
+    /// Returns the cost per second that `lane` may send while no other lane uses the spare rate.
+    pub fn get_rate(&self, lane: ValidatorIndex) -> usize {
+        let budget = &self.lanes[lane.as_usize()];
+        match budget.max_byte_rate {
+            Some(max_byte_rate) => budget.rate.min(2 * max_byte_rate),
+            None => budget.rate + self.spare_rate,
+        }
+    }
+
+    /// Returns the rate of the larger of the two buckets that `lane` can pay a batch from.
+    pub fn get_bucket_rate(&self, lane: ValidatorIndex) -> usize {
+        (self.lanes[lane.as_usize()].rate.max(self.spare_rate)).min(self.get_rate(lane))
+    }
+
+    pub fn get_guaranteed_rate(&self, lane: ValidatorIndex) -> usize {
+        self.lanes[lane.as_usize()].guaranteed_rate
+    }
+
+    /// Returns the cost per second that recent blocks have ordered from `lane`.
+    pub fn get_usage(&self, lane: ValidatorIndex) -> usize {
+        self.lanes[lane.as_usize()].usage.cost
+    }
+
+    /// Returns what recent blocks have ordered per second from all lanes.
+    pub fn get_total_usage(&self) -> Charge {
+        Charge {
+            cost: self.lanes.iter().map(|lane| lane.usage.cost).sum(),
+            byte_count: self.lanes.iter().map(|lane| lane.usage.byte_count).sum(),
+        }
+    }
+
+    /// Updates the rates with the block of `view`, which has ordered `charges`, by lane.
+    pub fn record_block(&mut self, io: &Io, view: View, charges: &[Charge]) {
+        let elapsed = io.now - std::mem::replace(&mut self.allocated_at, io.now);
+        // One block has at most half of the weight, so a stall or an empty cut erases no history.
+        let period = 2 * (io.get_block_interval().max(Duration::from_secs(1))).max(elapsed);
+        let update_average = |average: usize, amount: usize| {
+            let kept = average as u128 * (period - elapsed).as_micros();
+            ((kept + amount as u128 * 1_000_000) / period.as_micros()) as usize
+        };
+        for (lane, charge) in self.lanes.iter_mut().zip(charges) {
+            lane.usage.cost = update_average(lane.usage.cost, charge.cost);
+            lane.usage.byte_count = update_average(lane.usage.byte_count, charge.byte_count);
+            for (_, cost) in lane.wasted_costs.extract_if(.., |(end, _)| *end <= view) {
+                lane.window_cost -= cost;
+            }
+        }
+        self.update_rates(io.now);
+    }
+
+    fn update_rates(&mut self, now: Duration) {
+        let inputs = (self.lanes.iter()).map(|lane| (lane.guaranteed_rate, lane.usage.cost));
+        let allocation = allocate_rates(&inputs.collect::<Vec<_>>());
+        for (lane, rate) in self.lanes.iter_mut().zip(allocation.rates) {
+            lane.bucket.change_rate(now, lane.rate, rate);
+            lane.rate = rate;
+        }
+        self.spare_rate = allocation.spare_rate;
+    }
+
+    /// Returns how long `lane` takes to pay `charge` at `rate`.
+    fn get_payment_time(
+        &self,
+        io: &Io,
+        lane: ValidatorIndex,
+        charge: Charge,
+        rate: usize,
+    ) -> Duration {
+        let max_byte_rate = self.lanes[lane.as_usize()].max_byte_rate;
+        let capped_time = max_byte_rate.map(|rate| get_drain_time(charge.byte_count, rate));
+        let time = get_drain_time(charge.cost, rate.max(1)).max(capped_time.unwrap_or_default());
+        match lane == io.index {
+            true => time,
+            false => time * 100 / self.limits.receiver_rate_percent as u32,
+        }
+    }
+
+    /// Pays `charge` from the rate of `lane`, or else from the spare rate. If neither allows that
+    /// yet, it returns the time at which one will.
+    pub fn try_charge(
+        &mut self,
+        io: &Io,
+        lane: ValidatorIndex,
+        charge: Charge,
+    ) -> Result<(), Duration> {
+        let burst = io.get_delay(if lane == io.index {
+            OWNER_BURST
+        } else {
+            RECEIVER_BURST
+        });
+        let own_time = self.get_payment_time(io, lane, charge, self.lanes[lane.as_usize()].rate);
+        let spare_time = self.get_payment_time(io, lane, charge, self.spare_rate);
+        let budget = &mut self.lanes[lane.as_usize()];
+        // A batch that was sized for a higher rate exceeds the burst, and waits for a full bucket.
+        let own_ready_at = budget.bucket.get_ready_time(burst.saturating_sub(own_time));
+        let spare_ready_at = (burst.checked_sub(spare_time))
+            .filter(|_| budget.max_byte_rate.is_none())
+            .map_or(Duration::MAX, |burst| {
+                self.spare_bucket.get_ready_time(burst)
+            });
+        if spare_ready_at <= io.now && (own_ready_at > io.now || own_time > burst) {
+            self.spare_bucket.charge_time(io.now, spare_time);
+        } else if own_ready_at <= io.now {
+            budget.bucket.charge_time(io.now, own_time);
+        } else {
+            return Err(own_ready_at.min(spare_ready_at));
+        }
+        Ok(())
+    }
+
+    /// Charges data that cannot wait, such as a batch that other validators have made available.
+    /// The debt is limited, because a validator that has just started knows no lane's loan.
+    pub fn force_charge(&mut self, io: &Io, lane: ValidatorIndex, charge: Charge) {
+        if charge.cost == 0 || self.try_charge(io, lane, charge).is_ok() {
+            return;
+        }
+        let time = self.get_payment_time(io, lane, charge, self.lanes[lane.as_usize()].rate);
+        let bucket = &mut self.lanes[lane.as_usize()].bucket;
+        if bucket.get_ready_time(io.get_delay(MAX_FORCED_DEBT)) <= io.now {
+            bucket.charge_time(io.now, time);
+        }
+    }
+
+    /// Returns the cost that `lane` delivers in one window period. The latest deliveries count
+    /// before a block orders them, so the window doubles with each round trip.
+    pub fn get_delivered_cost(&self, io: &Io, lane: ValidatorIndex) -> usize {
+        let (budget, period) = (&self.lanes[lane.as_usize()], io.get_delay(WINDOW_PERIOD));
+        let recent = (budget.deliveries.iter()).filter(|(time, _)| io.now < *time + period);
+        let ordered_cost = budget.usage.cost * period.as_millis() as usize / 1000;
+        ordered_cost.max(recent.map(|(_, cost)| cost).sum())
+    }
+
+    /// Returns the cost that the owner of `lane` may have in batches that are not available. It ties
+    /// the owner to the speed of the real links and machines, if they are slower than the budget.
+    pub fn get_window(&self, io: &Io, lane: ValidatorIndex) -> usize {
+        self.limits.base_window_bytes + self.get_delivered_cost(io, lane)
+    }
+
+    pub fn get_window_cost(&self, lane: ValidatorIndex) -> usize {
+        self.lanes[lane.as_usize()].window_cost
+    }
+
+    /// Returns whether `cost` fits in the window of a peer's `lane`. The shared part is for batches
+    /// that were sized for a wider window, and for an owner that restarts with a full one.
+    pub fn fits_window(&self, io: &Io, lane: ValidatorIndex, cost: usize) -> bool {
+        let get_excess = |other: ValidatorIndex| {
+            let window = self.get_window(io, other) + self.limits.base_window_bytes / 2;
+            (self.get_window_cost(other) + cost * usize::from(other == lane)).saturating_sub(window)
+        };
+        get_excess(lane) == 0
+            || io.network.iter_validators().map(get_excess).sum::<usize>()
+                <= self.limits.shared_window_bytes
+    }
+
+    /// Replaces the charge `previous` with `next` in the window and the memory of `lane`.
+    pub fn update_reservation(&mut self, lane: ValidatorIndex, previous: Charge, next: Charge) {
+        let budget = &mut self.lanes[lane.as_usize()];
+        assert!(
+            previous.cost <= budget.window_cost && previous.byte_count <= budget.held_bytes,
+            "lane {lane} must have reserved {previous:?}"
+        );
+        budget.window_cost = budget.window_cost + next.cost - previous.cost;
+        budget.held_bytes = budget.held_bytes + next.byte_count - previous.byte_count;
+        self.held_bytes = self.held_bytes + next.byte_count - previous.byte_count;
+    }
+
+    /// Call once for each verified batch that is available.
+    pub fn record_delivery(&mut self, io: &Io, lane: ValidatorIndex, cost: usize) {
+        let deliveries = &mut self.lanes[lane.as_usize()].deliveries;
+        deliveries.retain(|(time, _)| io.now < *time + io.get_delay(WINDOW_PERIOD));
+        deliveries.push_back((io.now, cost));
+    }
+
+    /// Keeps `cost` in the window of `lane` until view `end`. A stored batch that no block orders
+    /// stays on disk, so without this a lane could fill a disk and leave no trace in the log.
+    pub fn record_waste(&mut self, lane: ValidatorIndex, end: View, cost: usize) {
+        let budget = &mut self.lanes[lane.as_usize()];
+        budget.window_cost += cost;
+        budget.wasted_costs.push((end, cost));
+    }
+
+    pub fn get_held_bytes(&self, lane: ValidatorIndex) -> usize {
+        self.lanes[lane.as_usize()].held_bytes
+    }
+
+    fn get_receiver_pool_bytes(&self) -> usize {
+        self.limits.pool_bytes / 4 * 5
+    }
+
+    /// Returns whether the memory pool is used up, so that only the next block's batches are fetched.
+    pub fn is_pool_full(&self) -> bool {
+        self.held_bytes >= self.get_receiver_pool_bytes()
+    }
+
+    /// Returns whether `lane` may add a batch to the memory pool. Its share follows its rate, and
+    /// while half of the pool is free it may hold more.
+    pub fn has_memory(&self, io: &Io, lane: ValidatorIndex) -> bool {
+        let budget = &self.lanes[lane.as_usize()];
+        let pool_bytes = match lane == io.index {
+            true => self.limits.pool_bytes,
+            false => self.get_receiver_pool_bytes(),
+        };
+        // The usage covers the batches that were sent just before a loan was reduced.
+        let share = pool_bytes * budget.rate.max(budget.usage.cost) / self.total_rate;
+        budget.held_bytes < (self.limits.get_guaranteed_memory)(share)
+            || self.held_bytes < pool_bytes / 2
+    }
+
+    /// Like [`Self::has_memory`], for a validator that counts as faulty and owes no lane a share.
+    pub fn has_memory_while_behind(&self) -> bool {
+        self.held_bytes < LAGGING_POOL_BYTES
+    }
+}

@@ -1,0 +1,180 @@
+//! The budget of each peer, which pays for every message that it sends and every answer that it gets.
+//!
+//! Bulk answers also share one rate, so that f requesters cannot fill the upload that lanes need.
+//! A *probe* follows them on the bulk channel, and a peer gets no more until it has acknowledged that.
+//! Repeated requests would otherwise collapse a slow link. See `journal/congestion.md`.
+
+use std::time::Duration;
+
+use morrow_types::{Envelope, MAX_CHUNK_BYTES, MAX_MEMBER_IDS, MemberId, Message, Network};
+
+use super::cost::{MessageCost, REQUEST_COST, get_answer_bytes};
+
+use crate::io::{FairQueue, MemberOutput, Output, TokenBucket};
+use crate::policy::flow::{ANSWER_BURST, MAX_ANSWER_BACKLOG};
+
+/// The cost per second that one peer may cause.
+const PEER_RATE: usize = 32 << 20;
+/// Requests may use this much of a peer's bucket, so answers never cause the loss of its votes.
+const REQUEST_BURST: Duration = Duration::from_secs(1);
+/// The size of a peer's bucket. It holds the requests' part, the largest snapshot and a backlog.
+const MESSAGE_BURST: Duration = Duration::from_secs(3);
+/// The most answers that wait for one peer. An honest peer has half as many requests open.
+pub(crate) const MAX_QUEUED_ANSWERS: usize = 64;
+/// The disk time for reading an empty block, in bytes.
+const MIN_CHUNK_COST: usize = 8 << 10;
+
+#[derive(Clone, Copy, Default)]
+struct PeerBudget {
+    bucket: TokenBucket,
+    /// The send time of the probe that follows an answer, until it is acknowledged.
+    probed_at: Option<Duration>,
+}
+
+impl PeerBudget {
+    fn try_charge(&mut self, now: Duration, cost: usize, burst: Duration) -> bool {
+        let is_allowed = self.bucket.get_ready_time(burst) <= now;
+        if is_allowed {
+            self.bucket.charge(now, cost, PEER_RATE);
+        }
+        is_allowed
+    }
+}
+
+/// Indexed by member id, so that it covers joiners and departed members, and outlives epochs.
+pub(crate) struct PeerBudgets {
+    peers: Vec<PeerBudget>,
+    answers: FairQueue<MemberOutput>,
+    answer_bucket: TokenBucket,
+    /// In bytes per second.
+    answer_rate: usize,
+    answer_burst: Duration,
+    max_backlog: Duration,
+    epoch: u16,
+}
+
+/// Returns the recipient and the size of `output` if it is a bulk answer. A chunk counts as full
+/// until the driver has reported its size.
+pub(crate) fn measure_answer(output: &MemberOutput) -> Option<(MemberId, usize)> {
+    match output {
+        Output::ServeBlock { to, .. } => Some((*to, MAX_CHUNK_BYTES)),
+        Output::Send { to, message } => Some((*to, get_answer_bytes(&message.message)?)),
+        _ => None,
+    }
+}
+
+impl PeerBudgets {
+    pub fn new(network: &Network, data_budget: u64) -> Self {
+        let mut budgets = Self {
+            peers: vec![PeerBudget::default(); MAX_MEMBER_IDS],
+            answers: FairQueue::new(MAX_MEMBER_IDS),
+            answer_bucket: TokenBucket::default(),
+            answer_rate: 0,
+            answer_burst: Duration::ZERO,
+            max_backlog: Duration::ZERO,
+            epoch: 0,
+        };
+        budgets.enter_epoch(network, data_budget);
+        budgets
+    }
+
+    /// The data budget assumes links of twice its rate, so answers may take as much as lanes do.
+    pub fn enter_epoch(&mut self, network: &Network, data_budget: u64) {
+        self.answer_rate = data_budget as usize;
+        self.answer_burst = network.get_delay(ANSWER_BURST.0);
+        self.max_backlog = network.get_delay(MAX_ANSWER_BACKLOG.0);
+        self.epoch = network.get_epoch() as u16;
+    }
+
+    /// Notes a probe's acknowledgement. A false one only gets its sender data that it has requested.
+    #[inline]
+    pub fn observe_message(&mut self, from: MemberId, message: &Message) {
+        if let Message::ProbeAcknowledgement(sent_at_ns) = message {
+            (self.peers[from.as_usize()].probed_at)
+                .take_if(|time| *time <= Duration::from_nanos(*sent_at_ns));
+        }
+    }
+
+    /// Charges a message to `from`, and returns whether its budget allows handling it.
+    #[inline]
+    pub fn charge_message(&mut self, now: Duration, from: MemberId, cost: MessageCost) -> bool {
+        let peer = &mut self.peers[from.as_usize()];
+        match cost {
+            MessageCost::Request(cost) => peer.try_charge(now, cost, REQUEST_BURST),
+            MessageCost::Other(cost) => peer.try_charge(now, cost, MESSAGE_BURST),
+        }
+    }
+
+    pub fn charge_small_answer(&mut self, now: Duration, to: MemberId) {
+        self.peers[to.as_usize()]
+            .bucket
+            .charge(now, REQUEST_COST, PEER_RATE);
+    }
+
+    fn create_probe(&self, now: Duration, to: MemberId) -> MemberOutput {
+        let message = Envelope {
+            epoch: self.epoch,
+            message: Message::Probe(now.as_nanos() as u64),
+        };
+        Output::Send { to, message }
+    }
+
+    /// Queues a bulk `answer`, unless earlier ones to its recipient still wait here or in the network.
+    /// In the second case it returns another probe, because the first may have been lost.
+    pub fn queue_answer(&mut self, now: Duration, answer: MemberOutput) -> Option<MemberOutput> {
+        let (to, byte_count) = measure_answer(&answer)?;
+        if (self.peers[to.as_usize()].probed_at).is_some_and(|time| now > time + self.max_backlog) {
+            return Some(self.create_probe(now, to));
+        }
+        if self.answers.count_items(to.as_usize()) < MAX_QUEUED_ANSWERS {
+            self.answers.push(to.as_usize(), byte_count as u64, answer);
+        }
+        None
+    }
+
+    /// Returns when the next queued answer may leave.
+    #[inline]
+    pub fn get_deadline(&self) -> Duration {
+        match self.answers.is_empty() {
+            true => Duration::MAX,
+            false => self.answer_bucket.get_ready_time(self.answer_burst),
+        }
+    }
+
+    /// Returns the next answer that the rates allow, and the probe that must follow it.
+    pub fn pop_answer(&mut self, now: Duration) -> Option<(MemberOutput, Option<MemberOutput>)> {
+        while self.get_deadline() <= now {
+            let (_, answer) = self.answers.pop()?;
+            let (to, byte_count) = measure_answer(&answer)?;
+            if self.peers[to.as_usize()].try_charge(now, byte_count, 2 * REQUEST_BURST) {
+                self.answer_bucket.charge(now, byte_count, self.answer_rate);
+                let is_sent_now = matches!(answer, Output::Send { .. });
+                return Some((
+                    answer,
+                    is_sent_now.then(|| self.start_probe(now, to)).flatten(),
+                ));
+            }
+        }
+        None
+    }
+
+    fn start_probe(&mut self, now: Duration, to: MemberId) -> Option<MemberOutput> {
+        let probed_at = &mut self.peers[to.as_usize()].probed_at;
+        let is_new = probed_at.is_none();
+        probed_at.get_or_insert(now);
+        is_new.then(|| self.create_probe(now, to))
+    }
+
+    /// Refunds the part of a full chunk that the driver did not send. Returns the chunk's probe.
+    pub fn record_served_chunk(
+        &mut self,
+        now: Duration,
+        to: MemberId,
+        byte_count: usize,
+    ) -> Option<MemberOutput> {
+        let refund = MAX_CHUNK_BYTES.saturating_sub(byte_count.max(MIN_CHUNK_COST));
+        self.peers[to.as_usize()].bucket.refund(refund, PEER_RATE);
+        self.answer_bucket.refund(refund, self.answer_rate);
+        self.start_probe(now, to)
+    }
+}

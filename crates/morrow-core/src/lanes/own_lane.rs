@@ -1,0 +1,208 @@
+//! This validator's own batches, from their creation until a durable block answers their clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{Batch, BatchId, HashedBatch, Transfer, ValidatorIndex, View, get_first_index};
+
+use super::dispersal::send_batch;
+use super::outcome::AdmissionOutcome;
+use super::table::LaneTable;
+use crate::body::Placement;
+
+use crate::flow::cost::Charge;
+use crate::io::{BatchStage, Event, Io, Ticket};
+use crate::policy::delays::get_retransmission_timeout;
+
+/// What one durable block means for the own lane's clients.
+#[derive(Default)]
+pub(crate) struct Resolutions {
+    pub receipts: Vec<(Ticket, u32)>,
+    /// Duplicates and expired transfers, which only storage can answer.
+    pub lookups: Vec<(Ticket, Transfer)>,
+    /// Transfers that need another batch.
+    pub(super) retries: Vec<(Ticket, Transfer)>,
+}
+
+struct SentBatch {
+    batch: Arc<Batch>,
+    /// One for each transfer, or none for a batch of an earlier run.
+    tickets: Vec<Ticket>,
+    sent_at: Duration,
+    retransmission_count: u32,
+}
+
+pub(super) struct OwnLane {
+    /// Each run starts a new chain. Clients resubmit what an earlier run left unordered.
+    tip: BatchId,
+    /// When an own batch last became available or proposable.
+    progress_at: Duration,
+    /// Batches that are not yet durable, by index.
+    sent: BTreeMap<u64, SentBatch>,
+    /// By peer, the send time of the latest probe that it has acknowledged.
+    acknowledged_at: Vec<Duration>,
+    /// Enough peers to make a batch available have received or lost all data from before this.
+    drained_at: Duration,
+}
+
+impl OwnLane {
+    pub fn new(io: &Io) -> Self {
+        Self {
+            tip: BatchId::create_root(io.index),
+            progress_at: io.now,
+            sent: BTreeMap::new(),
+            acknowledged_at: vec![Duration::ZERO; io.network.validator_count],
+            drained_at: Duration::ZERO,
+        }
+    }
+
+    /// Keeps `batch` for retransmission, and `tickets` for its transfers' answers.
+    pub fn track_batch(&mut self, io: &Io, batch: Arc<Batch>, tickets: Vec<Ticket>) {
+        let index = batch.id.index;
+        let sent = SentBatch {
+            batch,
+            tickets,
+            sent_at: io.now,
+            retransmission_count: 0,
+        };
+        self.sent.insert(index, sent);
+    }
+
+    pub fn into_submissions(self) -> Vec<(Ticket, Transfer)> {
+        let mut submissions = Vec::new();
+        for SentBatch { batch, tickets, .. } in self.sent.into_values() {
+            let transfers = batch
+                .transfers
+                .iter()
+                .map(|transfer| transfer.to_transfer());
+            submissions.extend(tickets.into_iter().zip(transfers));
+        }
+        submissions
+    }
+
+    pub fn count_transfers(&self) -> usize {
+        self.sent.values().map(|sent| sent.tickets.len()).sum()
+    }
+
+    /// Appends admitted transfers to the lane, with the lease of `view`.
+    pub fn append_batch(
+        &mut self,
+        io: &mut Io,
+        table: &LaneTable,
+        view: View,
+        (queued_at, outcome): (Duration, AdmissionOutcome),
+    ) -> HashedBatch {
+        let ordered_index = table.get_store(io.index).get_ordered_index();
+        let index = get_first_index(view).max(self.tip.index.max(ordered_index) + 1);
+        let hashed = HashedBatch::new(self.tip, index, outcome.transfers);
+        self.tip = hashed.batch.id;
+        let stage = BatchStage::Created {
+            queue_time: io.now - queued_at,
+            transfer_count: outcome.tickets.len(),
+        };
+        io.emit(Event::Batch {
+            id: self.tip,
+            stage,
+        });
+        self.track_batch(io, Arc::clone(&hashed.batch), outcome.tickets);
+        hashed
+    }
+
+    /// A lane that moves has lost nothing yet, and repeating its batches would only slow it further.
+    pub fn record_progress(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+
+    /// Returns whether the acknowledgement shows that more data has left the network's queues.
+    pub fn record_acknowledgement(
+        &mut self,
+        io: &Io,
+        table: &LaneTable,
+        from: ValidatorIndex,
+        sent_at_ns: u64,
+    ) -> bool {
+        let time = Duration::from_nanos(sent_at_ns).min(io.now);
+        self.acknowledged_at[from.as_usize()] = time.max(self.acknowledged_at[from.as_usize()]);
+        let peer_count = self
+            .acknowledged_at
+            .iter()
+            .filter(|other| **other >= time)
+            .count();
+        let is_drained =
+            time > self.drained_at && peer_count + 1 >= table.limits.availability_threshold;
+        if is_drained {
+            self.drained_at = time;
+        }
+        is_drained
+    }
+
+    /// Repeats the overdue batches. No timeout tells lost data from queued data, so each waits for a
+    /// probe that has followed it on the bulk channel. Returns whether such a probe is needed.
+    pub fn retransmit_batches(&mut self, io: &mut Io, table: &mut LaneTable) -> bool {
+        let mut needs_probe = false;
+        let first_index = table.get_store(io.index).get_ordered_index() + 1;
+        for (_, sent) in self.sent.range_mut(first_index..) {
+            let (id, availability) = (sent.batch.id, &table.availability);
+            // Echoes take as long again as reports, and peers fetch an available batch themselves
+            // unless hostile validators have reported it to this one alone.
+            let timeout = get_retransmission_timeout(&io.network, sent.retransmission_count)
+                * if availability.is_available(&id) { 3 } else { 1 };
+            if availability.is_proposable(&id)
+                || io.now < sent.sent_at.max(self.progress_at) + timeout
+            {
+                continue;
+            }
+            if self.drained_at < sent.sent_at + timeout / 2 {
+                needs_probe = true;
+                continue;
+            }
+            sent.sent_at = io.now;
+            sent.retransmission_count += 1;
+            let stage = BatchStage::Retransmitted;
+            io.emit(Event::Batch { id, stage });
+            send_batch(io, &sent.batch, availability.get_reporters(&id));
+            let charge = Charge::for_batch(&io.network, sent.batch.get_byte_count(), 0);
+            table.budgets.force_charge(io, io.index, charge);
+        }
+        needs_probe
+    }
+
+    /// Answers the tickets of own batches up to `ordered_index`. A transfer is retried if it was too
+    /// early, or if `placements` lacks its batch: the batch expired, or the block was downloaded. In
+    /// the last case it comes back as a duplicate.
+    pub fn resolve_tickets(
+        &mut self,
+        io: &mut Io,
+        ordered_index: u64,
+        placements: &[(BatchId, Vec<Placement>)],
+    ) -> Resolutions {
+        let mut resolutions = Resolutions::default();
+        for (_, SentBatch { batch, tickets, .. }) in
+            self.sent.extract_if(..=ordered_index, |_, _| true)
+        {
+            let placed = placements.iter().find(|(id, _)| *id == batch.id);
+            if placed.is_none() {
+                let stage = BatchStage::Requeued;
+                io.emit(Event::Batch {
+                    id: batch.id,
+                    stage,
+                });
+            }
+            for (index, (ticket, transfer)) in
+                tickets.into_iter().zip(batch.transfers.iter()).enumerate()
+            {
+                match placed.and_then(|(_, placed)| placed.get(index)) {
+                    Some(Placement::At(position)) => resolutions.receipts.push((ticket, *position)),
+                    Some(Placement::Dropped) => {
+                        resolutions.lookups.push((ticket, transfer.to_transfer()))
+                    }
+                    Some(Placement::TooEarly) | None => {
+                        resolutions.retries.push((ticket, transfer.to_transfer()))
+                    }
+                }
+            }
+        }
+        resolutions
+    }
+}

@@ -1,0 +1,57 @@
+//! The delays of the lanes and of flow control. `journal/lane-budgets.md` and
+//! `journal/statement-slots.md` have the measurements behind them.
+
+use crate::io::DeltaPercent;
+
+/// The size of an owner's token bucket. It holds the transfers of one short interval.
+pub const OWNER_BURST: DeltaPercent = DeltaPercent(300);
+/// The size of a receiver's token bucket: the owner's, and what delays can compress into a burst.
+pub const RECEIVER_BURST: DeltaPercent = DeltaPercent(500);
+/// The debt beyond which data that cannot wait is no longer charged.
+pub const MAX_FORCED_DEBT: DeltaPercent = DeltaPercent(2000);
+/// A lane's window holds its traffic of this period, which is about three times what a batch takes
+/// to become available.
+pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
+/// The submission queue holds what the lane can send in this time. Further transfers get `busy`.
+pub const MAX_QUEUE_DELAY: DeltaPercent = DeltaPercent(500);
+/// The size of the token bucket for bulk answers.
+pub const ANSWER_BURST: DeltaPercent = DeltaPercent(50);
+/// A peer gets no bulk answer while an earlier one has been on its way for this long.
+pub const MAX_ANSWER_BACKLOG: DeltaPercent = DeltaPercent(300);
+
+/// How much earlier a lane flushes if its batches are erasure-coded, which takes one more delay.
+pub const CODED_FLUSH_ADVANCE: DeltaPercent = DeltaPercent(40);
+/// One slot for statements is this long before each tick, when the early flush has been synced.
+pub const SLOT_LEAD: DeltaPercent = DeltaPercent(120);
+/// The longest time between slots in the normal mode, where the leader's previews do the urgent work.
+pub const SLOT_GAP: DeltaPercent = DeltaPercent(250);
+/// The longest time between slots in the short interval, where batches may need their echoes.
+pub const SHORT_SLOT_GAP: DeltaPercent = DeltaPercent(50);
+/// The gaps apply from this number of validators. A smaller network sends fewer packets for each
+/// broadcast, and has proportionally shorter gaps.
+pub const SLOT_GAP_VALIDATORS: usize = 150;
+/// The longest wait of a statement that a peer depends on. `Timing::inclusion_age` allows for it.
+pub const URGENT_STATEMENT_DELAY: DeltaPercent = DeltaPercent(40);
+/// From this long before a tick, the leader gets previews of the statements.
+pub const PREVIEW_LEAD: DeltaPercent = DeltaPercent(40);
+/// The least time between two previews. The leader receives n packets in each such period.
+pub const PREVIEW_GAP: DeltaPercent = DeltaPercent(15);
+
+/// A batch that arrived this long before a tick is not of the last flush, and belongs in its block.
+pub const ARRIVAL_MARGIN: DeltaPercent = DeltaPercent(120);
+/// A leader waits only for batches that arrived at most this long before the tick.
+pub const MAX_AWAITED_AGE: DeltaPercent = DeltaPercent(300);
+
+/// The longest wait of a batch for a fuller verification job.
+pub const MAX_POOLING_DELAY: DeltaPercent = DeltaPercent(100);
+/// That wait ends this long before statements leave, which is the time for the job and the sync.
+pub const VERIFICATION_LEAD: DeltaPercent = DeltaPercent(25);
+/// Under heavy load, how long a validator leaves a batch's work to those that are assigned to it.
+pub const STANDBY_DELAY: DeltaPercent = DeltaPercent(150);
+
+/// A longer average time from a block's finality to its durability shows that this validator, or
+/// over a third of all, cannot carry the load.
+pub const MAX_STORAGE_DELAY: DeltaPercent = DeltaPercent(500);
+/// Above these transfer bytes per second, which is over twice the reference load, batches wait in
+/// receive queues and miss their tick. The short interval makes that cheap.
+pub const SHORT_INTERVAL_BYTE_RATE: usize = 8_000_000;

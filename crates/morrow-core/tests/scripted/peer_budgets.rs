@@ -1,0 +1,97 @@
+//! What one peer's messages can make a validator count or send.
+
+use std::sync::Arc;
+
+use morrow_crypto::hash_parts;
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_index};
+use crate::messages::{create_batch, create_report};
+
+#[test]
+fn unrequested_snapshots_are_ignored() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    cluster.start(0);
+    let id = create_batch(6, 1, &[]).id;
+    let snapshot = Message::ReportSnapshot(Arc::new(Report {
+        number: Some(0),
+        held: Vec::new(),
+        available: vec![id],
+    }));
+    for expected in [vec![], vec![id]] {
+        (1..4).for_each(|from| cluster.inject(from, 0, snapshot.clone()));
+        cluster.run_for(100);
+        assert_eq!(
+            cluster.list_statements(0, |report| &report.available),
+            expected
+        );
+        // A peer's first message is a gap, so validator 0 requests a snapshot.
+        (1..4).for_each(|from| cluster.inject(from, 0, create_report(&[], &[])));
+    }
+}
+
+#[test]
+fn invented_statements_displace_no_honest_one() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_for(4000);
+    let index = get_max_index(cluster.get_status(0).view);
+    let ids = Vec::from_iter((0..50_000_u64).map(|number| BatchId {
+        lane: to_index(0),
+        index,
+        digest: hash_parts(&[&number.to_le_bytes()]),
+    }));
+    for ids in ids.chunks(700) {
+        cluster.inject_to_all(3, create_report(ids, ids));
+    }
+    assert!(cluster.measure_receipt_ms(0) < 1500);
+}
+
+#[test]
+fn requesters_together_get_at_most_the_data_budget() {
+    for (requester_count, expected_megabytes) in [(1, 65..=100), (10, 120..=135)] {
+        let mut cluster = Cluster::new(31, Parameters::default());
+        cluster.start(0);
+        let batch = create_batch(30, 1, &vec![cluster.create_large_transfer(); 120]);
+        cluster.inject(30, 0, Message::Batch(Arc::clone(&batch)));
+        for _ in 0..2000 {
+            let now_ns = cluster.get_now().monotonic.as_nanos() as u64;
+            for from in 1..=requester_count {
+                cluster.inject(from, 0, Message::ProbeAcknowledgement(now_ns));
+                cluster.inject(from, 0, Message::GetBatch(batch.id));
+            }
+            cluster.run_for(1);
+        }
+        let answers = cluster
+            .iter_sent(0)
+            .filter(|message| matches!(message, Message::FetchedBatch(_)));
+        let megabytes = answers.count() * batch.get_byte_count() / 1_000_000;
+        assert!(
+            expected_megabytes.contains(&megabytes),
+            "megabytes={megabytes}"
+        );
+    }
+}
+
+#[test]
+fn peer_that_has_used_up_its_requests_is_still_heard_as_a_voter() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_for(4000);
+    let height = cluster.get_status(0).durable_height;
+    cluster.sent.clear();
+    for _ in 0..3000 {
+        (0..10).for_each(|_| cluster.inject(1, 0, Message::Probe(0)));
+        cluster.run_for(1);
+    }
+    let answer_count = cluster
+        .iter_sent(0)
+        .filter(|message| **message == Message::ProbeAcknowledgement(0))
+        .count();
+    // 1,024 a second, and a burst of one second.
+    assert!(
+        (4000..4200).contains(&answer_count),
+        "answer_count={answer_count}"
+    );
+    assert!(cluster.get_status(0).durable_height >= height.plus(3));
+}
