@@ -1,20 +1,32 @@
 //! What a hostile member does across epochs, beside its behavior within each.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{EpochManager, Input, Machine, MemberInput, MemberOutput, Now, Output, Status};
-use morrow_types::{Configuration, DurableBlock, Envelope, Handover, Message};
+use morrow_core::{
+    EpochManager, Input, Machine, MemberInput, MemberOutput, Now, Output, Participation, Status,
+};
+use morrow_types::{
+    Configuration, DurableBlock, Envelope, Handover, Height, MemberId, Message, Subject,
+};
 
 /// How many recent messages are replayed into a new epoch.
 const HISTORY_LENGTH: usize = 48;
+/// A departed member is silent for this long between requests, so that a peer takes it to be
+/// inactive and downloads from others.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Replays messages under other epochs, claims an epoch that does not exist, and forges handovers.
+/// After its removal, it tries to read a later block from every peer that still talks to it.
 pub(crate) struct BoundaryAttacker {
     manager: EpochManager,
     configuration: Arc<Configuration>,
     latest_block: Option<Arc<DurableBlock>>,
+    /// The latest durability certificate that a peer has sent, with its height.
+    latest_certificate: Option<(Height, Message)>,
+    is_departed: bool,
+    next_request_at: BTreeMap<MemberId, Duration>,
     history: VecDeque<Message>,
     outputs: VecDeque<MemberOutput>,
 }
@@ -25,6 +37,9 @@ impl BoundaryAttacker {
             manager,
             configuration: genesis,
             latest_block: None,
+            latest_certificate: None,
+            is_departed: false,
+            next_request_at: BTreeMap::new(),
             history: VecDeque::new(),
             outputs: VecDeque::new(),
         }
@@ -33,6 +48,33 @@ impl BoundaryAttacker {
     fn broadcast_in_epoch(&mut self, epoch: u64, message: Message) {
         let message = Envelope::new(epoch, message);
         self.outputs.push_back(Output::Broadcast(message));
+    }
+
+    /// The certificate makes a wiped validator download the block before it knows of any handover.
+    fn request_later_block(&mut self, now: Duration, peer: MemberId, received: &Message) {
+        if let Message::Certificate(certificate) = received
+            && let Subject::Stored { height, .. } = certificate.subject
+        {
+            self.latest_certificate = Some((height, received.clone()));
+        }
+        if let Some((height, certificate)) = self.latest_certificate.clone()
+            && self
+                .next_request_at
+                .get(&peer)
+                .is_none_or(|time| now >= *time)
+        {
+            self.next_request_at.insert(peer, now + REQUEST_INTERVAL);
+            for message in [
+                certificate,
+                Message::GetBlock {
+                    height,
+                    position: 0,
+                },
+            ] {
+                let message = Envelope::new(self.configuration.change.epoch, message);
+                self.outputs.push_back(Output::Send { to: peer, message });
+            }
+        }
     }
 
     fn observe_output(&mut self, output: &MemberOutput) {
@@ -64,6 +106,8 @@ impl BoundaryAttacker {
             }
             Output::Peers(table) if table.configuration.change.epoch > epoch => {
                 self.configuration = table.configuration.clone();
+                self.is_departed = self.manager.get_status(Now::default()).participation
+                    == Participation::Departed;
                 while let Some(message) = self.history.pop_back() {
                     self.broadcast_in_epoch(table.configuration.change.epoch, message);
                 }
@@ -75,6 +119,12 @@ impl BoundaryAttacker {
 
 impl Machine for BoundaryAttacker {
     fn handle(&mut self, now: Now, input: MemberInput) {
+        if self.is_departed
+            && let Input::Message { from, message } = &input
+        {
+            self.request_later_block(now.monotonic, from.member, &message.message);
+            return;
+        }
         match (input, &self.latest_block) {
             (
                 Input::Message {
