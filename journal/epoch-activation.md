@@ -50,6 +50,13 @@ Rival changes give one id to different joiners, and a wiped validator believes t
 - "Admit departed members only after the immediate predecessor" leaves the time before the wiped validator learns of any handover, in which it downloads later blocks and takes the
   removed member for a current one. All blocks now leave through one gate, which closes while the log is past the known epoch.
 
+## Whether the tests can fail
+
+Eight fixes were removed one at a time: the wait, the vote floor, the withdrawal, the next epoch in `/safez`, the identity check, the predecessor rule, the keyring's thread and the gate.
+A test with real processes failed for each of the first seven. Nothing failed without the gate, because an unmodified departed validator never reaches a wiped one.
+A first attacker failed too: it talked so often that the wiped validator asked only the attacker for blocks. One that sends a later certificate and is then silent for 4 s
+reads a later block without the gate, and none with it.
+
 ## Types
 
 | Change | What it removed |

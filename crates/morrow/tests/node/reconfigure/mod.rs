@@ -84,7 +84,7 @@ impl TestNetwork {
     /// Activates a change that keeps the shares, and waits until every founder has stored a later block.
     fn change_parameters(&self, channel: &str) {
         self.read_output(&format!(
-            "reconfigure propose --directory . --channel {channel} --lane-weight 0=2"
+            "reconfigure propose --directory . --channel {channel} --lane-weight 0=2 --data-budget 60000000"
         ));
         self.approve_change(0..4, channel);
         self.run_members(0..4, &format!("ready --channel {channel}"));
