@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use morrow_service::certificates::CertificateReport;
-use morrow_types::KeyOrigin;
+use morrow_types::{KeyOrigin, MemberId};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -128,6 +128,13 @@ impl Authenticator {
         Ok(())
     }
 
+    /// Returns whether the client at `client_index` belongs to `member`. Without TLS, every client
+    /// is on the validator's own machine, and does.
+    pub fn is_client_of(&self, client_index: usize, member: MemberId) -> bool {
+        let policy = self.policy.borrow();
+        (policy.get_tls_settings()).is_none_or(|tls| tls.find_member(client_index) == Some(member))
+    }
+
     pub fn check_certificates(&self) -> CertificateReport {
         match self.get_policy().get_tls_settings() {
             Some(settings) => settings.check_certificates(),
@@ -194,5 +201,43 @@ impl Admission {
                 () = tokio::time::sleep(MEMBERSHIP_CHECK_INTERVAL), if member.is_some() => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ApiTlsConfig, create_secret_file};
+
+    #[test]
+    fn own_clients_are_the_local_ones_or_those_listed_with_the_own_member_id() {
+        let directory = tempfile::tempdir().unwrap();
+        let [own, other, unlisted] = ["own", "other", "unlisted"].map(|name| {
+            let issued = rcgen::generate_simple_self_signed([name.to_owned()]).unwrap();
+            let path = directory.path().join(name);
+            create_secret_file(
+                &path,
+                issued.cert.pem() + &issued.signing_key.serialize_pem(),
+            )
+            .unwrap();
+            path
+        });
+        let mut config = ApiConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            allowed_user_ids: None,
+            tls: None,
+        };
+        let authenticator = Authenticator::from_config(&config, KeyOrigin::Dealer).unwrap();
+        let is_own = |client_index| authenticator.is_client_of(client_index, MemberId(2));
+        assert!(is_own(0));
+
+        config.tls = Some(ApiTlsConfig {
+            certificate: own.clone(),
+            private_key: own.clone(),
+            clients: vec![unlisted, other.clone(), own.clone()],
+            client_members: [(own, MemberId(2)), (other, MemberId(3))].into(),
+        });
+        authenticator.reload_policy(&config).unwrap();
+        assert_eq!([0, 1, 2].map(is_own), [false, false, true]);
     }
 }

@@ -17,8 +17,8 @@ use crate::lock::Mutex;
 /// A ticket is a session id followed by the index of a slot in that session.
 const SLOT_BITS: u32 = 19;
 pub const MAX_SESSION_SLOTS: usize = 1 << SLOT_BITS;
-/// A session id is the client's index followed by a serial number.
-const SERIAL_BITS: u32 = Ticket::CLIENT_SHIFT - SLOT_BITS;
+/// A session id is the client's index, a zero bit for [`Ticket::OWN_BANK`], and a serial number.
+const SERIAL_BITS: u32 = Ticket::OWN_BANK.ilog2() - SLOT_BITS;
 
 /// An output of the machine that concerns clients.
 pub enum Reply {
@@ -60,12 +60,16 @@ pub struct Router {
     next_serial: AtomicU64,
 }
 
-pub fn create_ticket(session_id: u64, slot: usize) -> Ticket {
-    Ticket(session_id << SLOT_BITS | slot as u64)
+pub fn create_ticket(session_id: u64, slot: usize, is_own_bank: bool) -> Ticket {
+    let flag = if is_own_bank { Ticket::OWN_BANK } else { 0 };
+    Ticket(session_id << SLOT_BITS | flag | slot as u64)
 }
 
 fn split_ticket(ticket: Ticket) -> (u64, usize) {
-    (ticket.0 >> SLOT_BITS, ticket.0 as usize % MAX_SESSION_SLOTS)
+    (
+        (ticket.0 & !Ticket::OWN_BANK) >> SLOT_BITS,
+        ticket.0 as usize % MAX_SESSION_SLOTS,
+    )
 }
 
 impl Router {
@@ -76,13 +80,13 @@ impl Router {
         (router, ReplySender(sender))
     }
 
-    /// Returns an id that was not used in the last 2^37 sessions, so that a late reply cannot
+    /// Returns an id that was not used in the last 2^36 sessions, so that a late reply cannot
     /// reach another session.
     pub fn add_session(&self, client_index: usize, events: UnboundedSender<SessionEvent>) -> u64 {
         let mut sessions = self.sessions.lock();
         loop {
             let serial = self.next_serial.fetch_add(1, Ordering::Relaxed) % (1 << SERIAL_BITS);
-            let id = (client_index as u64) << SERIAL_BITS | serial;
+            let id = (client_index as u64) << (Ticket::CLIENT_SHIFT - SLOT_BITS) | serial;
             if let Entry::Vacant(entry) = sessions.entry(id) {
                 entry.insert(events);
                 return id;

@@ -68,6 +68,8 @@ impl Session {
         let (mut results, received_at) = (Results::default(), Instant::now());
         let (admitted_count, mut buffer) = self.admit(&submissions).unwrap_or_default();
         let (admitted, refused) = submissions.split_at(admitted_count);
+        let is_own_bank =
+            (self.api.authenticator).is_client_of(self.client.index, self.api.own_sender.member);
         let mut tickets = Vec::with_capacity(admitted_count);
         for proto::Submission { tag, transfer } in admitted {
             match Transfer::decode(buffer.split_to(transfer.len())) {
@@ -77,7 +79,7 @@ impl Session {
                         transfer: transfer.clone(),
                         received_at,
                     });
-                    tickets.push((create_ticket(self.id, slot), transfer));
+                    tickets.push((create_ticket(self.id, slot, is_own_bank), transfer));
                 }
                 Err(error) => {
                     self.add_answer(&mut results, *tag, Answer::Invalid(error.to_string()));
