@@ -70,3 +70,5 @@ Waiting for every member's readiness hides the first two faults. Odd seeds there
 | A card serves once, and is kept while the share is missing | 1 | Key lost |
 | The conditions for dealing | 2 | Key disclosed |
 
+With every rule, seeds 0 to 19,999 had no violation, in 132 CPU minutes on a busy machine. They hold 46,326 approved and 19,273 activated resharings, 37,958 exposed
+dealings, 144,428 steps on a replayed change, 11,981 refusals of a used card, and 7,244 shares that were computed only after the activation.

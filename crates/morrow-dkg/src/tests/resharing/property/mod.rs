@@ -79,9 +79,15 @@ fn key_is_neither_lost_nor_disclosed() {
 }
 
 #[test]
-#[ignore = "takes about an hour of CPU time"]
+#[ignore = "takes over two hours of CPU time"]
 fn key_is_neither_lost_nor_disclosed_in_20000_seeds() {
     check_seeds(0..20_000);
+}
+
+/// In this history two cancellations are missed by different members.
+#[test]
+fn stale_validators_do_not_disclose_the_key() {
+    assert_eq!(run_history(236, Weakenings::default()).err(), None);
 }
 
 #[test]
