@@ -287,6 +287,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="MorrowLogLinesDropped",instance="a"}', value: 1}
       - {expr: *firing, eval_time: 20m, exp_samples: []}
+  - name: MorrowTooSlow
+    interval: 1m
+    input_series:
+      - {series: 'morrow_too_slow{instance="a"}', values: '0x4 1x9 0x9'}
+      - {series: 'morrow_too_slow{instance="b"}', values: '0x25'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MorrowTooSlow",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
   - name: MorrowClockSkewed
     interval: 1m
     input_series:

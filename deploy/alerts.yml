@@ -130,6 +130,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Log lines are lost, because the reader of standard error is blocked or slow.
+      - alert: MorrowTooSlow
+        expr: morrow_too_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Final blocks are slow to become durable. Check the CPU, the disk and the link. If other members see it too, lower the data budget.
       - alert: MorrowClockSkewed
         expr: morrow_clock_skewed == 1
         for: 2m

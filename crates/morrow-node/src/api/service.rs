@@ -81,6 +81,7 @@ impl Validator for Service {
     ) -> RpcResult<proto::GetStatusResponse> {
         let snapshot = self.0.snapshot.get();
         let status = &snapshot.status;
+        let own_lane = status.peers.get(usize::from(status.index.0));
         Ok(Response::new(proto::GetStatusResponse {
             network_id: Bytes::copy_from_slice(&self.0.network_id.0),
             validator_index: status.index.0.into(),
@@ -107,6 +108,15 @@ impl Validator for Service {
             mode: crate::metrics::get_variant_name(status.mode),
             backoff_ms: status.backoff_ms,
             upload_bytes_per_second: status.flow.upload_bytes_per_second as u64,
+            data_usage_bytes_per_second: status.flow.data_usage_bytes_per_second as u64,
+            lane_guaranteed_bytes_per_second: own_lane
+                .map_or(0, |lane| lane.lane_guaranteed_bytes_per_second as u64),
+            lane_budget_bytes_per_second: own_lane
+                .map_or(0, |lane| lane.lane_budget_bytes_per_second as u64),
+            lane_usage_bytes_per_second: own_lane
+                .map_or(0, |lane| lane.lane_usage_bytes_per_second as u64),
+            is_work_divided: status.flow.is_work_divided,
+            is_too_slow: status.flow.is_too_slow,
             skipped_proposers: (0..)
                 .zip(&status.peers)
                 .filter_map(|(index, peer)| peer.is_skipped.then_some(index))

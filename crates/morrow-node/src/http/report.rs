@@ -111,6 +111,7 @@ impl Reporter {
         info.with_label_values(&labels).set(1);
         registry.register(Box::new(info))?;
         registry.register(Box::new(create_offender_gauges(&snapshot.status)?))?;
+        registry.register(Box::new(create_lane_gauges(&snapshot.status)?))?;
         let families = [registry.gather(), self.metrics.registry.gather()].concat();
         TextEncoder::new().encode_to_string(&families)
     }
@@ -149,7 +150,10 @@ impl Reporter {
             ("peer_twins", "Peers whose key two processes use.", twins.count() as f64),
             ("view", "The current view.", status.view.0 as f64),
             ("backoff_seconds", "What timeouts add because the machine is short of CPU time.", status.backoff_ms as f64 / 1000.0),
-            ("upload_limit_bytes_per_second", "The congestion controller's limit on the upload of batches.", status.flow.upload_bytes_per_second as f64),
+            ("upload_limit_bytes_per_second", "The data budget of all lanes together.", status.flow.upload_bytes_per_second as f64),
+            ("data_usage_bytes_per_second", "What recent blocks have used of the data budget.", status.flow.data_usage_bytes_per_second as f64),
+            ("work_divided", "1 if a part of the signature checks and shards is left to peers.", status.flow.is_work_divided.into()),
+            ("too_slow", "1 if final blocks take so long to become durable that the load exceeds the capacity.", status.flow.is_too_slow.into()),
             ("skipped_proposers", "Validators whose turns as a proposer are skipped.", status.peers.iter().filter(|peer| peer.is_skipped).count() as f64),
             ("finalized_height", "The highest sequenced block.", status.finalized_height.0 as f64),
             ("durable_height", "The highest durable block.", status.durable_height.0 as f64),
@@ -193,6 +197,29 @@ fn create_offender_gauges(status: &Status) -> prometheus::Result<IntGaugeVec> {
         for offense in &peer.offenses {
             let labels = [&index.to_string(), offense.get_name()];
             gauges.with_label_values(&labels).set(1);
+        }
+    }
+    Ok(gauges)
+}
+
+fn create_lane_gauges(status: &Status) -> prometheus::Result<IntGaugeVec> {
+    let options = Opts::new(
+        "morrow_lane_bytes_per_second",
+        "The guaranteed rate, the current budget and the recent usage of each lane.",
+    );
+    let gauges = IntGaugeVec::new(options, &["validator", "kind"])?;
+    for id in &status.members {
+        let Some(peer) = status.peers.get(usize::from(id.0)) else {
+            continue;
+        };
+        for (kind, rate) in [
+            ("guaranteed", peer.lane_guaranteed_bytes_per_second),
+            ("budget", peer.lane_budget_bytes_per_second),
+            ("usage", peer.lane_usage_bytes_per_second),
+        ] {
+            gauges
+                .with_label_values(&[&id.to_string(), kind])
+                .set(rate as i64);
         }
     }
     Ok(gauges)

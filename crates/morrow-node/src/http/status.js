@@ -120,6 +120,7 @@ function renderDiagnosis(report, diagnosis) {
   const notices = [
     report.status.has_twin && "Another process votes with this validator's key. Stop one of them.",
     report.unready_reason && `This validator is not ready: ${report.unready_reason}.`,
+    report.status.is_too_slow && "Final blocks are slow to become durable. Check the CPU, the disk and the link.",
     report.abstention && `This validator is not voting: ${report.abstention}.`,
     !report.unready_reason && report.incomplete_reason && `This validator's history is incomplete; ${report.incomplete_reason}.`,
     report.status.unconfirmed_members.length > 0
@@ -135,6 +136,8 @@ function renderFigures(report, validators) {
   const [first, last] = [samples[0], samples.at(-1)];
   const skipped = validators.filter((validator) => validator.isSkipped).map((validator) => validator.name);
   const leader = validators.find((validator) => validator.id === status.leader);
+  const ownLane = status.peers[status.index];
+  const formatByteRate = (bytesPerSecond = 0) => `${formatBytes(bytesPerSecond)}/s`;
   setContent("figures", createFigures([
     ["Durable height", formatNumber(status.durable_height), `finalized: ${formatNumber(status.finalized_height)}`],
     ["Latest block age", report.block_age_ms === null ? NO_SAMPLES : formatDuration(report.block_age_ms)],
@@ -146,7 +149,10 @@ function renderFigures(report, validators) {
     ["Receipt latency p50", formatLatency(first.report, report, 0.5), "this validator's clients"],
     ["Receipt latency p99", formatLatency(first.report, report, 0.99), "this validator's clients"],
     ["Pending submissions", formatNumber(status.pending_transfer_count)],
-    ["Upload limit", `${formatBytes(status.upload_bytes_per_second)}/s`],
+    ["Data budget", formatByteRate(status.upload_bytes_per_second),
+      `used: ${formatByteRate(status.data_usage_bytes_per_second)}${status.is_work_divided ? "; work is divided among peers" : ""}`],
+    ["Own lane", formatByteRate(ownLane?.lane_usage_bytes_per_second),
+      `allowed: ${formatByteRate(ownLane?.lane_budget_bytes_per_second)}; guaranteed: ${formatByteRate(ownLane?.lane_guaranteed_bytes_per_second)}`],
     ["Free disk space", formatBytes(report.disk_free_bytes), `first stored height: ${formatNumber(report.first_height)}`],
   ]));
 }

@@ -45,6 +45,12 @@ struct StatusReport {
     mode: String,
     backoff_ms: u64,
     upload_bytes_per_second: u64,
+    data_usage_bytes_per_second: u64,
+    lane_guaranteed_bytes_per_second: u64,
+    lane_budget_bytes_per_second: u64,
+    lane_usage_bytes_per_second: u64,
+    is_work_divided: bool,
+    is_too_slow: bool,
     skipped_proposers: Vec<u32>,
 }
 
@@ -72,6 +78,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         mode: status.mode,
         backoff_ms: status.backoff_ms,
         upload_bytes_per_second: status.upload_bytes_per_second,
+        data_usage_bytes_per_second: status.data_usage_bytes_per_second,
+        lane_guaranteed_bytes_per_second: status.lane_guaranteed_bytes_per_second,
+        lane_budget_bytes_per_second: status.lane_budget_bytes_per_second,
+        lane_usage_bytes_per_second: status.lane_usage_bytes_per_second,
+        is_work_divided: status.is_work_divided,
+        is_too_slow: status.is_too_slow,
         skipped_proposers: status.skipped_proposers,
     };
     if arguments.json {
@@ -97,7 +109,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
          missing blocks     {}\n\
          mode               {}\n\
          timeout backoff    {} ms\n\
-         upload limit       {} bytes/s\n\
+         data budget        {} bytes/s, {} used\n\
+         own lane           {} bytes/s guaranteed, {} allowed now, {} used\n\
+         load               {}, {}\n\
          skipped proposers  {:?}\n\
          offenders          {:?}",
         report.validator,
@@ -118,6 +132,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         report.mode.escape_debug(),
         report.backoff_ms,
         report.upload_bytes_per_second,
+        report.data_usage_bytes_per_second,
+        report.lane_guaranteed_bytes_per_second,
+        report.lane_budget_bytes_per_second,
+        report.lane_usage_bytes_per_second,
+        describe(report.is_too_slow, "above capacity"),
+        describe(report.is_work_divided, "divided among peers"),
         report.skipped_proposers,
         report.offenders,
     ))

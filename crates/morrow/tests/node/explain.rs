@@ -151,3 +151,35 @@ fn check_accepts_the_true_history_and_refuses_altered_ones() {
         );
     }
 }
+
+#[test]
+fn status_and_metrics_show_the_budget_and_usage_of_a_weighted_lane() {
+    let network = TestNetwork::start(&["--data-budget", "30000000", "--lane-weight", "0=3"]);
+    let get_lane_rate = |index, kind| {
+        network.get_metric(
+            0,
+            &format!("morrow_lane_bytes_per_second{{kind=\"{kind}\",validator=\"{index}\"}}"),
+        )
+    };
+    let status = network
+        .run_json("status --directory . --validator 0")
+        .remove(0);
+    assert_eq!(status["upload_bytes_per_second"], 30_000_000);
+    assert_eq!(
+        status["lane_guaranteed_bytes_per_second"],
+        get_lane_rate(0, "guaranteed") as u64
+    );
+    assert!(get_lane_rate(0, "guaranteed") > 2.0 * get_lane_rate(1, "guaranteed"));
+    assert_eq!(status["data_usage_bytes_per_second"], 0);
+    std::thread::scope(|scope| {
+        scope.spawn(|| network.read_output("bench load --directory . --rate 500 --duration 4"));
+        wait_until("the load shows as usage", || {
+            let status = network
+                .run_json("status --directory . --validator 0")
+                .remove(0);
+            status["lane_usage_bytes_per_second"].as_u64() > Some(0)
+                && get_lane_rate(0, "usage") > 0.0
+                && network.get_metric(0, "morrow_data_usage_bytes_per_second") > 0.0
+        });
+    });
+}

@@ -788,6 +788,12 @@ class GetStatusResponse(_message.Message):
     MEMBERS_FIELD_NUMBER: _builtins.int
     PARTICIPATION_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_MEMBERS_FIELD_NUMBER: _builtins.int
+    DATA_USAGE_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
+    LANE_GUARANTEED_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
+    LANE_BUDGET_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
+    LANE_USAGE_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
+    IS_WORK_DIVIDED_FIELD_NUMBER: _builtins.int
+    IS_TOO_SLOW_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -821,13 +827,25 @@ class GetStatusResponse(_message.Message):
     backoff_ms: _builtins.int
     """What its timeouts add because the machine is short of CPU time."""
     upload_bytes_per_second: _builtins.int
-    """The congestion controller's limit on the upload of batches."""
+    """The data budget of all lanes together. It also limits the upload of answers to peers."""
     epoch: _builtins.int
     """The current epoch. Genesis defines epoch 0."""
     participation: _builtins.str
     """"member", or why the validator only follows the log: "joiner", "departed", "missing-share",
     "unsupported-protocol" or "below-min-epoch".
     """
+    data_usage_bytes_per_second: _builtins.int
+    """What recent blocks have used of the data budget."""
+    lane_guaranteed_bytes_per_second: _builtins.int
+    """The part of the data budget that this validator's lane is guaranteed."""
+    lane_budget_bytes_per_second: _builtins.int
+    """What that lane may send now, with the capacity that other lanes leave unused."""
+    lane_usage_bytes_per_second: _builtins.int
+    """What recent blocks have ordered from that lane."""
+    is_work_divided: _builtins.bool
+    """Whether the validator leaves a part of the signature checks and shards to its peers."""
+    is_too_slow: _builtins.bool
+    """Whether final blocks take so long to become durable that the load exceeds the capacity."""
     @_builtins.property
     def offenders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The indexes of validators with at least one offense, ascending."""
@@ -869,10 +887,16 @@ class GetStatusResponse(_message.Message):
         members: _abc.Iterable[_builtins.int] | None = ...,
         participation: _builtins.str = ...,
         unconfirmed_members: _abc.Iterable[_builtins.int] | None = ...,
+        data_usage_bytes_per_second: _builtins.int = ...,
+        lane_guaranteed_bytes_per_second: _builtins.int = ...,
+        lane_budget_bytes_per_second: _builtins.int = ...,
+        lane_usage_bytes_per_second: _builtins.int = ...,
+        is_work_divided: _builtins.bool = ...,
+        is_too_slow: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_voting", b"is_voting", "is_whole", b"is_whole", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
     _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015
