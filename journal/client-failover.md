@@ -160,7 +160,7 @@ What went wrong on the way:
 
 ## Open
 
-- A validator that keeps receipts just under the 1.8 s timeout is never suspended.
+- A validator that keeps receipts just under the 1.8 s timeout is never suspended. `client-spreading.md` has since dealt with that, and replaced the window.
 - A hostile leader that omits an honest lane can get its validator suspended. If that repeats within two minutes, the suspension
   outlasts the copies, and some transfers pay one timeout at a hostile validator.
 - Validators that deliver and then turn hostile cost up to 2,740 ms once.

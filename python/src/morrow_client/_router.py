@@ -137,11 +137,15 @@ class Router:
         is_delivering = now <= link.delivered_at + self.attempt_timeout_s
         link.pacer.record_refusal(now, sent_at, is_delivering=is_delivering)
 
-    def record_receipt(self, now: float, position: int, sent_at: float) -> None:
-        """Records any receipt, even one that the validator may have relayed."""
+    def record_progress(self, now: float, position: int) -> None:
+        """A receipt or a confirmed expiry ends a stall."""
         for link in self._links if self._is_stalled(now) else [self._links[position]]:
             link.pacer.forget_outage()
         self._progress_at = now
+
+    def record_receipt(self, now: float, position: int, sent_at: float) -> None:
+        """Records any receipt, even one that the validator may have relayed."""
+        self.record_progress(now, position)
         if now <= sent_at + self.attempt_timeout_s:
             self._recent_receipts.append((now, sent_at))
 

@@ -7,7 +7,7 @@ from ._connection import Connection
 from ._dispatcher import Dispatcher, Pending
 from ._epoch_proof import EpochProver
 from ._router import PREFERRED, Router
-from .outcome import Acknowledged, Conflict, Outcome, Unknown, UnknownCause
+from .outcome import Acknowledged, Conflict, Expired, Outcome, Unknown, UnknownCause
 
 
 class SubmitDispatcher(Dispatcher[Outcome]):
@@ -36,6 +36,8 @@ class SubmitDispatcher(Dispatcher[Outcome]):
                     router.record_receipt(now, position, sent_at)
                     if not pending.calls:
                         router.record_delivery(now, position, sent_at, receipt.height)
+                case Expired():
+                    router.record_progress(now, position)
                 # An id from the future is a property of that transfer, not of the validator.
                 case Unknown(UnknownCause.BUSY, reason) if reason != "BUSY_REASON_TOO_EARLY":
                     router.record_refusal(now, position, sent_at)
