@@ -1,0 +1,59 @@
+//! An ordered map that stores its greatest entry inline.
+//!
+//! Most statements are about the newest batch of a lane, and a report names many lanes. Finding that
+//! entry without following a pointer saves several cache misses for each statement.
+
+use std::collections::BTreeMap;
+
+pub(super) struct TailMap<K, V> {
+    /// If present, its key is greater than all in `rest`.
+    tail: Option<(K, V)>,
+    rest: BTreeMap<K, V>,
+}
+
+impl<K, V> Default for TailMap<K, V> {
+    fn default() -> Self {
+        Self {
+            tail: None,
+            rest: BTreeMap::new(),
+        }
+    }
+}
+
+impl<K: Ord, V> TailMap<K, V> {
+    pub fn get(&self, key: &K) -> Option<&V> {
+        match &self.tail {
+            Some((tail_key, value)) if tail_key == key => Some(value),
+            _ => self.rest.get(key),
+        }
+    }
+
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        match &mut self.tail {
+            Some((tail_key, value)) if tail_key == key => Some(value),
+            _ => self.rest.get_mut(key),
+        }
+    }
+
+    /// Adds an entry for `key`, which must be absent.
+    pub fn insert_new(&mut self, key: K, value: V) -> &mut V {
+        if self.iter().next_back().is_some_and(|(last, _)| *last > key) {
+            return self.rest.entry(key).or_insert(value);
+        }
+        self.rest.extend(self.tail.take());
+        &mut self.tail.insert((key, value)).1
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        (self.rest.iter()).chain(self.tail.iter().map(|(key, value)| (key, value)))
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        (self.rest.values_mut()).chain(self.tail.iter_mut().map(|(_, value)| value))
+    }
+
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&K, &V) -> bool) {
+        self.rest.retain(|key, value| is_kept(key, value));
+        self.tail.take_if(|(key, value)| !is_kept(key, value));
+    }
+}
