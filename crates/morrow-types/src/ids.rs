@@ -59,6 +59,7 @@ define_number! {
 
 impl MemberId {
     /// Returns the id for use with slices.
+    #[inline]
     pub fn as_usize(self) -> usize {
         usize::from(self.0)
     }
@@ -76,6 +77,7 @@ impl MemberId {
 
 impl ValidatorIndex {
     /// Returns the index for use with slices.
+    #[inline]
     pub fn as_usize(self) -> usize {
         usize::from(self.0)
     }
@@ -83,13 +85,16 @@ impl ValidatorIndex {
 
 /// A set of validator indexes or member addresses below [`MAX_MEMBER_IDS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
 pub struct ValidatorSet {
-    words: [u64; MAX_MEMBER_IDS.div_ceil(64)],
+    /// It is first, so that it shares a cache line with the words in use.
     count: u16,
+    words: [u64; MAX_MEMBER_IDS.div_ceil(64)],
 }
 
 impl ValidatorSet {
     /// Adds `index` and returns whether it was absent.
+    #[inline]
     pub fn insert(&mut self, index: ValidatorIndex) -> bool {
         let is_new = !self.contains(index);
         self.words[index.as_usize() / 64] |= 1 << (index.0 % 64);
@@ -111,17 +116,20 @@ impl ValidatorSet {
     }
 
     /// Returns whether `index` is in the set.
+    #[inline]
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         let word = self.words.get(index.as_usize() / 64);
         word.is_some_and(|word| word & (1 << (index.0 % 64)) != 0)
     }
 
     /// Returns the number of members.
+    #[inline]
     pub fn len(&self) -> usize {
         usize::from(self.count)
     }
 
     /// Returns whether the set has no member.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }

@@ -57,3 +57,23 @@ impl<K: Ord, V> TailMap<K, V> {
         self.tail.take_if(|(key, value)| !is_kept(key, value));
     }
 }
+
+#[test]
+fn entries_stay_ordered_after_the_tail_is_removed() {
+    let mut map = TailMap::default();
+    for key in [5, 9, 3] {
+        map.insert_new(key, key * 10);
+    }
+    map.retain(|key, _| *key != 9);
+    for key in [4, 7] {
+        map.insert_new(key, key * 10);
+    }
+    assert_eq!(
+        Vec::from_iter(map.iter().map(|(key, _)| *key)),
+        [3, 4, 5, 7]
+    );
+    assert_eq!(
+        [4, 7, 9].map(|key| map.get(&key).copied()),
+        [Some(40), Some(70), None]
+    );
+}
