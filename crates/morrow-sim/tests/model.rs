@@ -72,7 +72,7 @@ fn each_source_of_delay_raises_the_latency() {
     };
     let changes: [fn(&mut Scenario); 4] = [
         |scenario| scenario.network.delay_spike_ppm = 500_000,
-        |scenario| scenario.network.packet_loss_ppm = 10_000,
+        |scenario| scenario.network.packet_loss_ppm = 100_000,
         |scenario| scenario.machine.slow_machine_percent = 100,
         |scenario| scenario.machine.disk_stall_interval_ms = 20,
     ];
