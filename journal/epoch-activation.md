@@ -50,6 +50,11 @@ Rival changes give one id to different joiners, and a wiped validator believes t
 - "Admit departed members only after the immediate predecessor" leaves the time before the wiped validator learns of any handover, in which it downloads later blocks and takes the
   removed member for a current one. All blocks now leave through one gate, which closes while the log is past the known epoch.
 
+## Equivocators
+
+The status page now counts every proven offender toward f. A first version also made `/safez` exclude equivocators, and the upgrade test timed out: its network holds old evidence
+of conflicting votes. Evidence lasts for the whole epoch, so one accidental twin would have forbidden all maintenance in a network of four. `/safez` keeps its rule.
+
 ## Whether the tests can fail
 
 Eight fixes were removed one at a time: the wait, the vote floor, the withdrawal, the next epoch in `/safez`, the identity check, the predecessor rule, the keyring's thread and the gate.

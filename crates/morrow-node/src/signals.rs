@@ -24,12 +24,8 @@ fn find_reason<const N: usize>(checks: [(bool, &'static str); N]) -> Option<&'st
     (checks.into_iter()).find_map(|(holds, reason)| holds.then_some(reason))
 }
 
-/// Returns whether `offense` shows that a validator's votes cannot be relied on.
-fn is_vote_offense(offense: &Offense) -> bool {
-    matches!(
-        offense,
-        Offense::InvalidShare | Offense::InvalidIdentity | Offense::ConflictingVotes
-    )
+fn is_invalid_vote(offense: &Offense) -> bool {
+    matches!(offense, Offense::InvalidShare | Offense::InvalidIdentity)
 }
 
 fn describe_participation(status: &Status) -> String {
@@ -208,7 +204,7 @@ impl Snapshot {
             && self.is_recent(voted_at)
             && (self.registry.get_connected_at(index))
                 .is_some_and(|time| Some(time) <= voted_at.min(claimed_at))
-            && !peer.offenses.iter().any(is_vote_offense)
+            && !peer.offenses.iter().any(is_invalid_vote)
     }
 
     /// Says which round lacks votes, and whose.
