@@ -41,7 +41,7 @@ impl Readiness {
     }
 
     /// Returns whether the count has risen.
-    pub fn record(&mut self, from: ValidatorIndex, view: View) -> bool {
+    pub fn record_ready(&mut self, from: ValidatorIndex, view: View) -> bool {
         let announced = &mut self.announced[from.as_usize()];
         let is_new = *announced < self.view && view >= self.view;
         *announced = view.max(*announced);
@@ -60,7 +60,7 @@ impl Readiness {
     /// Records that a message which implies `Ready(view)` is on its way to every peer.
     pub fn record_own(&mut self, own_index: ValidatorIndex, view: View) {
         self.own = self.own.max(view);
-        self.record(own_index, view);
+        self.record_ready(own_index, view);
     }
 
     /// Returns whether the announcement is new.
