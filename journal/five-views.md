@@ -1,5 +1,7 @@
 # Five views
 
+`agreed-skip-list.md` and `hostile-runs.md` have the designs that replaced parts of this one.
+
 ## Problem
 
 With 49 of 150 hostile, five hostile leaders in a row have probability 0.37%, which is hundreds of times a day.

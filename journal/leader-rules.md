@@ -1,5 +1,7 @@
 # Making hostile leaders cheap
 
+`agreed-skip-list.md` and `hostile-runs.md` have the designs that replaced parts of this one.
+
 ## Problem
 
 A third of the leaders are hostile. Each could waste a timeout, or finalize an empty block, at every turn for ever. On 150 machines that gave a p99
