@@ -43,12 +43,17 @@ Small networks have heavier tails, because one validator can lead twice before i
 | Nullify at 2Δ without a proposal | 1,572, 2,227 to 1,464, 2,014 | | | No |
 | Start the timeout with the own vote | 1,587, 2,275 to 1,572, 2,275 | 1,502, 1,934 to 1,495, 1,954 | 1,530, 2,198 to 1,537, 2,266 | No |
 | Send `Ready` for the next view once a later tick has passed | 1,572, 2,227 to 1,586, 2,227 | 1,498, 1,978 to 1,494, 1,978 | | No |
-| An incomplete block makes its tick due again when it is final | 1,545, 2,198 to 1,545, 2,150 | 1,420, 1,922 to 1,380, 1,853 | 1,656, 2,419 to 1,600, 2,360 | Yes |
+| An incomplete block makes its tick due again when it is final | 1,545, 2,198 to 1,545, 2,150 | 1,420, 1,922 to 1,380, 1,853 | 1,656, 2,419 to 1,600, 2,360 | No |
 
 The first only beats a leader that is silent. One that sends its proposal to 52 voters costs the full 3Δ again, so it would have improved a benchmark and not the worst case.
 
 I expected 170 ms from the second, and first measured exactly that: 1,498 to 1,332 under `deadline-cut`. The attacker was still aiming at the old deadline and
 got itself listed. Once it aimed at the new one, in a second build, the gain was gone. The rule would also have failed a view whenever one voter paused for 200 ms.
+
+The fourth gains at a light load only. At 20,000 transfers/s and n = 150 under `withhold-votes`, honest blocks are often incomplete too: 12 s had 60 views instead of 50, and the p99
+rose from 938 to 973. The commit "Make a tick due again as soon as its incomplete block is final" has it.
+
+In traces of `withhold-finalization`, a hostile step takes 300 to 350 ms, of which 300 are the timeout that an honest leader needs. No timer has much left to give.
 
 ## Not built
 

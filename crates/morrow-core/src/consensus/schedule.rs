@@ -2,8 +2,7 @@
 //!
 //! A block becomes due at a tick. A notarized block *serves* the ticks up to the moment at which its
 //! view opened, so a leader gains no idle time by proposing early or by finishing late. A failed
-//! view serves none, and neither does a block that is not finalized soon. A block that omits a batch
-//! which belonged to its tick makes that tick due once more.
+//! view serves none, and neither does a block that is not finalized soon.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,8 +22,6 @@ pub(super) struct ProposalSchedule {
     /// The ticks that no block has served, ascending.
     due_ticks: VecDeque<Duration>,
     served_until: Duration,
-    /// The ticks up to this time cannot be made due again.
-    reopened_until: Duration,
     /// The latest notarized view, and the time from which it no longer counts unless finalized.
     unfinalized: Option<(View, Duration)>,
 }
@@ -35,7 +32,6 @@ impl ProposalSchedule {
             next_tick: now,
             due_ticks: VecDeque::from([now]),
             served_until: now,
-            reopened_until: now,
             unfinalized: None,
         }
     }
@@ -76,25 +72,10 @@ impl ProposalSchedule {
         self.unfinalized = Some((view, deadline));
     }
 
-    /// Makes `tick` due again if a block has served it. That happens once per tick, so hostile lanes
-    /// that make honest blocks look incomplete cannot cause more than two blocks per tick.
-    pub fn reopen_tick(&mut self, tick: Duration) {
-        if self.reopened_until < tick && tick <= self.served_until {
-            self.reopened_until = self.served_until;
-            self.due_ticks.push_front(tick);
-        }
-    }
-
-    /// Returns true once, when the latest notarized block has become final.
-    pub fn poll_finalized(&mut self, finalized_view: View) -> bool {
-        (self
-            .unfinalized
-            .take_if(|(view, _)| *view <= finalized_view))
-        .is_some()
-    }
-
     /// Makes a block due at once if the latest notarized one has missed its deadline.
-    pub fn check_finalization(&mut self, io: &mut Io) {
+    pub fn check_finalization(&mut self, io: &mut Io, finalized_view: View) {
+        self.unfinalized
+            .take_if(|(view, _)| *view <= finalized_view);
         if (self
             .unfinalized
             .take_if(|(_, deadline)| io.poll_timer(Timer::ProposerDeadline, *deadline)))

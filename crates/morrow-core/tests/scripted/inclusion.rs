@@ -30,7 +30,7 @@ fn block_that_omits_a_recent_batch_is_followed_by_one_extra_block() {
     assert_eq!(censor_batch(&mut cluster, 800), 6);
     let height = cluster.get_status(0).durable_height;
     assert_eq!(cluster.read_log(0), []);
-    cluster.run_to_phase(240);
+    cluster.run_to_phase(350);
     assert_eq!(cluster.read_log(0).len(), 1);
     cluster.run_to_phase(990);
     assert_eq!(cluster.get_status(0).durable_height, height.plus(1));
