@@ -2,7 +2,7 @@
 
 use morrow_adversary::{Behavior, Phase, Strategy};
 
-use super::schedule::ScheduleBuilder;
+use super::schedule::{ScheduleBuilder, draw_outage};
 use super::{DEFAULT_VALIDATOR_COUNT, Fault, FaultKind, Sharing};
 
 /// Transfers per second at 150 validators. The busiest bank then stays below an equal share of
@@ -71,5 +71,26 @@ pub(super) fn generate_leader_exclusion(builder: &mut ScheduleBuilder) {
             kind: FaultKind::Partition { one_way: false },
         });
         at_ms += (seconds + 1) * 1_000;
+    }
+}
+
+/// Unlike `chaos`, this draws so few faults that the state which an attack has prepared survives
+/// until one of them, and that their aftermath is not erased by the next.
+pub(super) fn generate_hostile_outages(builder: &mut ScheduleBuilder) {
+    let behaviors = crate::list_search_behaviors();
+    let behavior = behaviors[builder.random.usize(..behaviors.len())];
+    generate_behavior(builder, behavior);
+    // This is the only behavior that reacts to a restart, so it runs beside half of the others.
+    if let Some(mut strategy) = builder
+        .scenario
+        .get_strategy()
+        .filter(|_| builder.random.bool())
+    {
+        strategy.phases[0].lanes.push(Behavior::SelectiveDelivery);
+        (builder.scenario.behavior, builder.scenario.strategy) = (None, Some(strategy));
+    }
+    for _ in 0..builder.random.u8(1..=3) {
+        let fault = draw_outage(&mut builder.random, &builder.scenario);
+        builder.scenario.faults.push(fault);
     }
 }

@@ -26,7 +26,7 @@ const BURST_PERIOD_SECONDS: u64 = 12;
 
 type Generator = fn(&mut ScheduleBuilder);
 
-const GENERATORS: [(&str, &str, Generator); 14] = [
+const GENERATORS: [(&str, &str, Generator); 15] = [
     ("honest", "no faults", |_| {}),
     ("crashed", "f validators never start", generate_crashed),
     (
@@ -83,6 +83,11 @@ const GENERATORS: [(&str, &str, Generator); 14] = [
         "flood-votes-slow",
         "flood-votes on machines with two workers, some of them four times slower",
         attacks::generate_slow_vote_flood,
+    ),
+    (
+        "hostile-outages",
+        "f validators run a random behavior during a few restarts and partitions",
+        attacks::generate_hostile_outages,
     ),
     (
         "chaos",
