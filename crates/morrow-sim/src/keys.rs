@@ -86,9 +86,13 @@ impl Keys {
         let identities: Arc<[SigningKey]> =
             secrets.identities.iter().cloned().chain(joiners).collect();
         let dealing = deal_keys::<C>(count, quorum, seed);
+        let mut configuration = Configuration::from_genesis(&genesis);
+        if let Some(budget) = scenario.protocol.data_budget {
+            configuration.change.set_data_budget(budget);
+        }
         Self {
             network: genesis.to_network(),
-            genesis: Arc::new(Configuration::from_genesis(&genesis)),
+            genesis: Arc::new(configuration),
             deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone(), weakening),
             identities,
             signers: (0..count).map(create_signer).collect(),

@@ -106,9 +106,18 @@ fn select_weakening(check: Check, seed: u64) -> (Weakening, Scenario) {
             parse_scenario("changes = [{ at_ms = 3000 }]"),
         ),
         Check::OversizedMessage => (CumulativeReports, parse_scenario("duration_seconds = 200")),
-        Check::LaneOverBudget | Check::VoteQueued | Check::ControlOverBudget => {
-            (UnboundedLanes, read_scenario("forks-on-slow-links"))
-        }
+        Check::VoteQueued | Check::ControlOverBudget => (
+            CumulativeReports,
+            parse_scenario("duration_seconds = 80\nnetwork.bandwidth_mbit_s = 3"),
+        ),
+        Check::LaneOverBudget => (
+            UnboundedLanes,
+            Scenario {
+                views: 40,
+                network: Default::default(),
+                ..read_scenario("forks-on-slow-links")
+            },
+        ),
         Check::LaneStarved => (SharedLanePool, generate("echo-amplification", 7, 30)),
         Check::HonestBatchRefused => (SmallReceiverWindow, read_scenario("large-batches")),
         Check::HonestShardRefused => {

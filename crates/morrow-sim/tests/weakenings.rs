@@ -121,11 +121,10 @@ fn weak_availability_earns_votes_for_a_batch_with_one_honest_holder() {
 }
 
 #[test]
-fn unbounded_lanes_store_every_fork_and_delay_votes() {
+fn unbounded_lanes_store_every_fork() {
     let scenario = Scenario::from_toml(include_str!("../scenarios/forks-on-slow-links.toml"));
     let (weakened, _) = compare_designs(&scenario.unwrap(), Weakening::UnboundedLanes);
     assert!(has_failed_check(&weakened, "lane-over-budget"));
-    assert!(has_failed_check(&weakened, "vote-queued"));
 }
 
 #[test]

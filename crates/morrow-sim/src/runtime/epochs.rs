@@ -105,6 +105,7 @@ impl<'a> World<'a, '_> {
             self.checkers.member_epochs[index] = epoch;
             self.checkers.budgets[index] =
                 BudgetChecker::new(&self.epochs.networks[epoch as usize]);
+            [self.checkers.budgets[index].control_bytes, _] = self.links.sent_bytes[index];
         }
     }
 

@@ -37,6 +37,7 @@ impl World<'_, '_> {
                 status,
                 control_bytes,
                 interval,
+                self.scenario.network.bandwidth_mbit_s,
                 &mut checkers.violations,
             );
             if checkers.views.first_stable_view.is_some() {

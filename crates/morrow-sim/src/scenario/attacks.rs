@@ -1,6 +1,6 @@
 //! The named scenarios with an adversary, and the faults, machines or load that each attack needs.
 
-use morrow_adversary::{Behavior, Phase, Strategy};
+use morrow_adversary::{Behavior, Parameter, Phase, Strategy};
 
 use super::schedule::{ScheduleBuilder, draw_outage};
 use super::{DEFAULT_VALIDATOR_COUNT, Fault, FaultKind, Sharing};
@@ -92,5 +92,20 @@ pub(super) fn generate_hostile_outages(builder: &mut ScheduleBuilder) {
     for _ in 0..builder.random.u8(1..=3) {
         let fault = draw_outage(&mut builder.random, &builder.scenario);
         builder.scenario.faults.push(fault);
+    }
+}
+
+/// Lets the hostile validators, if there are any, saturate their lanes beside their behavior. The
+/// data budget is the lowest one, so that saturation takes little data.
+pub(super) fn add_saturation(builder: &mut ScheduleBuilder) {
+    let (scenario, budget) = (&mut builder.scenario, *morrow_types::DATA_BUDGETS.start());
+    let Some(mut strategy) = scenario.get_strategy() else {
+        return;
+    };
+    strategy.phases[0].lanes.push(Behavior::SaturateLanes);
+    (strategy.parameters).insert(Parameter::SaturationWindowKib, (budget >> 10) as u32);
+    if strategy.validate().is_ok() {
+        (scenario.behavior, scenario.strategy) = (None, Some(strategy));
+        scenario.protocol.data_budget = Some(budget);
     }
 }

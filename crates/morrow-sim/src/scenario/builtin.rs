@@ -183,6 +183,9 @@ fn generate_chaos(builder: &mut ScheduleBuilder) {
         _ => builder.scenario.validators,
     };
     let victims = assign_chaos_roles(builder, get_fault_count(min_member_count));
+    if builder.scenario.load.burst_size == 1 && builder.random.u8(..8) == 0 {
+        attacks::add_saturation(builder);
+    }
     if !builder.scenario.twins.is_empty() {
         builder.add_twin_partitions();
     }

@@ -59,6 +59,9 @@ impl Scenario {
         check_range("validators", self.validators as u64, size_range)?;
         check_range("views", self.views, 1..=100_000_000)?;
         self.to_parameters().validate()?;
+        if let Some(budget) = self.protocol.data_budget {
+            check_range("data_budget", budget, morrow_types::DATA_BUDGETS)?;
+        }
         self.validate_roles()?;
         self.validate_environment()?;
         self.validate_load()?;

@@ -17,8 +17,6 @@ const STARVATION_BLOCK_COUNT: u64 = 10;
 const STARVATION_DELAY_BOUNDS: u64 = 100;
 /// The most that a batch's other fields add to its transfers before erasure coding.
 const MAX_BATCH_OVERHEAD_BYTES: usize = 128;
-/// The limit on one validator's control traffic: half of the reference link.
-const MAX_CONTROL_BYTES_PER_SECOND: u64 = 64 << 20;
 
 /// The oldest unanswered submission, and the time and the durable height since which it has been so.
 #[derive(Clone, Copy)]
@@ -39,7 +37,7 @@ pub(crate) struct BudgetChecker {
     /// The unordered batches whose shard was checked, each with a lower bound on its size.
     shard_claims: BTreeMap<BatchId, usize>,
     /// The control bytes that it had sent at the previous sample.
-    control_bytes: u64,
+    pub control_bytes: u64,
 }
 
 impl BudgetChecker {
@@ -138,19 +136,21 @@ impl BudgetChecker {
         }
     }
 
-    /// Checks invariant 5. `sent_bytes` is the total of control messages, `interval` after the last call.
+    /// Checks invariant 5: control messages take at most half of a link of `link_mbit_s`.
+    /// `sent_bytes` is their total, `interval` after the last call.
     pub fn check_control_rate(
         &mut self,
         now: Micros,
         status: &Status,
         sent_bytes: u64,
         interval: Micros,
+        link_mbit_s: u64,
         violations: &mut Violations,
     ) {
         let byte_count = sent_bytes - std::mem::replace(&mut self.control_bytes, sent_bytes);
 
         let burst = self.network.parameters.delay_bound_ms * MILLISECOND;
-        let max_bytes = MAX_CONTROL_BYTES_PER_SECOND * (interval + burst) / SECOND;
+        let max_bytes = link_mbit_s * 125_000 / 2 * (interval + burst) / SECOND;
         if byte_count > max_bytes {
             let message = format!(
                 "validator {} sent {byte_count} control bytes in {} ms, expected at most {max_bytes}",
