@@ -105,10 +105,19 @@ fn select_weakening(check: Check, seed: u64) -> (Weakening, Scenario) {
             NoEpochStatus,
             parse_scenario("changes = [{ at_ms = 3000 }]"),
         ),
-        Check::OversizedMessage => (CumulativeReports, parse_scenario("duration_seconds = 200")),
+        Check::OversizedMessage => (
+            CumulativeReports,
+            Scenario {
+                validators: 10,
+                ..parse_scenario("duration_seconds = 120")
+            },
+        ),
         Check::VoteQueued | Check::ControlOverBudget => (
             CumulativeReports,
-            parse_scenario("duration_seconds = 80\nnetwork.bandwidth_mbit_s = 3"),
+            Scenario {
+                validators: 10,
+                ..parse_scenario("duration_seconds = 70\nnetwork.bandwidth_mbit_s = 16")
+            },
         ),
         Check::LaneOverBudget => (
             UnboundedLanes,

@@ -3,7 +3,9 @@
 mod common;
 
 use common::{generate, run_without_violation, sweep_without_violation};
-use morrow_sim::{Crypto, Scenario, list_scenarios};
+use morrow_sim::{
+    Crypto, Fault, FaultKind, Scenario, SweepControl, Weakening, list_scenarios, sweep,
+};
 
 #[test]
 fn every_scenario_keeps_every_promise_at_small_sizes() {
@@ -73,4 +75,37 @@ fn real_cryptography_keeps_every_promise() {
         ..generate("chaos", 1, 4, 12)
     };
     assert!(run_without_violation(&scenario).finalized_height >= 8);
+}
+
+#[test]
+fn selective_delivery_finds_statements_that_outlive_a_restart() {
+    let create_scenario = |seed, weaken| Scenario {
+        weaken,
+        byzantine: vec![3],
+        faults: vec![Fault {
+            at_ms: 12_000,
+            duration_ms: 200,
+            validators: vec![0, 1],
+            kind: FaultKind::Crash {},
+        }],
+        ..generate("selective-delivery", seed, 4, 30)
+    };
+    let create_weakened = |seed| Ok(create_scenario(seed, Some(Weakening::StaleStatements)));
+    // About one seed in 50 finds it.
+    let summary = sweep(
+        0..2_000,
+        4,
+        create_weakened,
+        |_, _, summary| match summary.failed_runs {
+            0..3 => SweepControl::Continue,
+            _ => SweepControl::Stop,
+        },
+    )
+    .unwrap();
+    assert!(
+        summary
+            .failed_checks
+            .contains_key("P4 honest-leader-failed")
+    );
+    sweep_without_violation(summary.runs, |seed| create_scenario(seed, None));
 }

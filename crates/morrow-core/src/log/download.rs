@@ -22,6 +22,10 @@ pub(super) enum Step {
     Request {
         position: u32,
     },
+    /// Sends the open request again, which keeps its timeout.
+    Repeat {
+        position: u32,
+    },
     CheckHeader(Box<CertifiedHeader>),
     CheckBody(Box<CertifiedHeader>, Vec<TransferList>),
     /// The request has just become overdue. It stays open.
@@ -37,6 +41,9 @@ pub(super) struct Timeouts {
     pub hedge: Duration,
     /// Until it fails, if no earlier request for the block has timed out.
     pub chunk: Duration,
+    /// Whether it is repeated after each such time. Later timeouts are longer, for slow links, and a
+    /// lost request must not hold its attempt until then. A peer whose answer is in flight sends no second one.
+    pub is_repeated: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +53,7 @@ enum Phase {
     Requested {
         at: Duration,
         is_overdue: bool,
+        send_count: u32,
     },
     /// A job is checking the header or the transfers. At most one attempt is in this phase.
     Checking,
@@ -144,8 +152,14 @@ impl Download {
         let mut find_step = |attempt: &Attempt| match attempt.phase {
             Phase::Failed(failure) => Some(Step::ReportFailure(failure)),
             Phase::Ready if !is_checking => Some(attempt.get_next_step(self.verified)),
-            Phase::Requested { at, is_overdue } if !is_overdue => {
+            Phase::Requested { at, is_overdue, .. } if !is_overdue => {
                 is_due(at + timeouts.hedge).then_some(Step::ReportOverdue)
+            }
+            Phase::Requested { at, send_count, .. }
+                if timeouts.is_repeated && timeouts.chunk * send_count < timeout =>
+            {
+                let position = attempt.get_position();
+                is_due(at + timeouts.chunk * send_count).then_some(Step::Repeat { position })
             }
             Phase::Requested { at, .. } => {
                 is_due(at + timeout).then_some(Step::ReportFailure(Failure::TimedOut))
@@ -161,9 +175,15 @@ impl Download {
                 *phase = Phase::Requested {
                     at: now,
                     is_overdue: false,
+                    send_count: 1,
                 }
             }
             Step::CheckHeader(_) | Step::CheckBody(..) => *phase = Phase::Checking,
+            Step::Repeat { .. } => {
+                if let Phase::Requested { at, send_count, .. } = phase {
+                    *send_count = 1 + ((now - *at).as_nanos() / timeouts.chunk.as_nanos()) as u32;
+                }
+            }
             Step::ReportOverdue => {
                 if let Phase::Requested { is_overdue, .. } = phase {
                     *is_overdue = true;

@@ -236,3 +236,20 @@ fn network_height_stays_current_during_a_slow_catch_up() {
         assert!(known.plus(8) >= actual, "known={known} actual={actual}");
     }
 }
+
+/// Timeouts grow while the answers are lost, so an open request can have many seconds left.
+#[test]
+fn download_resumes_within_two_seconds_after_its_answers_were_lost() {
+    for outage_ms in [9_000, 13_000, 17_000] {
+        let mut cluster = Cluster::start_all(4);
+        cluster.set_filter(|_, to, _| to != 0);
+        cluster.run_for(8_000);
+        let height = cluster.get_status(0).durable_height;
+        cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
+        cluster.run_for(outage_ms);
+        assert_eq!(cluster.get_status(0).durable_height, height);
+        cluster.heal();
+        cluster.run_for(2_000);
+        assert!(cluster.get_status(0).durable_height > height, "{outage_ms}");
+    }
+}

@@ -167,7 +167,16 @@ impl<'a> World<'a, '_> {
             (self.epochs.first_leaders).insert(handover.certified.header.view.plus(1), leader);
             let secrets =
                 (self.epochs.ceremonies).get_secrets(|other| *other == *handover.configuration);
-            self.checkers.enter_epoch(&network, secrets);
+            // A member without its share is down until it finds the share, for which it looks once a second.
+            let mut stabilization = self.scenario.get_stabilization_time();
+            if !self.scenario.changes[handover.get_epoch() as usize - 1]
+                .absent
+                .is_empty()
+            {
+                stabilization = stabilization
+                    .max(self.now + LATE_SHARE_DELAY + SECOND + self.scenario.get_resend_time());
+            }
+            self.checkers.enter_epoch(&network, secrets, stabilization);
             self.counters.handovers += 1;
             self.announce_epoch_to_clients();
         }

@@ -17,6 +17,8 @@ const STARVATION_BLOCK_COUNT: u64 = 10;
 const STARVATION_DELAY_BOUNDS: u64 = 100;
 /// The most that a batch's other fields add to its transfers before erasure coding.
 const MAX_BATCH_OVERHEAD_BYTES: usize = 128;
+/// The link that the lowest data budget assumes.
+const MIN_LINK_MBIT_S: u64 = 16;
 
 /// The oldest unanswered submission, and the time and the durable height since which it has been so.
 #[derive(Clone, Copy)]
@@ -150,7 +152,8 @@ impl BudgetChecker {
         let byte_count = sent_bytes - std::mem::replace(&mut self.control_bytes, sent_bytes);
 
         let burst = self.network.parameters.delay_bound_ms * MILLISECOND;
-        let max_bytes = link_mbit_s * 125_000 / 2 * (interval + burst) / SECOND;
+        let max_bytes =
+            link_mbit_s.max(MIN_LINK_MBIT_S) * 125_000 / 2 * (interval + burst) / SECOND;
         if byte_count > max_bytes {
             let message = format!(
                 "validator {} sent {byte_count} control bytes in {} ms, expected at most {max_bytes}",
