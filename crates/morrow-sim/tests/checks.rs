@@ -109,7 +109,7 @@ fn select_weakening(check: Check, seed: u64) -> (Weakening, Scenario) {
             CumulativeReports,
             Scenario {
                 validators: 10,
-                ..parse_scenario("duration_seconds = 120")
+                ..parse_scenario("duration_seconds = 120\nprotocol.block_interval_ms = 200")
             },
         ),
         Check::VoteQueued | Check::ControlOverBudget => (
