@@ -33,7 +33,7 @@ pub struct Arguments {
     validators: Option<usize>,
     #[command(flatten)]
     overrides: Overrides,
-    /// The behaviors to combine, separated by commas [default: all but silent, mixed and saturate-lanes]
+    /// The behaviors to combine, separated by commas [default: all that are quick to simulate]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = create_behavior_parser(), hide_possible_values = true)]
     behaviors: Option<Vec<Behavior>>,
     /// What to maximize on the stable network: the p99, the hostile share of blocks or the longest gap between blocks
