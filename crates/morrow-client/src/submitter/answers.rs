@@ -122,6 +122,7 @@ impl<C> Submitter<C> {
         let Some(pending) = self.pending.get_mut(&tag) else {
             return;
         };
+        self.links[from.as_usize()].pacer.forget_outage();
         let is_new_claim = pending.expired_by.insert(from);
         let claim_count = pending.expired_by.len();
         let missing_count = self.expiry_rule.count_missing_claims(&pending.expired_by);

@@ -40,7 +40,13 @@ impl<C> Submitter<C> {
         self.record_progress(now, from);
         match awaited {
             None => self.record_needless_resend(now, from),
-            Some(attempt) if height <= attempt.known_height => {}
+            // The resend was only a lookup, of a receipt that its first validator has withheld. Two
+            // tokens make the rate of such resends double until that validator's backlog is gone.
+            Some(attempt) if height <= attempt.known_height => {
+                if !other_holders.is_empty() {
+                    self.budgets.speculative.add_tokens(2);
+                }
+            }
             Some(attempt) if other_holders.is_empty() => {
                 let lag = self
                     .block_history

@@ -19,6 +19,9 @@ pub struct RetryBudgets {
     /// For resends without evidence that another validator would be faster. They are probes, whose
     /// receipts provide that evidence. The capacity lets one transfer pass 99 hostile validators.
     pub speculative: RetryBudget,
+    /// For attempts at validators that refuse during a stall. If resends could use these tokens, a
+    /// validator that never answers would be the only one that is asked.
+    pub stall_probes: RetryBudget,
     /// For the backlog of an overtaken validator, and for copies to the preferred one. The
     /// capacity holds 2.5 s of a bank that sends 10,000 transfers a second.
     pub bulk: RetryBudget,
@@ -43,6 +46,10 @@ impl RetryBudget {
         self.microtokens >= MICROTOKENS_PER_TOKEN
     }
 
+    pub fn add_tokens(&mut self, count: u64) {
+        self.add_microtokens(count * MICROTOKENS_PER_TOKEN);
+    }
+
     pub fn take_token(&mut self) -> bool {
         let rest = self.microtokens.checked_sub(MICROTOKENS_PER_TOKEN);
         rest.map(|rest| self.microtokens = rest).is_some()
@@ -53,19 +60,28 @@ impl RetryBudgets {
     pub fn new() -> Self {
         Self {
             speculative: RetryBudget::new(128, 5, 200),
+            stall_probes: RetryBudget::new(128, 5, 200),
             bulk: RetryBudget::new(25_000, 2500, 20),
         }
     }
 
     pub fn add_submission(&mut self) {
-        for budget in [&mut self.speculative, &mut self.bulk] {
+        for budget in [
+            &mut self.speculative,
+            &mut self.stall_probes,
+            &mut self.bulk,
+        ] {
             budget.add_microtokens(MICROTOKENS_PER_TOKEN / budget.submissions_per_token);
         }
     }
 
     pub fn add_time(&mut self, elapsed: Duration) {
         let elapsed_us = elapsed.as_micros() as u64;
-        for budget in [&mut self.speculative, &mut self.bulk] {
+        for budget in [
+            &mut self.speculative,
+            &mut self.stall_probes,
+            &mut self.bulk,
+        ] {
             budget.add_microtokens(elapsed_us.saturating_mul(budget.tokens_per_second));
         }
     }

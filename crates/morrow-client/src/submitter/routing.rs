@@ -47,7 +47,7 @@ impl<C> Submitter<C> {
     fn is_open(&self, now: Duration, link: &Link) -> bool {
         self.is_usable(now, link)
             && link.has_capacity(now)
-            && (!self.is_stall_probe(now, link) || self.budgets.speculative.has_token())
+            && (!self.is_stall_probe(now, link) || self.budgets.stall_probes.has_token())
     }
 
     fn is_stall_probe(&self, now: Duration, link: &Link) -> bool {
@@ -217,7 +217,7 @@ impl<C> Submitter<C> {
         } else {
             self.cursor = self.links[to.as_usize()].position + 1;
             if is_stall_probe {
-                self.budgets.speculative.take_token();
+                self.budgets.stall_probes.take_token();
             }
             if self.links[to.as_usize()].is_suspended() || !self.links[to.as_usize()].is_proven {
                 self.next_probe_tag = self.next_tag + PROBE_INTERVAL;

@@ -335,35 +335,91 @@ fn slow_client_clock_confirms_an_expiry_and_suspends_nobody() {
     assert_eq!(script.submitter.get_statistics().suspension_count, 0);
 }
 
-/// Submits 4,000 transfers that expire after 5 s, and returns when the last one has that outcome.
-/// `create_answer` gets the validator and the time of each attempt.
-fn measure_expiry_time(create_answer: fn(u16, Duration) -> Option<Answer>) -> Duration {
-    let mut script = Script::new(|config| config.timeout = Duration::MAX);
-    let network = script.log.network;
-    let created_ms = START_UNIX_MS - network.parameters.transfer_lifetime_ms + 5_000;
-    for number in 0..4_000 {
-        let transfer = sign_transfer(&network, created_ms, number);
-        (script.submitter).submit(script.now, START_UNIX_MS, transfer, ValidatorIndex(0), ());
-    }
-    let mut expired_count = 0;
-    while let Some(deadline) = script.submitter.get_deadline() {
-        script.now = deadline;
-        script.submitter.handle(deadline, Input::Tick);
-        while let Some(output) = script.submitter.poll_output(deadline) {
-            match output {
-                Output::Send { to: from, tag, .. } => {
-                    if let Some(answer) = create_answer(from.0, deadline) {
-                        (script.submitter).handle(deadline, Input::Answer { from, tag, answer });
+impl Script {
+    /// Submits `transfers` at once, and returns their outcomes. `create_answer` gets the validator,
+    /// the time and the transfer of each attempt.
+    fn run_backlog(
+        &mut self,
+        transfers: &[Transfer],
+        create_answer: impl Fn(u16, Duration, &Transfer) -> Option<Answer>,
+    ) -> Vec<Outcome> {
+        for transfer in transfers.iter().cloned() {
+            (self.submitter).submit(self.now, START_UNIX_MS, transfer, ValidatorIndex(0), ());
+        }
+        let mut outcomes = Vec::new();
+        while let Some(now) = self.submitter.get_deadline() {
+            self.now = now;
+            self.submitter.handle(now, Input::Tick);
+            while let Some(output) = self.submitter.poll_output(now) {
+                match output {
+                    Output::Send {
+                        to: from,
+                        tag,
+                        transfer,
+                    } => {
+                        if let Some(answer) = create_answer(from.0, now, &transfer) {
+                            self.submitter
+                                .handle(now, Input::Answer { from, tag, answer });
+                        }
                     }
-                }
-                Output::Done { outcome, .. } => {
-                    expired_count += usize::from(outcome == Outcome::Expired)
+                    Output::Done { outcome, .. } => outcomes.push(outcome),
                 }
             }
         }
+        outcomes
     }
-    assert_eq!(expired_count, 4_000);
+}
+
+/// Submits 4,000 transfers that expire after 5 s, and returns when the last one has that outcome.
+fn measure_expiry_time(create_answer: fn(u16, Duration) -> Option<Answer>) -> Duration {
+    let mut script = Script::new(|_| {});
+    let network = script.log.network;
+    let created_ms = START_UNIX_MS - network.parameters.transfer_lifetime_ms + 5_000;
+    let transfers =
+        Vec::from_iter((0..4_000).map(|number| sign_transfer(&network, created_ms, number)));
+    let outcomes = script.run_backlog(&transfers, |validator, now, _| {
+        create_answer(validator, now)
+    });
+    assert_eq!(
+        outcomes
+            .iter()
+            .filter(|outcome| **outcome == Outcome::Expired)
+            .count(),
+        4_000
+    );
     script.now
+}
+
+#[test]
+fn timeouts_at_an_unresponsive_validator_do_not_starve_the_probes_of_a_stall() {
+    let time = measure_expiry_time(|validator, now| match (validator, now.as_secs()) {
+        (0, _) => None,
+        (_, 0..20) => Some(Answer::Busy(BusyReason::Behind)),
+        _ => Some(Answer::Expired),
+    });
+    assert!(time < Duration::from_secs(30), "{time:?}");
+}
+
+#[test]
+fn ordered_backlog_of_an_unresponsive_validator_ends_within_seconds() {
+    let mut script = Script::new(|_| {});
+    let transfers = sign_transfers(&script.log.network, 0..1_000);
+    let block = script.log.append_block(START_UNIX_MS, &transfers);
+    let create_receipt = |transfer: &Transfer| {
+        let position = transfers.iter().position(|other| other == transfer)?;
+        block.get_receipt(position as u32).map(Answer::Receipt)
+    };
+    // Later receipts of this block show the speed of no validator.
+    script.run_backlog(&transfers[..1], |_, _, transfer| create_receipt(transfer));
+    let outcomes = script.run_backlog(&transfers[1..], |validator, _, transfer| {
+        create_receipt(transfer).filter(|_| validator != 0)
+    });
+    assert!(
+        outcomes
+            .iter()
+            .all(|outcome| matches!(outcome, Outcome::Acknowledged(_)))
+    );
+    assert!(script.now < Duration::from_secs(10), "{:?}", script.now);
 }
 
 #[test]
