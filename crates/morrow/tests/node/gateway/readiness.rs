@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::*;
 use crate::peer_connections::proxy::Proxies;
@@ -17,14 +17,16 @@ fn readiness_uses_the_block_interval_of_the_current_epoch() {
     network.run_members(0..4, "ready --channel c");
     network.read_output("reconfigure submit --directory . --channel c --wait 60");
     let gateway = GatewayProcess::start(&network, &account, "");
-    let started_at = Instant::now();
-    while started_at.elapsed() < Duration::from_secs(13) {
+    // An epoch can begin with extra blocks, so this runs until a later block has grown old.
+    let height = network.get_metric(0, "morrow_durable_height");
+    wait_until("a new block is 8 s old", || {
         assert_eq!(
             gateway.client.try_request("GET /readyz", "").unwrap().0,
             200
         );
-        sleep(Duration::from_millis(200));
-    }
+        network.get_metric(0, "morrow_durable_height") > height
+            && network.get_metric(0, "morrow_block_age_seconds") > 8.0
+    });
 }
 
 #[test]
