@@ -60,6 +60,20 @@ impl TransferLister {
         if self.source_index == 0 || self.preferred_at.elapsed() > FAILOVER_DURATION {
             (self.source_index, self.preferred_at) = (0, Instant::now());
         }
+        for _ in 0..self.confirmers.len() {
+            if let Some(page) = self.try_next_source(start, waits_for_block).await? {
+                return Ok(page);
+            }
+        }
+        Err(ClientError::UnconfirmedListing)
+    }
+
+    /// Returns `None` if the source is proven to have omitted a transfer.
+    async fn try_next_source(
+        &mut self,
+        start: LogPosition,
+        waits_for_block: bool,
+    ) -> Result<Option<TransferPage>, ClientError> {
         let target_count = self.confirmers.len();
         let mut sources = self.client.get_targets().to_vec();
         sources.rotate_left(self.source_index);
@@ -84,22 +98,23 @@ impl TransferLister {
         // A source that lies or lags loses its turn. So does each one during a long catch-up.
         let is_current =
             get_header(&page).is_some_and(|it| is_recent(self.client.get_network(), it));
-        let step = index + usize::from(result.is_err() || !is_current);
+        let step = index + usize::from(!(is_current && matches!(result, Ok(true))));
         self.source_index = (self.source_index + step) % target_count;
-        result.map(|()| page)
+        Ok(result?.then_some(page))
     }
 
     /// Asks as many validators as could complete f + 1 confirmations, and all if those are slow.
+    /// Returns false if f + 1 members count another number.
     async fn confirm_page(
         &mut self,
         start: LogPosition,
         page: &TransferPage,
         mut confirmed_by: ValidatorSet,
-    ) -> Result<(), ClientError> {
+    ) -> Result<bool, ClientError> {
         let shared = &self.client.shared;
         let trusted = shared.submitter_config.trusted;
         if page.end == start || trusted.is_some_and(|index| confirmed_by.contains(index)) {
-            return Ok(());
+            return Ok(true);
         }
         shared.epochs.prove_current_epoch(get_header(page)).await?;
         let rule = shared.epochs.create_rule(trusted);
@@ -107,6 +122,7 @@ impl TransferLister {
         unasked.retain(|target| !confirmed_by.contains(target.index));
         let (mut unasked, mut calls) = (unasked.into_iter(), FuturesUnordered::new());
         let (deadline, mut is_hedged) = (Instant::now() + CONFIRMATION_TIMEOUT, false);
+        let mut contradicted_by = ValidatorSet::default();
         while let missing_count @ 1.. = rule.count_missing_claims(&confirmed_by) {
             let concurrency = if is_hedged { usize::MAX } else { missing_count };
             for target in unasked
@@ -125,13 +141,19 @@ impl TransferLister {
                 Ok(Some(Ok((index, Some(count))))) if count == page.transfer_count => {
                     confirmed_by.insert(index);
                 }
+                Ok(Some(Ok((index, Some(_))))) => {
+                    contradicted_by.insert(index);
+                    if rule.count_missing_claims(&contradicted_by) == 0 {
+                        return Ok(false);
+                    }
+                }
                 Ok(Some(_)) => {}
                 Err(_) if Instant::now() < deadline => is_hedged = true,
                 _ => return Err(ClientError::UnconfirmedListing),
             }
         }
         (self.confirmers).sort_by_key(|target| !confirmed_by.contains(target.index));
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -33,14 +33,10 @@ async fn f_hostile_validators_cannot_shorten_or_forge_a_list() {
     for hostile in [Omitting, Repeating, Forging, Pruned, Unavailable, Frozen] {
         let (network, expected) =
             start_network(&[hostile, hostile, Honest, Honest, Honest, Honest, Honest]).await;
-        let (mut lister, mut failure_count) = (create_lister(&network, &expected), 0);
-        let page = loop {
-            match lister.list_page(START, false).await {
-                Ok(page) => break page,
-                Err(error) => assert!(failure_count < 2, "{hostile:?}: {error}"),
-            }
-            failure_count += 1;
-        };
+        let page = create_lister(&network, &expected)
+            .list_page(START, false)
+            .await
+            .unwrap();
         assert!(
             page.receipts.into_iter().map(|it| it.transfer).eq(expected),
             "{hostile:?}"

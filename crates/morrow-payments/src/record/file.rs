@@ -14,6 +14,7 @@ use morrow_crypto::PublicKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use tempfile::NamedTempFile;
 
+use super::checkpointer::Checkpointer;
 use super::damage::{Damaged, classify_error};
 use super::index::Index;
 use super::summary::Summary;
@@ -30,6 +31,9 @@ const WRITE_VERSION_OFFSET: usize = 18;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(5);
 const CACHE_KIB: i64 = 32 * 1024;
+/// Under steady writes the [`Checkpointer`] never reaches the end of the log, which could then not
+/// start again. A commit copies the rest once the log has this many pages.
+const MAX_WAL_PAGES: u32 = 32_768;
 /// A long reader makes the write-ahead log grow. It is truncated to this size afterwards.
 const MAX_IDLE_WAL_BYTES: i64 = 256 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 64;
@@ -37,6 +41,7 @@ const STATEMENT_CACHE_CAPACITY: usize = 64;
 pub struct RecordFile {
     connection: Connection,
     index: Index,
+    checkpointer: Option<Checkpointer>,
     /// Every process holds it shared, so one that gets it exclusively is alone.
     lock: File,
 }
@@ -106,6 +111,7 @@ impl RecordFile {
         let mut file = Self {
             connection,
             index: Index::default(),
+            checkpointer: None,
             lock,
         };
         enable_write_ahead_log(&file.connection)?;
@@ -114,6 +120,7 @@ impl RecordFile {
             false => Ok(Vec::new()),
         })?;
         migrated_paths.iter().try_for_each(fs::remove_file)?;
+        file.checkpointer = Some(Checkpointer::spawn(connect(&real_path)?)?);
         file.lock.lock_shared()?;
         Ok(file)
     }
@@ -147,6 +154,7 @@ impl RecordFile {
 
 impl Drop for RecordFile {
     fn drop(&mut self) {
+        self.checkpointer = None;
         if self.lock.try_lock().is_ok() {
             // This fails at once if a reader has the file open, and the file then keeps its log.
             let _ = self.connection.busy_timeout(Duration::ZERO);
@@ -191,6 +199,7 @@ fn connect(path: &Path) -> Result<Connection> {
     // In rollback mode, FULL would not sync the journal's deletion, which is the commit.
     connection.pragma_update(None, "synchronous", "EXTRA")?;
     connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
+    connection.pragma_update(None, "wal_autocheckpoint", MAX_WAL_PAGES)?;
     connection.pragma_update(None, "journal_size_limit", MAX_IDLE_WAL_BYTES)?;
     Ok(connection)
 }

@@ -39,6 +39,11 @@ impl Item {
         &self.0.as_chunks().0[0]
     }
 
+    /// Has the order of the keys, and compares without a call.
+    fn get_key_number(&self) -> u128 {
+        u128::from_be_bytes(self.0.as_chunks().0[0]) >> 48
+    }
+
     fn get_target(&self) -> u64 {
         u64::from_be_bytes(self.0.as_chunks().0[1]) % (1 << 48)
     }
@@ -237,9 +242,10 @@ impl Index {
 impl Node {
     /// Returns where `key` is or belongs in a leaf, or the child whose range has it.
     fn find_index(&self, key: &Key) -> usize {
+        let key = Item::new(key, 0).get_key_number();
         match self.is_leaf {
-            true => self.items.partition_point(|item| item.get_key() < key),
-            false => self.items[1..].partition_point(|item| item.get_key() <= key),
+            true => self.items.partition_point(|it| it.get_key_number() < key),
+            false => self.items[1..].partition_point(|it| it.get_key_number() <= key),
         }
     }
 

@@ -1,5 +1,6 @@
 //! An account's durable record of references, in one SQLite file.
 
+mod checkpointer;
 mod damage;
 mod entry;
 mod file;

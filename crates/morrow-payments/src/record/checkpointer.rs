@@ -1,0 +1,34 @@
+//! Copies the write-ahead log into the database on its own thread, so that few commits wait for it.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::Result;
+use rusqlite::Connection;
+
+use super::JoinOnDrop;
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Dropping it ends the thread and closes its connection.
+pub struct Checkpointer {
+    _stop: mpsc::Sender<()>,
+    _thread: JoinOnDrop,
+}
+
+impl Checkpointer {
+    pub fn spawn(connection: Connection) -> Result<Self> {
+        let (stop, stopped) = mpsc::channel();
+        let run_checkpoints = move || {
+            while stopped.recv_timeout(CHECKPOINT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                // After a failure the pages stay in the log, where they are durable too.
+                let _ = connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", (), |_| Ok(()));
+            }
+        };
+        let thread = std::thread::Builder::new().name("checkpoint".to_owned());
+        Ok(Self {
+            _stop: stop,
+            _thread: JoinOnDrop(Some(thread.spawn(run_checkpoints)?)),
+        })
+    }
+}
