@@ -18,6 +18,9 @@ fn start_pair(network: &TestNetwork, account: &Account) -> [GatewayProcess; 2] {
 fn lookup_finds_what_another_gateway_has_just_paid_while_its_validator_is_paused() {
     let network = TestNetwork::start(&[]);
     let [first, second] = start_pair(&network, &Account::generate(&network, "bank"));
+    // These lookups end when the gateway does. No later one may share their view of the log.
+    let poller = second.client.clone();
+    std::thread::spawn(move || while poller.try_request("GET /v1/payments/other", "").is_some() {});
     for amount in 1..=20 {
         if amount == 10 {
             network.signal_validator(3, Signal::STOP);
@@ -132,10 +135,13 @@ fn pruning_stops_only_a_state_file_that_missed_a_payment() {
     let repeat = second
         .client
         .request_json("PUT /v1/payments/r1", &format_payment(1));
-    assert_eq!(repeat, (200, receipt));
-    for account in [&idle, &unused] {
-        network.run_json(&account.format_single("r2", 2));
-    }
+    let outputs = [&idle, &unused].map(|it| network.run_client(&it.format_single("r2", 2)));
+    let exit_codes = outputs.each_ref().map(|it| it.status.code());
+    assert_eq!(
+        (exit_codes, repeat),
+        ([Some(0); 2], (200, receipt)),
+        "{outputs:?}"
+    );
     idle.restore_state(&backup);
     let output = network.run_client(&idle.format_single("r1", 1));
     crate::support::assert_failure(&output, 1, "--skip-pruned");

@@ -67,3 +67,22 @@ fn start_after_a_kill_reads_little_of_the_state_file() {
     let file_bytes = account.state_path.metadata().unwrap().len();
     assert!(read_bytes < file_bytes / 2, "{read_bytes} of {file_bytes}");
 }
+
+#[test]
+fn damaged_receipt_is_fetched_again() {
+    const AMOUNT: u64 = 19_088_743;
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let expected = gateway.client.pay_until_acknowledged(AMOUNT..=AMOUNT);
+    gateway.stop(Signal::TERM);
+    let mut state = account.read_state();
+    let offset = state.windows(8).position(|it| it == AMOUNT.to_le_bytes());
+    state[offset.unwrap()] ^= 1;
+    account.restore_state(&state);
+    let gateway = GatewayProcess::start(&network, &account, "");
+    assert_eq!(
+        gateway.client.pay_until_acknowledged(AMOUNT..=AMOUNT),
+        expected
+    );
+}

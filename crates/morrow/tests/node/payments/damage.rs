@@ -45,7 +45,11 @@ fn torn_copy_is_refused_by_concurrent_and_later_commands() {
         command.stderr(Stdio::piped()).spawn().unwrap()
     });
     for child in children {
-        assert_failure(&child.wait_with_output().unwrap(), 1, "it is damaged");
+        assert_failure(
+            &child.wait_with_output().unwrap(),
+            1,
+            "cannot use state file",
+        );
     }
     assert_failure(
         &network.run_client(&account.format_single("r1", 1)),
