@@ -132,8 +132,10 @@ fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
         let separator = if normalized.contains(',') { "," } else { "." };
         rewritings.push(number.to_string().replace('.', separator));
     }
-    if let Some(grouped) =
-        get_regex!(r"^([0-9]{1,3}([.,' ][0-9]{3})+)([.,]00)?$").captures(normalized)
+    // A search for captures allocates even if nothing matches.
+    if normalized.starts_with(|first: char| first.is_ascii_digit())
+        && let Some(grouped) =
+            get_regex!(r"^([0-9]{1,3}([.,' ][0-9]{3})+)([.,]00)?$").captures(normalized)
     {
         rewritings.push(normalize_text(
             &grouped[1].replace(['.', ',', '\'', ' '], ""),
