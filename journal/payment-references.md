@@ -88,3 +88,5 @@ Another model repeated the original failures with real processes, and none recur
 A key that paid every few seconds was refused once retention passed its cursor, because lookups do not advance it. The listing
 that "Checking earlier slots" proposes costs more than I assumed there: an index key hashes the sender with the id, so a validator
 would have to read every transfer of that second, about 3.4 MB for each slot at 20,000 transfers a second. It needs an index by sender.
+
+That index, and the state file that replaced this one, are in [sender-index.md](sender-index.md) and [payment-state-file.md](payment-state-file.md).

@@ -82,9 +82,18 @@ struct Node {
 pub struct Index {
     root: IndexRoot,
     nodes: HashMap<u64, Node>,
+    keeps_all_nodes: bool,
 }
 
 impl Index {
+    /// For a migration, whose random keys would evict each leaf many times. It takes about 30 bytes a key.
+    pub fn without_cache_limit() -> Self {
+        Self {
+            keeps_all_nodes: true,
+            ..Self::default()
+        }
+    }
+
     /// Starts a transaction whose summary has `root`. The default root stands for an empty tree.
     pub fn set_root(&mut self, root: IndexRoot) {
         if self.root != root {
@@ -231,7 +240,7 @@ impl Index {
     }
 
     fn limit_cache(&mut self, connection: &Connection) -> Result<()> {
-        if self.nodes.len() > MAX_CACHED_NODES {
+        if self.nodes.len() > MAX_CACHED_NODES && !self.keeps_all_nodes {
             self.write_changes(connection)?;
             self.nodes.clear();
         }

@@ -24,7 +24,7 @@ fn replace_file(
     copy: impl FnOnce(&mut Tables) -> Result<Vec<u32>>,
 ) -> Result<()> {
     let database = build_database(path, &Summary::new(account.sender), |connection| {
-        let mut index = Index::default();
+        let mut index = Index::without_cache_limit();
         let mut tables = Tables::open(connection, account, &mut index)?;
         let opened_number = tables.network_number;
         let used_numbers = copy(&mut tables)?;

@@ -1,0 +1,62 @@
+# A state file that cannot make a wrong answer
+
+## The problem
+
+With an intact file nothing was paid twice. A flipped bit in a tag, or a copy with pages of two versions, made SQLite say "absent". The full check that
+guarded against that took 32 to 96 s for 5 million references, and ran only after an unclean end. Any reader blocked all commits. A second gateway said
+"not paid" for paid references, and gave one spelling the receipt of another.
+
+## Verifying an absence
+
+| Option | Verdict |
+|---|---|
+| A full check at each start, or a sum over all tags | Time in proportion to the file, for every `submit` |
+| A checksum in each page or row, or a link from each tag to the next | An old page is consistent with itself, so a torn copy passes |
+| 65,536 sums over buckets of tags | Each lookup reads a bucket: 76 tags at 5 million references, and growing |
+| **An own B+ tree whose nodes hold their children's checksums** | One path for each lookup, tied to the cursor by one summary row |
+
+These were compared on paper. With row checksums in the leaves, each payment would write a random leaf twice. Instead a row changes only once, when it is paid,
+and the summary lists the unpaid rows as ranges, which exposes a stale one. Tests flip 1,500 random bits, and swap each page between three versions.
+
+The slot of a new id now comes from the cursor in the same transaction. A file that is behind or replaced therefore signs only ids that have expired,
+and even a false `expired` cannot repeat a derived id's payment.
+
+## The write-ahead log
+
+[The first design](payment-references.md#the-database) avoided it, because a log that a kill leaves is replayed onto a restored file. The last process
+now returns the file to rollback mode, and `VACUUM INTO` writes that mode too. So a log beside a file in rollback mode is foreign, and is deleted.
+At 20,000 payments a second the record's thread then took 6.6 s of CPU time in 10 s against 5.1 s before (one run each, the new one without LTO, at a load
+average of 120), so checkpoints moved to their own thread. I did not measure that move by itself.
+
+## Exact references
+
+| Option | Verdict |
+|---|---|
+| Hash the exact text into the id | Release 0.2.0 would derive another id, so two gateways in a rolling upgrade pay twice |
+| Split the 74 bits between both hashes | The same |
+| Keep the id, and refuse other spellings | A copy that learns the payment from the log cannot tell which spelling it was |
+| **Keep the id, and derive the signature's nonce from the spelling** | The network still locks all spellings and releases. The loser then takes an id of its own |
+
+The signature is ordinary Ed25519 from `ed25519-dalek`, with another secret nonce prefix. Testing a spelling costs one signature, only for payments that another copy made.
+
+## Fresh negative answers
+
+Waiting for the next block from one validator proves nothing if that validator lags. A block later than the request's time trusts the local clock.
+A quorum read needs neither: a receipt takes n - f stored votes, so if n - f members report at most height H, none exists above H. The status was published
+only every 100 ms, so a validator now publishes its height before it sends that vote.
+
+The property test was run with each defence removed. Without the quorum read it found a false 404, and without the f + 1 count a second payment.
+
+## The pause at the end of a slot
+
+Ten payments a second for 10 s across the end of a slot, with one-second blocks, three runs each:
+
+| A payment waits for the next slot | Slowest payment, s | Payments over 1.2 s |
+|---|---|---|
+| Release 0.2.0: within 2.2 s of the end | 2.92, 2.92, 2.91 | 18, 18, 17 |
+| That rule in the new code | 3.01, 3.92, 2.99 | 20, 31, 19 |
+| Never; it expires and is sent again | 2.16, 2.18, 2.16 | 13, 11, 11 |
+| **If the next block is due after the end** | 2.07, 2.17, 2.10 | 9, 11, 12 |
+
+Two block intervals are the floor for this design. Only the first block of the next slot shows that no other copy's transfer took the old id, and
+the new id is ordered in the block after it. Ids that overlap in time would remove the pause, and with it the lock between copies.
