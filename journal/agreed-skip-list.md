@@ -56,6 +56,7 @@ A rule that excuses the first gives the second an unlimited number of stalls.
 | Evict first offenders before repeated ones | Little gain for a second agreed value per proposer; see below. |
 | **Wait for a quorum that is being checked, and add the backoff when a deadline expires** | Kept. A validator whose CPU had just become slow used to accuse the leader. The test with 600 ms jobs showed it. |
 | **Drop the deadline of 2Δ after the notarization** | Kept. It left honest leaders about 100 ms of slack and did not lower a hostile leader's worst case. With votes withheld and each disk stalling for up to 300 ms once a minute, wrong listings fell from 4 to 0 in 600 s at n = 22. |
+| **Judge nobody during the first 2.5 s of contact** | Kept. On 150 machines, every healthy run had listed one proposer while the validators were still connecting. A hostile proposer gains one stall per start. |
 
 A Monte Carlo model of the list alone shows how much wrong listings cost. It has 400,000 views, hostile leaders that always stall, and honest turns
 that fail with probability q:

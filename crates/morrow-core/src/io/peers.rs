@@ -10,6 +10,7 @@ const PENALTY_PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 struct Peer {
+    first_heard_at: Option<Duration>,
     heard_at: Option<Duration>,
     /// The time of the latest offense of each kind. `None` if an earlier run found it.
     offenses: BTreeMap<Offense, Option<Duration>>,
@@ -29,7 +30,14 @@ impl Peers {
     }
 
     pub fn record_message(&mut self, peer: ValidatorIndex, now: Duration) {
-        self.peers[peer.as_usize()].heard_at = Some(now);
+        let peer = &mut self.peers[peer.as_usize()];
+        peer.first_heard_at.get_or_insert(now);
+        peer.heard_at = Some(now);
+    }
+
+    /// Returns when the first message of `peer` arrived in this run.
+    pub fn get_first_heard_at(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.peers[peer.as_usize()].first_heard_at
     }
 
     /// A peer that has sent nothing counts as heard at the start, so that it gets a full period.
