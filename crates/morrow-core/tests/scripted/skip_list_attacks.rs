@@ -44,7 +44,13 @@ const HOSTILE: Range<usize> = 7..10;
 /// Returns a network of 10 that has just entered a guarded view with a listed rank 0 and an honest
 /// rank 1, and a withheld finalization that ends the guard. Validators 8 and 9 are listed.
 fn start_guarded_view() -> (Cluster, View, Message) {
-    let mut cluster = Cluster::start_all(10);
+    // Thousands of views pass before the election suits the attack.
+    let parameters = Parameters {
+        block_interval_ms: 100,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(10, parameters);
+    (0..10).for_each(|index| cluster.start(index));
     cluster.job_duration = Duration::from_millis(2);
     let mut first_view = View(60);
     loop {
