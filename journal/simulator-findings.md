@@ -111,3 +111,33 @@ sent a false block, and only timeouts lengthen the timeout. The two were not mea
 | `view_ms` had a p99 of 10.8 s in a mixed sweep | A view's time ran from any proposal that named it, also one that a hostile validator sent many views early. | Only the leader's or an honest validator's proposal counts. |
 | `chaos` spent its time on page faults and copies | One seed in eight used 4 KB memos, and their 80 KB bursts were still too small for erasure coding. | One seed in 100 has bursts above the owner's threshold for it. |
 | `honest-leader-failed` in three of 20,000 `chaos` runs | The run ended two views after an honest one, whose finalize votes were still in flight. | A run continues until its highest view is within two of a finalized one. No view is excused. |
+
+## Eleven chaos seeds that failed in 0.2.0
+
+They came from 6,000 seeds each at n = 4 and 7 with 60 views. All were replayed on the release, and nine were shrunk. The
+schedules are the scenario files that end in their seed. A schedule loses its effect when timings change, so each cause but
+the last also has a direct test.
+
+| Seeds | Check | Cause | Fix |
+|---|---|---|---|
+| 1585 | `lane-starved` | Not a lane. A validator lacked one durability certificate and requested the block while its bulk connections were silent. Each timeout lengthened the others, to 12 s, and the lost requests held all five attempts. At 32 pending blocks it cast no stored vote, and the hostile validators withheld theirs. | The open requests for the next block are repeated every 10Δ. Shorter timeouts would break slow links. A repeat is free there, because a peer sends no answer while its probe is unacknowledged. |
+| 1791, 4860, 5977 | `payments-not-resumed` | A burst went to a hostile validator that never answers, and expired. Only a receipt showed the client a faster validator, so it resent 50 transfers a second. | An expired id is only a lookup, so its resend draws on the bulk budget. |
+| 105, 4197, 5056 | `false-safe-to-stop` | The checker. A validator was whole, said so and stopped, all between two samples. | The checker also samples a validator when it stops, which adds a check of `false-whole`. |
+| 1377, 5709 | `too-few-holders` | The checker. A leader woke from a pause 26 views behind, and proposed a new batch in its old view. By that view's lease the batch's parent still counted, although a finalized block had expired it. Such a proposal cannot join the chain. | Ancestors that a finalized block has expired are exempt. |
+| 332, 2322 | `honest-batch-refused` | By reading, not by experiment: in both the receiver had restarted. That reset its adaptive window and charged its restored batches again, while the owner kept a wide one. | Flow control was rewritten. 100 other seeds of these two schedules pass, but no direct test reproduced the fault on the release. |
+
+The first guess for 1585 was that fast hostile views expired a chain faster than it was retransmitted. The trace was full of
+such retransmissions, but they were an effect.
+
+## What the shipped machine and the wider chaos added
+
+| Found by | Cause | Fix |
+|---|---|---|
+| `blocked-sync`, once the stalled-disk rule was simulated | A validator returned after 30 s, and its first message made its old claim of being whole count again. | A peer's claim is dropped when it returns from inactivity. |
+| `chaos` with bursts | Only a receipt ended a client's stall, so 4,000 transfers that had expired in it took 807 s. | A confirmed expiry is progress. |
+| The same | Timeouts at a silent validator took the tokens for probing the refusing ones. Every resend went back to the silent one. | Those probes have their own budget. |
+| The same | Resends that found old receipts gave no evidence, and stayed at five a second. | Each earns two more. |
+| The same | After an outage had suspended the honest validators, resends alternated between two silent ones. | A resend prefers a suspended validator to one that holds stale transfers. Excluding the latter from every resend raised the duplicates of a 12 s stall from 376 to 401. |
+
+The four client faults need a backlog above the retry budget's burst. Only the 2% of seeds with large bursts have one.
+`--set load.burst_size=1500 --set load.memo_bytes=13 --rate 60` gives every seed such a backlog at a fraction of the cost.

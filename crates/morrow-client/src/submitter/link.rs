@@ -161,12 +161,14 @@ impl Link {
         (self.contested_at, self.evicted_before) = (now, Duration::ZERO);
     }
 
+    pub fn has_stale_attempt(&self, now: Duration, stale_age: Duration) -> bool {
+        (self.attempts.front()).is_some_and(|attempt| now >= attempt.sent_at + stale_age)
+    }
+
     /// Returns whether it has held a transfer for `stale_age`, or has been suspended without a
     /// break for twice that. Copies would then only let it contest the receipts of others.
     pub fn is_failing(&self, now: Duration, stale_age: Duration) -> bool {
-        self.attempts
-            .front()
-            .is_some_and(|attempt| now >= attempt.sent_at + stale_age)
+        self.has_stale_attempt(now, stale_age)
             || (self.is_suspended() && now >= self.first_suspended_at + 2 * stale_age)
     }
 

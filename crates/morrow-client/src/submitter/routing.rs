@@ -6,6 +6,7 @@ use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use super::link::{Attempt, Link};
 use super::pacer::QueueState;
+use super::timers::STALE_FACTOR;
 use super::{InFlight, Output, Pending, Submitter};
 use crate::UnknownCause;
 
@@ -120,6 +121,19 @@ impl<C> Submitter<C> {
             return Some(other);
         }
         let untried = self.find_validator(now, preferred, &pending.tried);
+        // Nobody is suspended or restored until a resend gets a receipt. Resends must therefore not
+        // alternate between validators that never answer, only because all others are suspended.
+        if !is_new
+            && untried.is_some_and(|index| self.is_withholding(now, &self.links[index.as_usize()]))
+            && let Some(other) = self.find_next(|index, link| {
+                link.is_suspended()
+                    && !pending.tried.contains(index)
+                    && self.is_open(now, link)
+                    && !self.is_withholding(now, link)
+            })
+        {
+            return Some(other);
+        }
         if let Some(other) = untried.filter(|index| is_new && *index != preferred) {
             let needs_probe = |_, link: &Link| {
                 let is_unknown = !link.is_proven
@@ -144,6 +158,12 @@ impl<C> Submitter<C> {
         untried
             .or_else(|| has_failed_often.then(|| find_open(false)).flatten())
             .or_else(|| find_open(true))
+    }
+
+    /// Returns whether the validator holds a stale transfer and has no recent receipt.
+    fn is_withholding(&self, now: Duration, link: &Link) -> bool {
+        let stale_age = STALE_FACTOR * self.config.attempt_timeout;
+        link.has_stale_attempt(now, stale_age) && !link.has_delivered_within(now, stale_age)
     }
 
     /// Returns the healthy validator with the lowest cost, `preferred` first among equals. Suspended and

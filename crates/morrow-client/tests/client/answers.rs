@@ -401,6 +401,40 @@ fn timeouts_at_an_unresponsive_validator_do_not_starve_the_probes_of_a_stall() {
 }
 
 #[test]
+fn resend_avoids_a_second_validator_that_holds_stale_transfers() {
+    let mut script = Script::new(|_| {});
+    // A disconnection suspends every other validator, so only 0 and 1 stay healthy.
+    for (number, validator) in (0..).zip([2, 3, 4, 5, 6].into_iter().chain([0, 1].repeat(500))) {
+        let (transfer, from) = (
+            sign_transfer(&script.log.network, START_UNIX_MS, number),
+            ValidatorIndex(validator),
+        );
+        (script.submitter).submit(script.now, START_UNIX_MS, transfer, from, ());
+        script.handle(Input::Tick);
+        if validator > 1 {
+            script.handle(Input::Disconnected(from));
+        }
+    }
+    for from in (2..7).map(ValidatorIndex) {
+        script.handle(Input::Heartbeat {
+            from,
+            is_ready: true,
+        });
+    }
+    let mut late_recipients = Vec::new();
+    while let Some(now) = (script.submitter.get_deadline()).filter(|now| now.as_secs() < 20) {
+        script.submitter.handle(now, Input::Tick);
+        while let Some(Output::Send { to, .. }) = script.submitter.poll_output(now) {
+            late_recipients.extend((now.as_secs() >= 4).then_some(to.0));
+        }
+    }
+    assert!(
+        late_recipients[..5].iter().all(|validator| *validator > 1),
+        "{late_recipients:?}"
+    );
+}
+
+#[test]
 fn ordered_backlog_of_an_unresponsive_validator_ends_within_seconds() {
     let mut script = Script::new(|_| {});
     let transfers = sign_transfers(&script.log.network, 0..1_000);

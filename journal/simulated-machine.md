@@ -1,0 +1,61 @@
+# Simulating the machine that ships, with checks that can fail
+
+In 0.2.0 the node always ran the epoch manager, and the simulator did so only if a scenario changed members. The node's driver
+had a rule for stalled disks that no simulation contained. Four lane invariants and P5 ended at the first handover, and P4
+paused for 1 s + 30Δ after each. Most checks had no weakening that was known to make them fail.
+
+## Where the stalled-disk rule lives
+
+| Option | Verdict |
+|---|---|
+| A copy in the simulator | Not built. The copy would be tested, and not the rule. |
+| Inside the epoch manager | Not built. No driver could omit it, but it has nothing to do with epochs. |
+| A machine in the core that wraps the manager | Chosen. The three drivers hold that type, so none compiles without it. |
+
+The driver told a pause from a stall by its own turns, which are at most 0.5 s apart. The wrapper sees only inputs, so it asks for a
+tick every 0.5 s while a write is unsynced. The first sweep with it found a [false safe-to-stop signal](simulator-findings.md).
+
+## Checks in every epoch
+
+The share checker wrapped the verifier that the driver passes to a job, and later epochs replace that verifier. The wrapper now
+comes from the keyring. The lane checkers get each status indexed by lane, and start anew with each epoch. A test replaces the first
+honest member, so that indexes and ids differ, and requires eleven checks to fail in the second epoch.
+
+The pause of P4 turned out to be unnecessary. Without it, 4 of 1,200 `reconfigure` seeds failed, all with an accusation of an honest
+proposer. Those that were traced had a member that got its share after the handover. That is a fault like a restart, so only such a change
+now delays stabilization.
+
+## A weakening for every check
+
+Checks are an enum, and a test maps each to a weakening in a match without a wildcard. It tries up to 16 seeds, so a change of timings
+cannot make it vacuous, and it repeats the failing run without the weakening. Seventeen new weakenings needed no seam in the core: they wrap the
+verifier, the job cache or the machine, or change what storage returns. Some are naive designs. Others, such as `truncated-blocks`, are
+only injected defects, which show that the check is connected and nothing about the protocol.
+
+`control-over-budget` allowed 64 MiB/s on any link, which no small network can reach. It now allows half of the scenario's link. At
+3 Mbit/s and n = 16 the first 500 ms alone took 212 kB, more than the link, so the limit is at least 1 MB/s.
+
+## Finding attacks that need a fault
+
+`selective-delivery` knows only the three steps of the broadcast. It sends each to a random subset, often of a size at a threshold, until the
+honest validators disagree. It releases the rest in random steps after a restart.
+
+| Runs at n = 4, with the statements of restarted validators kept | Failures |
+|---|---|
+| Two of the three honest validators restart | 13 of 400 |
+| A search of that behavior with random outages, 16 generations | None |
+| `hostile-outages` at n = 4 and 7, one behavior a seed | 0 of 1,406 |
+| `hostile-outages`, with `selective-delivery` beside half of the behaviors | 5 of about 2,200 |
+| The same after the rewrite of flow control, with `stale-statements` | 10 of 3,778 |
+
+The search does not help here. No score rises until the attack works, and long partitions win every generation. Independent draws of few faults are better.
+With `local-skip-list`, 73 of 100 seeds of `hostile-outages` fail at n = 7 and 300 views, 10 of them by accusing honest proposers on the stable network.
+
+The search scores only the time after stabilization, or the longest partition would always win. One weighted score would need arbitrary
+weights, so one objective ranks, and the best candidate for each other one survives.
+
+## Every message kind
+
+`flood-kinds` has one builder per kind. Its test counts the tags that the decoder accepts, so a new kind fails it until it has a builder. A derived
+list of kinds would fail at compile time instead, but would add a dependency to the production types. Bulk kinds use the control channel's rate:
+49 peers at the bulk limit exceed any link, which says nothing about the cost of a message.
