@@ -197,13 +197,23 @@ impl LaneBudgets {
         }
     }
 
+    fn get_ordered_cost(&self, io: &Io, lane: ValidatorIndex) -> usize {
+        self.get_usage(lane) * io.get_delay(WINDOW_PERIOD).as_millis() as usize / 1000
+    }
+
+    /// Returns whether the owner of `lane` may soon wait for reports, or its traffic is rising quickly.
+    pub fn is_window_filling(&self, io: &Io, lane: ValidatorIndex) -> bool {
+        self.get_window_cost(lane) * 3
+            > (self.limits.base_window_bytes + self.get_ordered_cost(io, lane)) * 2
+    }
+
     /// Returns the cost that `lane` delivers in one window period. The latest deliveries count
     /// before a block orders them, so the window doubles with each round trip.
     pub fn get_delivered_cost(&self, io: &Io, lane: ValidatorIndex) -> usize {
         let (budget, period) = (&self.lanes[lane.as_usize()], io.get_delay(WINDOW_PERIOD));
         let recent = (budget.deliveries.iter()).filter(|(time, _)| io.now < *time + period);
-        let ordered_cost = budget.usage.cost * period.as_millis() as usize / 1000;
-        ordered_cost.max(recent.map(|(_, cost)| cost).sum())
+        self.get_ordered_cost(io, lane)
+            .max(recent.map(|(_, cost)| cost).sum())
     }
 
     /// Returns the cost that the owner of `lane` may have in batches that are not available. It ties
