@@ -26,8 +26,8 @@ struct LaneBudget {
     /// The guaranteed rate plus the lane's loan.
     rate: usize,
     bucket: TokenBucket,
-    /// A moving average of what blocks have ordered per second.
-    usage: Charge,
+    /// A moving average of the cost that blocks have ordered per second.
+    usage: usize,
     /// The cost of the batches that are not yet available, and of the wasted ones.
     window_cost: usize,
     /// When recent batches became available, with their verified costs.
@@ -45,6 +45,8 @@ pub(crate) struct LaneBudgets {
     spare_bucket: TokenBucket,
     held_bytes: usize,
     allocated_at: Duration,
+    /// The transfer bytes that have become available since a time less than one second ago.
+    recent_bytes: (Duration, usize),
 }
 
 impl LaneBudgets {
@@ -65,6 +67,7 @@ impl LaneBudgets {
             spare_bucket: TokenBucket::default(),
             held_bytes: 0,
             allocated_at: io.now,
+            recent_bytes: (io.now, 0),
         };
         budgets.update_rates(io.now);
         budgets
@@ -94,19 +97,16 @@ impl LaneBudgets {
 
     /// Returns the cost per second that recent blocks have ordered from `lane`.
     pub fn get_usage(&self, lane: ValidatorIndex) -> usize {
-        self.lanes[lane.as_usize()].usage.cost
+        self.lanes[lane.as_usize()].usage
     }
 
     /// Returns what recent blocks have ordered per second from all lanes.
-    pub fn get_total_usage(&self) -> Charge {
-        Charge {
-            cost: self.lanes.iter().map(|lane| lane.usage.cost).sum(),
-            byte_count: self.lanes.iter().map(|lane| lane.usage.byte_count).sum(),
-        }
+    pub fn get_total_usage(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.usage).sum()
     }
 
-    /// Updates the rates with the block of `view`, which has ordered `charges`, by lane.
-    pub fn record_block(&mut self, io: &Io, view: View, charges: &[Charge]) {
+    /// Updates the rates with the block of `view`, which has ordered `costs`, by lane.
+    pub fn record_block(&mut self, io: &Io, view: View, costs: &[usize]) {
         let elapsed = io.now - std::mem::replace(&mut self.allocated_at, io.now);
         // One block has at most half of the weight, so a stall or an empty cut erases no history.
         let period = 2 * (io.get_block_interval().max(Duration::from_secs(1))).max(elapsed);
@@ -114,9 +114,8 @@ impl LaneBudgets {
             let kept = average as u128 * (period - elapsed).as_micros();
             ((kept + amount as u128 * 1_000_000) / period.as_micros()) as usize
         };
-        for (lane, charge) in self.lanes.iter_mut().zip(charges) {
-            lane.usage.cost = update_average(lane.usage.cost, charge.cost);
-            lane.usage.byte_count = update_average(lane.usage.byte_count, charge.byte_count);
+        for (lane, cost) in self.lanes.iter_mut().zip(costs) {
+            lane.usage = update_average(lane.usage, *cost);
             for (_, cost) in lane.wasted_costs.extract_if(.., |(end, _)| *end <= view) {
                 lane.window_cost -= cost;
             }
@@ -125,7 +124,7 @@ impl LaneBudgets {
     }
 
     fn update_rates(&mut self, now: Duration) {
-        let inputs = (self.lanes.iter()).map(|lane| (lane.guaranteed_rate, lane.usage.cost));
+        let inputs = (self.lanes.iter()).map(|lane| (lane.guaranteed_rate, lane.usage));
         let allocation = allocate_rates(&inputs.collect::<Vec<_>>());
         for (lane, rate) in self.lanes.iter_mut().zip(allocation.rates) {
             lane.bucket.change_rate(now, lane.rate, rate);
@@ -251,10 +250,20 @@ impl LaneBudgets {
     }
 
     /// Call once for each verified batch that is available.
-    pub fn record_delivery(&mut self, io: &Io, lane: ValidatorIndex, cost: usize) {
+    pub fn record_delivery(&mut self, io: &Io, lane: ValidatorIndex, charge: Charge) {
+        if self.get_byte_rate(io) == 0 {
+            self.recent_bytes = (io.now, 0);
+        }
+        self.recent_bytes.1 += charge.byte_count;
         let deliveries = &mut self.lanes[lane.as_usize()].deliveries;
         deliveries.retain(|(time, _)| io.now < *time + io.get_delay(WINDOW_PERIOD));
-        deliveries.push_back((io.now, cost));
+        deliveries.push_back((io.now, charge.cost));
+    }
+
+    /// Returns a lower bound on the transfer bytes that all lanes have delivered in the last second.
+    pub fn get_byte_rate(&self, io: &Io) -> usize {
+        let (started_at, byte_count) = self.recent_bytes;
+        byte_count * usize::from(io.now < started_at + Duration::from_secs(1))
     }
 
     /// Keeps `cost` in the window of `lane` until view `end`. A stored batch that no block orders
@@ -287,7 +296,7 @@ impl LaneBudgets {
             false => self.get_receiver_pool_bytes(),
         };
         // The usage covers the batches that were sent just before a loan was reduced.
-        let share = pool_bytes * budget.rate.max(budget.usage.cost) / self.total_rate;
+        let share = pool_bytes * budget.rate.max(budget.usage) / self.total_rate;
         budget.held_bytes < (self.limits.get_guaranteed_memory)(share)
             || self.held_bytes < pool_bytes / 2
     }

@@ -42,6 +42,9 @@ pub const ARRIVAL_MARGIN: DeltaPercent = DeltaPercent(120);
 /// A leader waits only for batches that arrived at most this long before the tick.
 pub const MAX_AWAITED_AGE: DeltaPercent = DeltaPercent(300);
 
+/// While it waits for those, it also waits for batches that arrive up to this long after the tick.
+pub const MAX_AWAITED_LATENESS: DeltaPercent = DeltaPercent(25);
+
 /// The longest wait of a batch for a fuller verification job.
 pub const MAX_POOLING_DELAY: DeltaPercent = DeltaPercent(100);
 /// That wait ends this long before statements leave, which is the time for the job and the sync.
@@ -54,4 +57,4 @@ pub const STANDBY_DELAY: DeltaPercent = DeltaPercent(150);
 pub const MAX_STORAGE_DELAY: DeltaPercent = DeltaPercent(500);
 /// Above these transfer bytes per second, which is over twice the reference load, batches wait in
 /// receive queues and miss their tick. The short interval makes that cheap.
-pub const SHORT_INTERVAL_BYTE_RATE: usize = 8_000_000;
+pub const SHORT_INTERVAL_BYTE_RATE: usize = 7_000_000;

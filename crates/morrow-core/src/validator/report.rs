@@ -81,7 +81,7 @@ impl Validator {
             backoff_ms: self.policy.get_backoff(io).as_millis() as u64,
             flow: FlowStatus {
                 upload_bytes_per_second: budgets.get_total_rate(),
-                data_usage_bytes_per_second: budgets.get_total_usage().cost,
+                data_usage_bytes_per_second: budgets.get_total_usage(),
                 is_work_divided: self.lanes.is_work_divided(),
                 is_too_slow: self.policy.is_too_slow(io),
             },
