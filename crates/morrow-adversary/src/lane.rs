@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Batch, BatchId, DurableBlock, Fragment, HashedBatch, MerkleTree, Message, Proposal, Transfer,
-    TransferList, ValidatorIndex, get_first_index, get_max_index, hash_leaf,
+    Batch, BatchId, DurableBlock, Fragment, HashedBatch, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES,
+    MerkleTree, Message, Proposal, Transfer, TransferList, ValidatorIndex, get_first_index,
+    get_max_index, hash_leaf,
 };
 
 use crate::member::Member;
@@ -92,6 +93,13 @@ impl HostileLane {
             digest,
         }
     }
+}
+
+/// Returns as many copies of one valid transfer of the largest size as fit in `byte_count`.
+pub(crate) fn create_filler(member: &mut Member, byte_count: usize) -> TransferList {
+    let transfer = member.sign_transfer(MAX_MEMO_BYTES);
+    let copies = (transfer.iter().cycle()).take(byte_count / MAX_TRANSFER_BYTES);
+    copies.map(Transfer::to_ref).collect()
 }
 
 /// Returns the lane whose new data `message` disperses.

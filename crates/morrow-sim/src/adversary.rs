@@ -24,8 +24,8 @@ const SATURATING_MEMBER_COUNT: u32 = 49;
 /// so the window of `saturate-lanes` is proportional to the square of `member_count`.
 pub(crate) fn create_strategy(behavior: Behavior, member_count: usize) -> Strategy {
     let mut strategy = Strategy::from(behavior);
-    if behavior == Behavior::SaturateLanes {
-        let window = Parameter::SaturationWindowKib;
+    let window = Parameter::SaturationWindowKib;
+    if (strategy.iter_behaviors()).any(|it| it != Behavior::Mixed && window.is_read_by(it)) {
         let count = (member_count as u32).clamp(1, SATURATING_MEMBER_COUNT);
         let kib = window.get_default() * count.pow(2) / SATURATING_MEMBER_COUNT.pow(2);
         strategy.parameters.insert(window, kib);

@@ -5,14 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use morrow_core::Event;
-use morrow_types::{
-    BatchId, DurableBlock, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Message, Proposal, Transfer,
-    ValidatorIndex, ValidatorSet, View,
-};
+use morrow_types::{BatchId, DurableBlock, Message, Proposal, ValidatorIndex, ValidatorSet, View};
 
 use super::Attack;
 use crate::Parameter;
-use crate::lane::{HostileLane, insert_tip};
+use crate::lane::{HostileLane, create_filler, insert_tip};
 use crate::member::Member;
 use crate::reports::{read_report, report_jointly};
 use crate::withholding::Withholding;
@@ -33,14 +30,8 @@ pub(super) struct ScarceAllLanes {
 impl ScarceAllLanes {
     fn send_batch(&self, member: &mut Member, period: u64) {
         let byte_count = member.get_count(Parameter::ScarceBatchKib) << 10;
-        let transfer = member.sign_transfer(MAX_MEMO_BYTES);
-        let copies = transfer
-            .iter()
-            .cycle()
-            .take(byte_count / MAX_TRANSFER_BYTES);
-        let batch = self
-            .lane
-            .create_batch(member, copies.map(Transfer::to_ref).collect());
+        let transfers = create_filler(member, byte_count);
+        let batch = self.lane.create_batch(member, transfers);
         let holders = member
             .draw_minimal_quorum(View(period))
             .subtract(member.coalition.members);

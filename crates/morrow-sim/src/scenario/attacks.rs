@@ -28,7 +28,12 @@ pub(super) fn generate_behavior(builder: &mut ScheduleBuilder, behavior: Behavio
     builder.scenario.network.is_adversary_everywhere = behavior.is_timed();
     builder.scenario.byzantine = builder.draw_honest(builder.get_fault_count());
     match behavior {
-        Behavior::SaturateLanes => {
+        Behavior::SaturateLanes
+        | Behavior::SaturatePulsed
+        | Behavior::SaturateWithhold
+        | Behavior::SaturateUnpaced
+        | Behavior::WithholdShards
+        | Behavior::ReleaseBacklog => {
             // Its data would fill the memory with one data log per validator.
             builder.scenario.sharing = Some(Sharing::Blocks);
         }

@@ -1,0 +1,98 @@
+//! `saturate-unpaced`, `flood-batches` and `repeat-shards`: hostile lanes ignore an owner's rate and
+//! window, so only the receivers' budgets limit them.
+
+use std::time::Duration;
+
+use morrow_core::{LaneLimits, encode_fragments};
+use morrow_types::{BatchId, DurableBlock, HashedBatch, Message, get_first_index};
+
+use super::Attack;
+use crate::Parameter;
+use crate::lane::create_filler;
+use crate::member::Member;
+
+/// The time between a lane's messages, in percent of Δ.
+const SEND_PERIOD: u32 = 25;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tactic {
+    /// Sends more bytes than the lane's rate, so that they wait in every receiver's memory pool.
+    LargeBatches,
+    /// Spends the lane's rate on the reports and echoes of empty batches.
+    EmptyBatches,
+    /// Repeats the shards of an empty batch whose parent is missing. Receivers pay for forwarding them
+    /// from the spare rate, and no block shows that usage.
+    RepeatedShards,
+}
+
+pub(super) struct UnpacedLanes {
+    tactic: Tactic,
+    /// The unordered batches, in ascending order.
+    chain: Vec<BatchId>,
+    send_at: Duration,
+}
+
+impl UnpacedLanes {
+    pub fn new(tactic: Tactic) -> Self {
+        Self {
+            tactic,
+            chain: Vec::new(),
+            send_at: Duration::ZERO,
+        }
+    }
+
+    fn create_child(&self, member: &mut Member, min_index: u64) -> HashedBatch {
+        let parent = (self.chain.last().copied()).unwrap_or(BatchId::create_root(member.index));
+        let byte_count = match self.tactic {
+            Tactic::LargeBatches => member.get_count(Parameter::UnpacedBatchKib) << 10,
+            Tactic::EmptyBatches | Tactic::RepeatedShards => 0,
+        };
+        let transfers = create_filler(member, byte_count);
+        HashedBatch::new(parent, min_index.max(parent.index + 1), transfers)
+    }
+
+    fn send_shards(&mut self, member: &mut Member) {
+        if self.chain.is_empty() {
+            let parent = self.create_child(member, get_first_index(member.view));
+            self.chain.push(parent.batch.id);
+        }
+        let batch = self.create_child(member, 0).batch;
+        for fragment in encode_fragments(&member.network, &batch).unwrap_or_default() {
+            if !member.is_colluder(fragment.index) {
+                member.send_to(fragment.index, Message::Fragment(fragment.into()));
+            }
+        }
+        member.count_action("repeated-shard");
+    }
+}
+
+impl Attack for UnpacedLanes {
+    fn takes_submissions(&self) -> bool {
+        false
+    }
+
+    fn observe_block(&mut self, _: &mut Member, block: &DurableBlock) {
+        self.chain.retain(|id| id.is_unordered(&block.lane_indexes));
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.send_at
+    }
+
+    fn handle_deadline(&mut self, member: &mut Member) {
+        self.send_at = member.now.monotonic + member.get_delay(SEND_PERIOD);
+        if !member.coalition.is_submitting() {
+            return;
+        }
+        if self.tactic == Tactic::RepeatedShards {
+            return self.send_shards(member);
+        }
+        // Receivers would drop a further batch, and the gap would end the attack.
+        if self.chain.len() < 2 * LaneLimits::new(&member.network).unordered_count {
+            let batch = (self.create_child(member, get_first_index(member.view))).batch;
+            self.chain.push(batch.id);
+            member.count_action("unpaced-batch");
+            member.broadcast(Message::Batch(batch));
+        }
+    }
+}
