@@ -32,7 +32,7 @@ class Pacer:
         self._load = 0.0
         self._load_at = -math.inf
         self._refused_load = 0.0
-        self._paused_until = -math.inf
+        self._refused_at = self._paused_until = -math.inf
         # The number of consecutive pauses without a recent receipt.
         self.pause_count = 0
 
@@ -56,8 +56,12 @@ class Pacer:
     def record_refusal(self, now: float, sent_at: float, *, is_delivering: bool) -> None:
         """All transfers that were sent before a pause share that pause."""
         self._add_load(now, -self._get_weight(now, sent_at))
-        self._refused_load = self._load
-        if sent_at >= self._paused_until:
+        if sent_at < self._paused_until:
+            # A late answer can only lower the estimate. The load now has unanswered transfers.
+            weight = self._get_weight(self._refused_at, sent_at)
+            self._refused_load = max(0, self._refused_load - weight)
+        else:
+            self._refused_load, self._refused_at = self._load, now
             exponent = min(self.pause_count, _MAX_PAUSE_EXPONENT)
             self._paused_until = now + self._delay_bound_s * 2**exponent
             self.pause_count += not is_delivering

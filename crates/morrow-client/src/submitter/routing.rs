@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use morrow_api::BusyReason;
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use super::link::{Attempt, Link};
@@ -307,9 +308,14 @@ impl<C> Submitter<C> {
         let failure_count = pending
             .attempt_count
             .saturating_sub(pending.expired_by.len() as u32);
-        // Each validator gives it once, so asking the next one at once is bounded too.
+        // Each validator gives it once, so asking the next one at once is bounded too. The pacers
+        // bound the retries after `overloaded`.
+        let is_bounded = matches!(
+            cause,
+            UnknownCause::UnconfirmedExpiry | UnknownCause::Busy(BusyReason::Overloaded)
+        );
         let exponent = failure_count.checked_sub(IMMEDIATE_ATTEMPT_COUNT);
-        match exponent.filter(|_| cause != UnknownCause::UnconfirmedExpiry) {
+        match exponent.filter(|_| !is_bounded) {
             None => {
                 self.waiting.insert(tag);
             }

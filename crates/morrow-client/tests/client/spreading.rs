@@ -109,3 +109,11 @@ fn backlog_of_an_outage_waits_in_the_client_and_drains_promptly() {
     assert!(model.get_latency_ms(0, 1.0) <= 12_000 + 3000);
     assert!(model.get_latency_ms(15, 1.0) <= 3000);
 }
+
+#[test]
+fn late_refusals_do_not_multiply_the_requests_of_an_overload() {
+    let mut model = create_model(16);
+    (model.lane_rate, model.refusal_delay_ms) = (250, 250);
+    model.run_load(20, 6000, |_| 0);
+    assert!(model.finish().resend_count < model.submitted_count / 2);
+}

@@ -80,6 +80,8 @@ pub struct Model {
     pub lane_capacity: usize,
     /// The transfers per second that an honest lane takes from its queue.
     pub lane_rate: u64,
+    /// How much later than at once a full lane answers `busy`.
+    pub refusal_delay_ms: u64,
     pub commit_ms: u64,
     /// No block is cut in these milliseconds.
     pub stall_ms: Range<u64>,
@@ -127,6 +129,7 @@ impl Model {
             lane_free_us: vec![0; validator_count],
             refusals_ms: Vec::new(),
             duplicate_count: 0,
+            refusal_delay_ms: 0,
             commit_ms: COMMIT_MS,
             relays: BTreeMap::new(),
             stall_ms: 0..0,
@@ -316,6 +319,7 @@ impl Model {
                 return *free_us += 1_000_000 / self.lane_rate;
             }
             Behavior::Honest | Behavior::AlwaysBusy | Behavior::BusyCensor => {
+                due_ms += self.refusal_delay_ms;
                 Answer::Busy(BusyReason::Overloaded)
             }
         };
