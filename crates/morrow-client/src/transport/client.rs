@@ -102,6 +102,7 @@ impl Client {
             validators: connectors.keys().copied().collect(),
             trusted: config.is_preferred_trusted.then_some(preferred),
             timeout: config.timeout.unwrap_or(defaults.timeout),
+            sheds_overload: config.sheds_overload,
             ..defaults
         };
         submitter_config.shuffle_validators(rand::random());
