@@ -60,3 +60,21 @@ Ten payments a second for 10 s across the end of a slot, with one-second blocks,
 
 Two block intervals are the floor for this design. Only the first block of the next slot shows that no other copy's transfer took the old id, and
 the new id is ordered in the block after it. Ids that overlap in time would remove the pause, and with it the lock between copies.
+
+## Speed
+
+Release 0.2.0 and this design alternated three times on an otherwise idle 32-core machine, with the cases running side by side on their own networks:
+
+| | 0.2.0 | Now |
+|---|---|---|
+| A million rows, s | 21.5, 23.2, 22.4 | 21.6, 23.8, 22.6 |
+| Their CPU time, s | 50.6, 51.6, 50.7 | 55.9, 61.1, 59.7 |
+| The same file again, s | 1.8, 2.1, 1.9 | 2.0, 2.1, 2.5 |
+| One `submit` with 100 ms blocks, mean of 100, ms | 176, 189, 188 | 187, 190, 189 |
+| Gateway, 5,000 a second singly, p99 in ms | 1,114, 1,119, 1,185 | 1,108, 1,115, 1,115 |
+| Gateway, 20,000 a second in batches of 100, p99 in ms | 1,188, 1,198, 1,168 | 1,150, 1,166, 1,148 |
+| An empty state file after 25 s at 20,000 a second, s | 0.26, 0.27, 0.26 | 0.10, 0.05, 0.07 |
+| A start after SIGKILL with 5 million references, on a busy machine, s | 46.0, 21.2, 21.3 | 0.06, 0.06, 0.06 |
+
+In a profile, the extra CPU time came from verifying the listed receipts, and from comparing the rows with each other. The validators' index thread
+took 0.5% of their CPU time at 20,000 transfers a second. It was not measured at higher rates, nor the listing with 150 validators.
