@@ -1,0 +1,69 @@
+# Budgets instead of feedback
+
+## Problem
+
+At 5e03e78, 49 lanes full of valid transfers gave a p99 of 4.6 to 5.4 s on 150 machines, and 200,000 transfers/s collapsed. Two feedback
+controllers and eleven other limits governed bulk data. Both controllers reacted after the bytes had crossed the links, so slow validators held
+seconds of queued data and then fetched it again. Their inputs were also unverified: a shard that claimed 1 MiB for an empty batch widened a
+window, and delayed every other lane's report by up to 3 s.
+
+A prototype gave each lane a token bucket, and took saturation to 0.84 s. It needed configured weights, because an equal share is under 2,000
+transfers/s and the busiest bank sends 10,000. The design question was how a lane borrows without configuration.
+
+## Who decides a loan
+
+| Option | Verdict |
+|---|---|
+| Owners announce their demand | A claim is free, so hostile lanes would take the loans without sending anything. |
+| Each validator lends what it sees idle, as a hierarchical token bucket | Immediate. But hostile lanes can flood every receiver except one owner, whose borrowed batches then wait at a fiftieth of the rate for as long as the flood lasts. Rejected by argument. |
+| Receivers advertise credit | A pulse still catches what is in flight, and can be repeated. Rejected by argument. |
+| Rates follow the finalized chain | Agreed and verified. But a step waits a whole block at the guaranteed rate, and so does the start of every benchmark. |
+| **The chain sets the loans, and what nobody has borrowed is a spare bucket** | Chosen. Established traffic is protected by its loan. Only a step relies on the spare rate, and if that fails it waits no longer than it would have for a block. |
+
+A receiver lets data over the rate *wait*, where the prototype refused it. Owner and receiver then need not agree exactly, so usage can be a moving
+average on local time, and a restarted validator needs no history.
+
+Only 40% of the unused guarantees is lent. By calculation that is the least that carries one bank with half of 80,000/s. Lending 25% lowered the traffic under saturation on 150
+machines from 41.8 to 38.5 MB/s and the CPU time from 0.67 to 0.64 core, which does not pay for that case.
+
+## What stayed, and why
+
+- **The window.** A rate says nothing about links or machines that are slower than the budget. The window ties the owner to what is really
+  delivered, and now grows with verified bytes only. It also bounds the data that hostile lanes can give to the fewest holders and release in one block.
+- **Probes**, without their controller. `congestion.md` shows why no timeout can replace them.
+- **The memory pool and the batch count**, which bound a stall.
+
+Deleted: both controllers, the report budget, the upload queue with its weights, f + 1 coding, the adaptive submission queue, and the switches
+`is_congested`, `is_probe_overdue`, `is_idle` and the congested client. The rate cap is a second term of the lane's bucket. Proposals, certificates and batches share one fetcher.
+Block downloads share its ranking of peers, and keep their own steps, because an attempt has several chunks and checks.
+
+The peer's budget lives in the epoch manager, so it also covers joiners, followers and packages. The core does not know a stored chunk's size, so it charges a full
+chunk and the driver reports the refund. Charging afterwards would have let 49 requesters start a burst each before the first charge.
+
+## Gains
+
+p99 in ms on 150 four-core machines, single runs of 12 to 15 s. One of nine generators was missing from the runs at 160,000/s, at 200,000/s and under overload,
+so their load was about 5% lower.
+
+| Condition | 5e03e78 | Budgets, with `statement-slots.md` |
+|---|---|---|
+| `saturate-lanes`, after its first seconds | 4,620 to 5,394 | 1,054 |
+| 160,000/s | 2,022 to 2,262 | 1,100 |
+| 200,000/s | 10,663, with 31% unfinished | 1,391 |
+
+By itself:
+
+| Change | Without | With | Where |
+|---|---|---|---|
+| Borrowing, 20,000/s without failover | 14,412, with 28% unanswered | 1,331 (no transfer failed over) | Simulated, 12 s |
+| Dividing signature checks and forwarding, 200,000/s | 2,068 and 1.31 cores | 1,948 and 1.10 cores; this run also had wider slots | Machines |
+| Prompt reports while a window grows, and judging load by deliveries instead of blocks; a step to 80,000/s without failover | 2,249 | 1,638 | Simulated; measured together |
+
+Dividing the forwarding gains nothing at the peak. Nothing is lent there, so every lane sends whole batches: the runs at 160,000/s and 200,000/s received no fragments.
+
+## Wrong guesses
+
+- Batches were first sized for the sum of a lane's rate and the spare rate. Such a batch fits neither bucket, and the lane got half of its budget.
+- A lane whose backlog shrank went back to small batches, and used up its 48 slots within one interval.
+- Heavy load was first read from ordered blocks. A flood then delayed two one-second blocks before the short interval began, which put a p99 of 1,694 into a 12 s run.
+- Under overload the validators kept their pace, with batches durable within 1.2 s at p99. The collapse that remained was the clients': 3.0 million resends for 300,000/s.
