@@ -28,9 +28,9 @@ struct LaneBudget {
     bucket: TokenBucket,
     /// A moving average of the cost that blocks have ordered per second.
     usage: usize,
-    /// The cost of the batches that are not yet available, and of the wasted ones.
+    /// The cost of the batches that are not yet proposable, and of the wasted ones.
     window_cost: usize,
-    /// When recent batches became available, with their verified costs.
+    /// When recent batches became proposable, with their verified costs.
     deliveries: VecDeque<(Duration, usize)>,
     /// Batches that were stored and never ordered, each with the view in which its charge ends.
     wasted_costs: Vec<(View, usize)>,
@@ -45,7 +45,7 @@ pub(crate) struct LaneBudgets {
     spare_bucket: TokenBucket,
     held_bytes: usize,
     allocated_at: Duration,
-    /// The transfer bytes that have become available since a time less than one second ago.
+    /// The transfer bytes that have become proposable since a time less than one second ago.
     recent_bytes: (Duration, usize),
 }
 
@@ -215,7 +215,7 @@ impl LaneBudgets {
             .max(recent.map(|(_, cost)| cost).sum())
     }
 
-    /// Returns the cost that the owner of `lane` may have in batches that are not available. It ties
+    /// Returns the cost that the owner of `lane` may have in batches that are not proposable. It ties
     /// the owner to the speed of the real links and machines, if they are slower than the budget.
     pub fn get_window(&self, io: &Io, lane: ValidatorIndex) -> usize {
         self.limits.base_window_bytes + self.get_delivered_cost(io, lane)
@@ -249,7 +249,7 @@ impl LaneBudgets {
         self.held_bytes = self.held_bytes + next.byte_count - previous.byte_count;
     }
 
-    /// Call once for each verified batch that is available.
+    /// Call once for each verified batch that is proposable.
     pub fn record_delivery(&mut self, io: &Io, lane: ValidatorIndex, charge: Charge) {
         if self.get_byte_rate(io) == 0 {
             self.recent_bytes = (io.now, 0);

@@ -12,7 +12,7 @@ use crate::cluster::{Answer, Cluster, to_index};
 use crate::messages::{create_batch, create_child, create_report};
 
 /// Starts only a quorum, so that every honest validator is needed. Returns the hostile indexes too.
-fn start_quorum(validator_count: usize) -> (Cluster, Range<usize>) {
+pub fn start_quorum(validator_count: usize) -> (Cluster, Range<usize>) {
     let mut cluster = Cluster::new(validator_count, Parameters::default());
     let quorum = cluster.network.quorum;
     (0..quorum).for_each(|index| cluster.start(index));

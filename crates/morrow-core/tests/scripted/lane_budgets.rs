@@ -23,6 +23,7 @@ fn oversized_shards_of_available_batches_stay_within_the_window() {
     // Only validator 0 gets a quorum of reports, so no leader orders the batches.
     (5..7).for_each(|from| cluster.inject(from, 0, create_report(&ids, &[])));
     cluster.run_until(|cluster| cluster.list_statements(0, |report| &report.available) == ids);
+    let window_bytes = cluster.get_status(0).peers[6].lane_window_bytes;
     for id in ids {
         cluster.inject(
             6,
@@ -30,7 +31,10 @@ fn oversized_shards_of_available_batches_stay_within_the_window() {
             create_inflated_shard(&cluster.network, id, MAX_BATCH_BYTES),
         );
     }
-    assert_eq!(cluster.get_status(0).peers[6].lane_window_bytes, 0);
+    assert_eq!(
+        cluster.get_status(0).peers[6].lane_window_bytes,
+        window_bytes
+    );
 }
 
 #[test]

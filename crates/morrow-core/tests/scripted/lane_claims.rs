@@ -145,3 +145,26 @@ fn claimed_bytes_do_not_fill_the_memory_pool() {
 
     assert!(pool_bytes < 128 << 20, "pool_bytes={pool_bytes}");
 }
+
+#[test]
+fn tiny_shards_cause_no_more_broadcasts_than_the_smallest_honest_ones() {
+    let [tiny_count, honest_count] = [200, 74_000].map(|byte_count| {
+        let mut cluster = Cluster::new(150, Parameters::default());
+        cluster.start(0);
+        for lane in (101..150).cycle().take(2000) {
+            let id = create_batch(lane, 1, &[]).id;
+            cluster.inject(
+                lane,
+                0,
+                create_inflated_shard(&cluster.network, id, byte_count),
+            );
+            cluster.run_for(1);
+        }
+        let is_shard = |message: &&Message| matches!(message, Message::Fragment(_));
+        cluster.iter_sent(0).filter(is_shard).count()
+    });
+    assert!(
+        honest_count > 0 && tiny_count <= honest_count * 11 / 10,
+        "tiny_count={tiny_count} honest_count={honest_count}"
+    );
+}
