@@ -1,15 +1,19 @@
-//! `saturate-unpaced`, `flood-batches` and `repeat-shards`: hostile lanes ignore an owner's rate and
-//! window, so only the receivers' budgets limit them.
+//! `saturate-unpaced`, `flood-batches`, `repeat-shards` and `fill-pool`: hostile lanes ignore an
+//! owner's rate and window, so only the receivers' budgets limit them. The last two send nothing to
+//! the busiest validator, which then borrows capacity that its receivers no longer have.
 
 use std::time::Duration;
 
-use morrow_core::{LaneLimits, encode_fragments};
-use morrow_types::{BatchId, DurableBlock, HashedBatch, Message, get_first_index};
+use morrow_core::{LaneLimits, encode_fragments, get_shard_threshold};
+use morrow_types::{
+    BatchId, DurableBlock, HashedBatch, MAX_BATCH_BYTES, Message, ValidatorSet, get_first_index,
+};
 
 use super::Attack;
 use crate::Parameter;
-use crate::lane::create_filler;
+use crate::lane::{create_filler, forge_fragment};
 use crate::member::Member;
+use crate::observers::TrafficObserver;
 
 /// The time between a lane's messages, in percent of Δ.
 const SEND_PERIOD: u32 = 25;
@@ -23,12 +27,18 @@ pub(super) enum Tactic {
     /// Repeats the shards of an empty batch whose parent is missing. Receivers pay for forwarding them
     /// from the spare rate, and no block shows that usage.
     RepeatedShards,
+    /// Sends shards of large batches that do not exist. The first fill the shared window, and the
+    /// others wait in the memory pool until their lease ends.
+    WaitingShards,
 }
 
 pub(super) struct UnpacedLanes {
     tactic: Tactic,
     /// The unordered batches, in ascending order.
     chain: Vec<BatchId>,
+    traffic: TrafficObserver,
+    /// The honest validators that get shards.
+    targets: ValidatorSet,
     send_at: Duration,
 }
 
@@ -37,6 +47,8 @@ impl UnpacedLanes {
         Self {
             tactic,
             chain: Vec::new(),
+            traffic: TrafficObserver::default(),
+            targets: ValidatorSet::default(),
             send_at: Duration::ZERO,
         }
     }
@@ -45,7 +57,7 @@ impl UnpacedLanes {
         let parent = (self.chain.last().copied()).unwrap_or(BatchId::create_root(member.index));
         let byte_count = match self.tactic {
             Tactic::LargeBatches => member.get_count(Parameter::UnpacedBatchKib) << 10,
-            Tactic::EmptyBatches | Tactic::RepeatedShards => 0,
+            Tactic::EmptyBatches | Tactic::RepeatedShards | Tactic::WaitingShards => 0,
         };
         let transfers = create_filler(member, byte_count);
         HashedBatch::new(parent, min_index.max(parent.index + 1), transfers)
@@ -58,7 +70,7 @@ impl UnpacedLanes {
         }
         let batch = self.create_child(member, 0).batch;
         for fragment in encode_fragments(&member.network, &batch).unwrap_or_default() {
-            if !member.is_colluder(fragment.index) {
+            if self.targets.contains(fragment.index) {
                 member.send_to(fragment.index, Message::Fragment(fragment.into()));
             }
         }
@@ -71,7 +83,12 @@ impl Attack for UnpacedLanes {
         false
     }
 
-    fn observe_block(&mut self, _: &mut Member, block: &DurableBlock) {
+    fn observe_block(&mut self, member: &mut Member, block: &DurableBlock) {
+        self.traffic.observe_block(block);
+        if let Some(busiest) = self.traffic.rank_honest_lanes(member).first() {
+            self.targets = member.coalition.honest;
+            self.targets.remove(*busiest);
+        }
         self.chain.retain(|id| id.is_unordered(&block.lane_indexes));
     }
 
@@ -86,6 +103,18 @@ impl Attack for UnpacedLanes {
         }
         if self.tactic == Tactic::RepeatedShards {
             return self.send_shards(member);
+        }
+        if self.tactic == Tactic::WaitingShards {
+            // Each shard takes memory for a whole lease, so a low rate is enough.
+            self.send_at += member.get_delay(SEND_PERIOD * 16);
+            let shard_length =
+                member.random.usize(..MAX_BATCH_BYTES) / get_shard_threshold(&member.network);
+            for to in self.targets.iter() {
+                let shard = forge_fragment(member, member.index, to, shard_length);
+                member.send_to(to, shard);
+                member.count_action("waiting-shard");
+            }
+            return;
         }
         // Receivers would drop a further batch, and the gap would end the attack.
         if self.chain.len() < 2 * LaneLimits::new(&member.network).unordered_count {
