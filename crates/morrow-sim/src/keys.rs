@@ -90,6 +90,9 @@ impl Keys {
         if let Some(budget) = scenario.protocol.data_budget {
             configuration.change.set_data_budget(budget);
         }
+        for &(index, weight) in &scenario.protocol.lane_weights {
+            configuration.change.members[usize::from(index)].lane.weight = weight;
+        }
         Self {
             network: genesis.to_network(),
             genesis: Arc::new(configuration),

@@ -62,6 +62,18 @@ impl Scenario {
         if let Some(budget) = self.protocol.data_budget {
             check_range("data_budget", budget, morrow_types::DATA_BUDGETS)?;
         }
+        for &(index, weight) in &self.protocol.lane_weights {
+            check_range(
+                "a validator in lane_weights",
+                index.into(),
+                0..=self.validators as u64 - 1,
+            )?;
+            check_range(
+                "a weight in lane_weights",
+                weight.into(),
+                morrow_types::LANE_WEIGHTS,
+            )?;
+        }
         self.validate_roles()?;
         self.validate_environment()?;
         self.validate_load()?;
