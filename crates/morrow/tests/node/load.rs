@@ -303,3 +303,11 @@ fn benchmarks_refuse_a_production_network() {
         "validators are ready",
     );
 }
+
+#[test]
+fn excess_of_a_lasting_overload_is_refused() {
+    let network = TestNetwork::start(&["--data-budget", "8000000"]);
+    let line = "bench load --directory . --rate 3000 --memo-bytes 4000 --duration 9 --drain-timeout 1 --json";
+    let report = parse_json_lines(&network.run_client(line).stdout).remove(0);
+    assert!(report["statuses"]["unknown"].as_u64() > Some(0), "{report}");
+}
