@@ -6,10 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use morrow_api::BusyReason;
-
 use super::Submitter;
-use crate::{Outcome, UnknownCause};
 
 /// In attempt timeouts. An overload lasts once transfers have found every validator full for this
 /// long. No copies are sent for as long afterwards.
@@ -44,25 +41,15 @@ impl<C> Submitter<C> {
         self.saturation = Some(continued.map_or(now, |saturation| saturation.start)..now);
     }
 
-    /// In a lasting overload, ends the submissions that no validator holds or can take.
-    pub(super) fn shed_excess(&mut self, now: Duration) {
+    /// Returns whether the waiting transfer `tag` is the excess of a lasting overload.
+    pub(super) fn is_excess(&self, now: Duration, tag: u64) -> bool {
         let period = OVERLOAD_FACTOR * self.config.attempt_timeout;
         let max_wait = MAX_OVERLOAD_WAIT * self.get_delay_bound();
         let is_lasting = |saturation: &Range<Duration>| {
             now < saturation.end + max_wait && now >= saturation.start + period
         };
-        if !self.config.sheds_overload || !self.saturation.as_ref().is_some_and(is_lasting) {
-            return;
-        }
-        let excess: Vec<u64> = (self.waiting.iter().copied())
-            .take_while(|tag| now >= self.pending[tag].submitted_at + max_wait)
-            .filter(|tag| self.pending[tag].other_holders.is_empty())
-            .collect();
-        for tag in excess {
-            self.finish(
-                tag,
-                Outcome::Unknown(UnknownCause::Busy(BusyReason::Overloaded)),
-            );
-        }
+        self.config.sheds_overload
+            && self.saturation.as_ref().is_some_and(is_lasting)
+            && now >= self.pending[&tag].submitted_at + max_wait
     }
 }

@@ -9,7 +9,7 @@ use super::link::{Attempt, Link};
 use super::pacer::QueueState;
 use super::timers::STALE_FACTOR;
 use super::{InFlight, Output, Pending, Submitter};
-use crate::UnknownCause;
+use crate::{Outcome, UnknownCause};
 
 /// A transfer is retried without delay until it has had this many attempts.
 const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
@@ -79,6 +79,10 @@ impl<C> Submitter<C> {
     /// Sends the first waiting transfer that a validator can take.
     pub(super) fn send_next_waiting(&mut self, now: Duration) {
         while let Some(&tag) = self.waiting.first() {
+            if self.is_excess(now, tag) {
+                let cause = UnknownCause::Busy(BusyReason::Overloaded);
+                return self.finish(tag, Outcome::Unknown(cause));
+            }
             let pending = &self.pending[&tag];
             if let Some(validator) = self.choose_validator(now, tag, pending) {
                 self.waiting.pop_first();

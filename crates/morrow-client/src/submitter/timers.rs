@@ -142,7 +142,6 @@ impl<C> Submitter<C> {
                 self.waiting.insert(tag);
             }
         }
-        self.shed_excess(now);
         // The start rotates, so that no validator's transfers always get the last of the budget.
         for offset in 0..self.links.len() {
             let index = (self.cursor + offset) % self.links.len();
