@@ -87,11 +87,12 @@ impl Proxies {
         let mut buffer = [0; 2048];
         while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
             *connection.active_at.lock().unwrap() = Instant::now();
-            if !is_silenced() && destination.write_all(&buffer[..byte_count]).is_err() {
-                break;
-            }
+            // The delay comes first, or the start of each connection would exceed the rate.
             if let rate @ 1.. = self.bytes_per_second.load(Relaxed) {
                 thread::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64));
+            }
+            if !is_silenced() && destination.write_all(&buffer[..byte_count]).is_err() {
+                break;
             }
         }
         if !is_silenced() {
