@@ -55,6 +55,11 @@ rose from 938 to 973. The commit "Make a tick due again as soon as its incomplet
 
 In traces of `withhold-finalization`, a hostile step takes 300 to 350 ms, of which 300 are the timeout that an honest leader needs. No timer has much left to give.
 
+## What remains
+
+Over 300 s at n = 150, three attacks still have a p99.9 of 2.4 to 3.3 s, and `censor-empty` a p99 of 1,636. Its longest gap between blocks is only 1 s, so its tail is
+probably a chain of empty blocks. It was not traced, and voting for the second empty cut may contribute.
+
 ## Not built
 
 A confirm vote between the candidate and the notarize vote would cut a hostile rank from 5Δ to 3Δ, and add a round for an honest one. With rounds of 85 ms

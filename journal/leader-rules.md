@@ -24,7 +24,16 @@ There are now 3 modes in one state machine, and 52 constants in `policy/`.
 
 ## Measurements
 
-`docs/stalls.md` has each rule removed in turn. The skip list matters most: without it `withhold-finalization` has a p99 of 3,978 ms instead of 1,236.
+Each rule removed in turn, as the simulated p99 and p99.9 over ten minutes:
+
+| Rules | Setting | `censor-stall` | `censor-empty` | `withhold-finalization` |
+|---|---|---|---|---|
+| All | | 1,368, 1,768 | 1,461, 2,429 | 1,236, 1,736 |
+| No inclusion rule | `inclusion_age = 1000000` | 1,363, 1,779 | 1,539, 2,805 | 1,353, 1,550 |
+| No skip list | `first_skip_views = 0` | 2,091, 2,947 | 1,922, 2,901 | 3,978, 6,416 |
+| No short interval | `short_interval_factor = 0` | 1,942, 2,411 | 1,893, 3,085 | 1,733, 2,274 |
+
+The skip list matters most: without it `withhold-finalization` has a p99 of 3,978 ms instead of 1,236.
 The inclusion rule gains least, 1,539 to 1,461 under `censor-empty`, and in the first two minutes it loses, 1,331 to 1,933, because it turns a
 cheap empty block into a timeout. It stays because only it ends the attack: afterwards the p99 is 1,238 against 1,594.
 
