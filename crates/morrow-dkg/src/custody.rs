@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::Configuration;
+use morrow_types::{Configuration, MemberId};
 
-use crate::ProposedChange;
+use crate::{ProposedChange, Resharing};
 
 /// A reason why a current member does not deal its share.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +19,11 @@ pub enum DealingRefusal {
     /// Holds the digest of the change.
     #[error("change {0} is not the one that this member approved most recently")]
     NotApproved(Digest),
+    /// Somebody else may have written the member's card.
+    #[error(
+        "the change has a card for this member whose secret these key files lack or have used before"
+    )]
+    ForeignCard,
     /// The member cannot tell whether another change has cancelled this one.
     #[error("this member's validator has no recent block, so it may have missed a handover")]
     StaleValidator,
@@ -67,20 +72,33 @@ pub enum ShareStatus {
 }
 
 impl ProposedChange {
+    /// Returns whether the change has a card in the name of `member`.
+    pub fn has_card(&self, member: MemberId) -> bool {
+        let mut cards = self.resharing.iter().flat_map(Resharing::iter_cards);
+        cards.any(|(entry, card)| entry.id == member && card.is_some())
+    }
+
     /// Checks that a member may deal for this change. `approved_digest` comes from its operator.
     ///
     /// Up to f honest validators can miss a cancellation. That is less than a quorum, but it can be
     /// another f for each cancellation while the shares stay the same, so none of them may deal.
+    ///
+    /// `has_foreign_card` says that the change has a card in the member's name that it cannot use.
+    /// To receive a quorum of shares, f hostile members must forge the cards of quorum - f others.
+    /// Without those, only 2f dealers are left, which is less than a quorum.
     pub fn check_dealing(
         &self,
         local: LocalEpoch,
         approved_digest: Option<Digest>,
+        has_foreign_card: bool,
     ) -> Result<(), DealingRefusal> {
         let digest = self.compute_digest();
         if local.epoch >= self.change.epoch {
             Err(DealingRefusal::NotCurrent(local.epoch))
         } else if approved_digest != Some(digest) {
             Err(DealingRefusal::NotApproved(digest))
+        } else if has_foreign_card {
+            Err(DealingRefusal::ForeignCard)
         } else if !local.is_recent {
             Err(DealingRefusal::StaleValidator)
         } else {

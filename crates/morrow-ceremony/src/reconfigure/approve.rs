@@ -59,7 +59,7 @@ fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId)
         );
         // A member that moves to a new machine writes its card there.
         tracing::warn!(
-            "the card of member {member} has a new identity key, and was not written with these key files"
+            "the card of member {member} has a new identity key, and was not written with these key files, so they will not deal for this change"
         );
     }
     Ok(())

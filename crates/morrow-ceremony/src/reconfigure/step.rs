@@ -106,7 +106,11 @@ pub fn step_resharing(
             Stage::Dealings => RECENT_BLOCK_TIMEOUT,
             _ => Duration::ZERO,
         };
-        refusal = find_refusal(store, &change, approved_digest, request, timeout)?;
+        let has_foreign_card =
+            recipient.is_none() && share.is_some_and(|share| proposed.has_card(share.member));
+        let check_dealing =
+            |local| proposed.check_dealing(local, approved_digest, has_foreign_card);
+        refusal = find_refusal(store, &change, check_dealing, request, timeout)?;
         if refusal.is_none() {
             dealing_kind = Some(dealing.get_kind());
             state.store_messages(vec![dealing])?;
@@ -136,7 +140,7 @@ pub fn step_resharing(
 fn find_refusal(
     store: &KeyStore,
     change: &LocalChange,
-    approved_digest: Option<Digest>,
+    check_dealing: impl Fn(LocalEpoch) -> Result<(), DealingRefusal>,
     request: &StepRequest,
     timeout: Duration,
 ) -> Result<Option<DealingRefusal>> {
@@ -147,7 +151,7 @@ fn find_refusal(
             is_recent: request.assumes_current_epoch
                 || store.has_recent_block(&proposed.current.change)?,
         };
-        match proposed.check_dealing(local, approved_digest) {
+        match check_dealing(local) {
             Err(DealingRefusal::StaleValidator) if start.elapsed() < timeout => {
                 std::thread::sleep(POLL_INTERVAL)
             }
@@ -164,6 +168,9 @@ fn describe_refusal(refusal: &DealingRefusal) -> String {
         }
         DealingRefusal::StaleValidator => format!(
             "{refusal}. It deals once its validator has caught up, or with --assume-current-epoch"
+        ),
+        DealingRefusal::ForeignCard => format!(
+            "this member does not deal and will get no share, because {refusal}. Unless you wrote that card, tell the other members to stop"
         ),
         DealingRefusal::NotCurrent(_) => format!("this member does not deal, because {refusal}"),
     }

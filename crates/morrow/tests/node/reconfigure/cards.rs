@@ -73,3 +73,32 @@ fn each_card_has_new_secrets() {
         assert_ne!(write_card()["keys"][field], write_card()["keys"][field]);
     }
 }
+
+#[test]
+fn member_whose_card_was_substituted_does_not_deal() {
+    let network = TestNetwork::start(&[]);
+    let card = "card --directory . --new-identity";
+    network.run_members(0..4, &format!("{card} --output {{id}}.json"));
+    // With its own card and these two, the proposer would receive a quorum of the next shares.
+    for id in [1, 2] {
+        let address = network.get_address(id, 0);
+        network.read_output(&format!(
+            "reconfigure join --genesis genesis.json --address {address} --output forger-{id}"
+        ));
+        network.read_output(&format!(
+            "reconfigure {card} --output {id}.json --member {id} --address {address} --config forger-{id}/config.toml"
+        ));
+    }
+    network
+        .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
+    network.approve_change(0..4, "c");
+    for id in 0..4 {
+        let output = network.run_members(id..id + 1, "step --channel c");
+        assert_eq!(
+            output.contains("does not deal"),
+            [1, 2].contains(&id),
+            "{output}"
+        );
+    }
+    assert_eq!(network.count_dealings("c"), 2);
+}

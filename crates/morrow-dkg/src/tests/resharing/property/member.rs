@@ -111,7 +111,11 @@ impl Member {
         }
         if let Some((_, share)) = self.find_share(&proposed.current)
             && (proposed
-                .check_dealing(self.local_epoch, self.approved_digest)
+                .check_dealing(
+                    self.local_epoch,
+                    self.approved_digest,
+                    card_index.is_none() && proposed.has_card(self.id),
+                )
                 .is_ok()
                 || self.weakenings.deals_for_any_change)
         {
