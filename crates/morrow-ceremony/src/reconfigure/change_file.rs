@@ -36,7 +36,7 @@ pub fn load_pending_change(channel: &Path, network: &RunningNetwork) -> Result<P
     let proposed = load_change(channel, &network.genesis, &network.verifier)?;
     let latest = network.fetch_configuration()?;
     ensure!(
-        latest.change != proposed.change,
+        !has_produced_configuration(channel, &proposed, &latest),
         "the change is already active"
     );
     latest
@@ -60,6 +60,27 @@ pub fn read_messages(channel: &Path, proposed: &ProposedChange) -> Result<(Messa
     let mut message_set = MessageSet::new(create_roster(channel, proposed)?);
     let channel = Channel::read(channel, &mut message_set)?;
     Ok((message_set, channel))
+}
+
+/// Returns the configuration that the resharing in `channel` has decided, if there is one.
+pub fn read_decided_configuration(
+    channel: &Path,
+    proposed: &ProposedChange,
+) -> Option<Configuration> {
+    let (message_set, _) = read_messages(channel, proposed).ok()?;
+    message_set.get_decided_configuration()
+}
+
+/// Returns whether `configuration` is the result of `channel`. A change omits the cards, so an
+/// abandoned attempt can differ from the active one only in its sharing.
+pub fn has_produced_configuration(
+    channel: &Path,
+    proposed: &ProposedChange,
+    configuration: &Configuration,
+) -> bool {
+    configuration.change == proposed.change
+        && (proposed.resharing.is_none()
+            || read_decided_configuration(channel, proposed).as_ref() == Some(configuration))
 }
 
 /// Returns the next configuration if it is complete, and the state of the resharing if there is one.

@@ -17,7 +17,7 @@ use morrow_storage::{FileDisk, open_reader, read_epochs};
 use morrow_types::{Change, Configuration, EpochRecord, Genesis};
 use serde::{Deserialize, Serialize};
 
-use super::change_file::{load_change, read_messages};
+use super::change_file::{load_change, read_decided_configuration};
 use super::network::get_configuration;
 use crate::files::{delete_file, format_json, load_json, replace_file};
 
@@ -136,14 +136,15 @@ impl KeyStore {
             latest_epoch: latest.change.epoch,
         };
         // A late member still needs a resharing that only parameter changes have followed.
+        // Two attempts can have the same change, so a decided sharing takes precedence over it.
         let has_current_shares = || {
-            let decided = read_messages(channel, &change.proposed)
-                .ok()
-                .and_then(|(message_set, _)| message_set.get_decided_configuration());
-            decided.is_some_and(|decided| decided.threshold == latest.threshold)
+            let decided = read_decided_configuration(channel, &change.proposed);
+            decided.map_or(latest.change == change.proposed.change, |decided| {
+                decided.threshold == latest.threshold
+            })
         };
         ensure!(
-            !change.is_active() || latest.change == change.proposed.change || has_current_shares(),
+            !change.is_active() || has_current_shares(),
             "the change in {} is superseded: it would start epoch {epoch}, but another change has started epoch {}",
             channel.display(),
             change.latest_epoch

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use serde_json::json;
 
-use super::change_file::{load_change, read_outcome};
+use super::change_file::{has_produced_configuration, load_change, read_outcome};
 use super::description::describe_change;
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
@@ -57,7 +57,7 @@ pub fn read_change_status(network: &RunningNetwork, channel: &Path) -> Result<Ch
         lines.extend(pending);
     }
     if latest.change.epoch >= proposed.change.epoch {
-        stage = if latest.change == proposed.change {
+        stage = if has_produced_configuration(channel, &proposed, &latest) {
             "active"
         } else {
             "superseded"

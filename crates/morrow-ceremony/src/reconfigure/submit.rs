@@ -113,17 +113,14 @@ pub fn list_unprepared_members<'a>(
 ) -> Result<Option<Vec<&'a EpochMember>>> {
     let answers = network.call_validators(async |connector| connector.get_membership().await)?;
     let digest = next.compute_digest();
-    let packages = answers.into_iter().flat_map(|answer| answer.packages);
-    let packages = packages.filter(|package| package.digest[..] == digest.0);
-    let mut lists = Vec::from_iter(packages.map(|package| package.unprepared));
-    // The median ignores a validator that is disconnected from the others.
-    lists.sort_by_key(Vec::len);
-    Ok(lists.get(lists.len() / 2).map(|ids| {
-        let members = next.change.members.iter();
-        members
-            .filter(|member| ids.contains(&member.id.0.into()))
-            .collect()
-    }))
+    // A validator counts once, however often it lists the package.
+    let packages = answers.into_iter().filter_map(|answer| {
+        (answer.packages.into_iter()).find(|package| package.digest[..] == digest.0)
+    });
+    let lists = Vec::from_iter(packages.map(|package| package.unprepared));
+    let members = next.change.members.iter();
+    let unprepared = members.filter(|member| is_listed_by_half(&lists, member.id));
+    Ok((!lists.is_empty()).then(|| unprepared.collect()))
 }
 
 pub(super) fn describe_pending_package(
@@ -150,8 +147,39 @@ fn has_durable_block(network: &RunningNetwork, next: &Configuration) -> Result<b
         "another change has started epoch {}",
         handover.get_epoch()
     );
-    let statuses = network.call_validators(async |connector| connector.get_status().await)?;
-    Ok(statuses
+    // Operators destroy their backups after this answer, so a claimed height is not enough.
+    let genesis = network.genesis.to_network();
+    let headers = network.call_validators(async |connector| {
+        connector
+            .fetch_header(None, &genesis, &network.verifier)
+            .await
+    })?;
+    Ok(headers
         .iter()
-        .any(|status| status.durable_height > handover.certified.header.height.0))
+        .any(|header| header.height > handover.certified.header.height))
+}
+
+/// Returns whether at least half of the validators' `lists` contain `member`. Operators skip the
+/// members that are reported, so neither a hostile nor a disconnected minority may choose them.
+fn is_listed_by_half(lists: &[Vec<u32>], member: MemberId) -> bool {
+    let count = lists
+        .iter()
+        .filter(|ids| ids.contains(&member.0.into()))
+        .count();
+    2 * count >= lists.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_validator_cannot_choose_the_unprepared_members() {
+        for hostile_index in 0..3 {
+            let mut lists = vec![vec![3]; 3];
+            lists[hostile_index] = vec![2];
+            let ids = (0..4).filter(|&id| is_listed_by_half(&lists, MemberId(id)));
+            assert_eq!(Vec::from_iter(ids), [3]);
+        }
+    }
 }

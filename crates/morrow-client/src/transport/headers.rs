@@ -90,28 +90,35 @@ impl HeaderSource {
         for (connector, number) in self.connectors.iter().zip(1u32..) {
             requests.push(async move {
                 sleep(HEDGE_DELAY * number.ilog2()).await;
-                let answer = timeout(REQUEST_TIMEOUT, self.request_header(connector, height)).await;
-                answer.map_err(|_| {
-                    create_error(connector, format!("no header within {REQUEST_TIMEOUT:?}"))
-                })?
+                connector
+                    .fetch_header(height, &self.network, &*self.verifier)
+                    .await
             });
         }
         requests
     }
+}
 
-    async fn request_header(
+impl Connector {
+    /// Returns this validator's verified header at `height`, or else at the height that it claims.
+    pub async fn fetch_header(
         &self,
-        connector: &Connector,
         height: Option<Height>,
+        network: &Network,
+        verifier: &dyn CertificateVerifier,
     ) -> Result<LogHeader, ClientError> {
-        let height = match height {
-            Some(height) => height,
-            None => Height(connector.get_status().await?.durable_height.max(1)),
+        let request = async {
+            let height = match height {
+                Some(height) => height,
+                None => Height(self.get_status().await?.durable_height.max(1)),
+            };
+            let chunk = request_first_chunk(self, network, verifier, height).await?;
+            Some(chunk.certified.header)
+                .filter(|header| header.height == height)
+                .ok_or_else(|| create_error(self, format!("wrong header for block {height}")))
         };
-        let chunk = request_first_chunk(connector, &self.network, &*self.verifier, height).await?;
-        Some(chunk.certified.header)
-            .filter(|header| header.height == height)
-            .ok_or_else(|| create_error(connector, format!("wrong header for block {height}")))
+        (timeout(REQUEST_TIMEOUT, request).await)
+            .map_err(|_| create_error(self, format!("no header within {REQUEST_TIMEOUT:?}")))?
     }
 }
 

@@ -7,6 +7,7 @@ mod guide;
 mod joiners;
 mod key_files;
 mod recovery;
+mod status;
 mod turnover;
 mod upgrade;
 
@@ -82,7 +83,7 @@ impl TestNetwork {
     }
 
     /// Activates a change that keeps the shares, and waits until every founder has stored a later block.
-    fn change_parameters(&self, channel: &str) {
+    pub fn change_parameters(&self, channel: &str) {
         self.read_output(&format!(
             "reconfigure propose --directory . --channel {channel} --lane-weight 0=2 --data-budget 60000000"
         ));
