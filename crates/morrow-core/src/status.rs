@@ -139,6 +139,8 @@ pub struct Status {
     /// The members that have sent no message of the current epoch in this run. Each may still vote
     /// in an earlier one. It is empty in epoch 0 and at a follower.
     pub unconfirmed_members: Vec<MemberId>,
+    /// Whether the log has a block of a later epoch than `epoch`, so that `members` may be outdated.
+    pub is_epoch_outdated: bool,
     /// The pending changes.
     pub packages: Vec<PackageStatus>,
     /// The current view. A follower gives that of its latest block.

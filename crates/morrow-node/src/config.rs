@@ -189,9 +189,13 @@ impl Config {
                 self.api.allowed_user_ids.is_none(),
                 "api.allowed_user_ids has no effect with [api.tls]; remove one of them"
             );
-            for path in tls.client_members.keys() {
-                ensure!(
-                    tls.clients.contains(path),
+            // An error here would make the reload fail that removes a client, and so keep it admitted.
+            for path in tls
+                .client_members
+                .keys()
+                .filter(|path| !tls.clients.contains(path))
+            {
+                tracing::warn!(
                     "api.tls.client_members names {}, which is not in api.tls.clients",
                     path.display()
                 );

@@ -73,6 +73,7 @@ impl Validator {
             epoch: io.network.get_epoch(),
             members: change.iter_member_ids().collect(),
             unconfirmed_members: Vec::new(),
+            is_epoch_outdated: false,
             packages: Vec::new(),
             view,
             leader: Some(change.get_member_id(self.consensus.get_leader())),

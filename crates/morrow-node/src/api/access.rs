@@ -1,6 +1,8 @@
 //! Decides who may use the API, when a client connects and for as long as it stays connected.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -96,8 +98,8 @@ impl AccessPolicy {
                 let index = settings.clients.find_index(certificate, UnixTime::now())?;
                 if let Some(member) = settings.find_member(index) {
                     ensure!(
-                        !health.has_member_left(member),
-                        "the client belongs to member {member}, which has left the network"
+                        !health.is_member_excluded(member),
+                        "the client belongs to member {member}, which is not known to be a current member"
                     );
                 }
                 Ok(index)
@@ -196,7 +198,14 @@ impl Admission {
             }
             let member = (policies.borrow().get_tls_settings())
                 .and_then(|settings| settings.find_member(self.client_index));
+            // This is polled before each write of the connection, so that no later block leaves.
+            // The timer wakes an idle connection.
+            let exclusion = poll_fn(|_| match member {
+                Some(member) if self.health.is_member_excluded(member) => Poll::Ready(()),
+                _ => Poll::Pending,
+            });
             tokio::select! {
+                () = exclusion => {}
                 result = policies.changed() => result.expect("the admission holds a sender"),
                 () = tokio::time::sleep(MEMBERSHIP_CHECK_INTERVAL), if member.is_some() => {}
             }

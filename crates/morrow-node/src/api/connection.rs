@@ -111,11 +111,12 @@ impl Connection {
             .serve_connection(TokioIo::new(self.transport), service);
         // Dropping the connection also ends its open calls.
         let result = tokio::select! {
-            result = connection => result,
+            biased;
             error = self.admission.wait_until_revoked() => {
                 tracing::info!(client = client.index, %error, "closing the connection of a client that is no longer admitted");
                 return;
             }
+            result = connection => result,
         };
         if let Err(error) = result {
             tracing::debug!(%error, "client connection failed");

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use morrow_api::ClientCredentials;
+use morrow_types::MemberId;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
@@ -16,8 +17,17 @@ use crate::{create_public_file, create_secret_file};
 
 pub const CLIENT_DIRECTORY: &str = "client";
 
+/// Returns the settings of validator `index`, to whose bank the development client belongs.
+pub fn create_server_config(index: usize) -> ApiTlsConfig {
+    let paths = get_server_paths();
+    ApiTlsConfig {
+        client_members: [(paths.clients[0].clone(), MemberId(index as u16))].into(),
+        ..paths
+    }
+}
+
 /// Returns the paths relative to a validator's directory.
-pub fn get_server_paths() -> ApiTlsConfig {
+fn get_server_paths() -> ApiTlsConfig {
     ApiTlsConfig {
         certificate: "api.pem".into(),
         private_key: "api.key".into(),

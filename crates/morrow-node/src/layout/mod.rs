@@ -115,7 +115,9 @@ impl NetworkLayout {
             api: ApiConfig {
                 listen: get_address(listen_ip, Listener::Api),
                 allowed_user_ids: None,
-                tls: self.has_api_tls.then(credentials::get_server_paths),
+                tls: self
+                    .has_api_tls
+                    .then(|| credentials::create_server_config(index)),
             },
             http: HttpConfig {
                 listen: get_address(LOOPBACK, Listener::Http),

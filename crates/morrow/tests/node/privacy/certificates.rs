@@ -277,9 +277,35 @@ async fn client_of_a_removed_member_is_disconnected_and_refused() {
     network.read_output(
         "reconfigure rehearse --directory . --add 1 --remove 3 --hosts joiners --no-submit",
     );
+    let ready = "reconfigure ready --channel changes/1-1 --config validator-0/config.toml";
+    network.edit_config(0, |config| {
+        let members = &mut config.api.tls.as_mut().unwrap().client_members;
+        members.retain(|_, member| member.0 != 3);
+    });
+    assert_failure(&network.run_client(ready), 1, "clients/member-3.pem");
+
+    let reader = tokio::spawn(read_last_epoch(stream));
     network.spawn(4, network.create_validator_command(4));
     network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
-    wait_until_closed(stream).await;
+    assert_eq!(reader.await.unwrap(), 0);
     assert!(removed_client.get_status().await.is_err());
     remaining_client.get_status().await.unwrap();
+}
+
+/// Returns the epoch of the last block that `stream` delivers before it is closed.
+async fn read_last_epoch(mut stream: Streaming<proto::BlockChunk>) -> u64 {
+    let read_to_end = async {
+        let mut epoch = 0;
+        while let Ok(Some(chunk)) = stream.message().await {
+            let view = morrow_types::BlockChunk::try_from(chunk)
+                .unwrap()
+                .certified
+                .header
+                .view;
+            // A handover has the view that precedes the next epoch's first.
+            epoch = view.minus(1).get_epoch();
+        }
+        epoch
+    };
+    tokio::time::timeout(TIMEOUT, read_to_end).await.unwrap()
 }
