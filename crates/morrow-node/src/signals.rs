@@ -24,8 +24,14 @@ fn find_reason<const N: usize>(checks: [(bool, &'static str); N]) -> Option<&'st
     (checks.into_iter()).find_map(|(holds, reason)| holds.then_some(reason))
 }
 
-fn is_invalid_vote(offense: &Offense) -> bool {
-    matches!(offense, Offense::InvalidShare | Offense::InvalidIdentity)
+/// Returns whether the votes of `peer` prove that it is one of the epoch's f faults.
+fn is_proven_faulty(peer: &PeerStatus) -> bool {
+    peer.offenses.iter().any(|offense| {
+        matches!(
+            offense,
+            Offense::InvalidShare | Offense::InvalidIdentity | Offense::ConflictingVotes
+        )
+    })
 }
 
 fn describe_participation(status: &Status) -> String {
@@ -136,7 +142,13 @@ impl Snapshot {
             let absent = self.iter_validators().filter(is_absent).map(|peer| peer.0);
             (count < required_count).then(|| {
                 let absent: Vec<u16> = absent.collect();
-                format!("{count} of {required_count} required validators are in service; out of service: {absent:?}")
+                let reason = format!("{count} of {required_count} required validators are in service; out of service: {absent:?}");
+                let mut faulty = absent;
+                faulty.retain(|id| is_proven_faulty(&self.status.peers[usize::from(*id)]));
+                match faulty.is_empty() {
+                    true => reason,
+                    false => format!("{reason}; proven faulty in this epoch: {faulty:?}"),
+                }
             })
         });
         let mut changes = self.status.packages.iter();
@@ -204,7 +216,7 @@ impl Snapshot {
             && self.is_recent(voted_at)
             && (self.registry.get_connected_at(index))
                 .is_some_and(|time| Some(time) <= voted_at.min(claimed_at))
-            && !peer.offenses.iter().any(is_invalid_vote)
+            && !is_proven_faulty(peer)
     }
 
     /// Says which round lacks votes, and whose.

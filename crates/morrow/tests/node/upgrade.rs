@@ -70,7 +70,8 @@ async fn version_1_network_keeps_its_blocks_receipts_and_evidence() {
     let receipt = network.submit_with_generated_id().await;
     assert!(receipt.certified.header.first_sequence > 170);
     for index in 0..VALIDATOR_COUNT {
-        network.wait_until_safe_to_stop(index);
+        network.wait_for_metric(index, "morrow_voting", 1.0);
+        network.wait_for_metric(index, "morrow_whole", 1.0);
         check_blocks(&network, index);
     }
 
@@ -86,4 +87,14 @@ async fn version_1_network_keeps_its_blocks_receipts_and_evidence() {
     network.read_output("evidence verify evidence.jsonl --genesis genesis.json");
     let evidence = network.read_output("evidence export --config validator-0/config.toml");
     assert!(evidence.starts_with(&read_file("evidence.jsonl")));
+
+    // The proven equivocator is the one tolerated fault, until a quorum starts another epoch.
+    wait_until("/safez names only the equivocator", || {
+        let response = network.get_http(0, "/safez");
+        response.is_some_and(|(_, reason)| {
+            reason.contains("out of service: [3]; proven faulty in this epoch: [3]")
+        })
+    });
+    network.change_parameters("change");
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_safe_to_stop(index));
 }
