@@ -277,6 +277,10 @@ impl Starter<'_> {
         let (checker, directory) = (reader.clone(), self.setup.config.data_directory.clone());
         let maintain = move || checker.maintain_storage(&directory);
         (self.supervisor).spawn("disk-check", ThreadClass::Data, maintain)?;
+        let keyring = self.setup.keyring.clone();
+        (self.supervisor).spawn("key-files", ThreadClass::Background, move || {
+            keyring.poll_files_while_isolated()
+        })?;
         let indexer = reader.clone();
         (self.supervisor).spawn("sender-index", ThreadClass::Background, move || {
             indexer.index_senders()

@@ -84,12 +84,15 @@ pub fn erase_retired_secrets(
     if current.retires_sharing(genesis) {
         result = result.and(delete_secret(&config.key_file));
     }
-    if status != ShareStatus::Missing {
+    // After a wipe or a restore, `current` can precede the epoch in which the member joined.
+    if status != ShareStatus::Missing && member < current.change.next_member_id {
         keys.identity = None;
         result = result.and(delete_secret(&StoredIdentity::describe_file(config).0));
     }
     (keys.shares).retain(|share| !current.retires_sharing(&share.configuration));
-    result.and(finish_erasures(config))
+    result
+        .and(finish_erasures(config))
+        .and(erase_temporary_files(config))
 }
 
 /// Deletes the directories that are marked as retired.
@@ -99,19 +102,23 @@ pub fn finish_erasures(config: &Config) -> Result<()> {
     process_all(paths, |path| delete_secret(&path))
 }
 
+fn erase_temporary_files(config: &Config) -> Result<()> {
+    let mut directories = list_share_directories(config)?;
+    directories.push(get_card_directory(config));
+    process_all(directories, |directory| {
+        let mut paths = list_directory(&directory)?;
+        paths.retain(|path| {
+            let name = path.file_name().unwrap_or_default();
+            name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX) && is_abandoned(path)
+        });
+        process_all(paths, |path| delete_secret(&path))
+    })
+}
+
 fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
-    let mut paths = list_directory(&get_card_directory(config))?;
-    paths.retain(|path| {
-        let name = path.file_name().unwrap_or_default();
-        name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX) && is_abandoned(path)
-    });
-    let cards = list_unfinished_cards(config)?.into_iter();
-    paths.extend(
-        cards
-            .filter(|card| card.state.is_retired(current, status))
-            .map(|card| card.path),
-    );
-    process_all(paths, |path| delete_secret(&path))
+    let mut cards = list_unfinished_cards(config)?;
+    cards.retain(|card| card.state.is_retired(current, status));
+    process_all(cards, |card| delete_secret(&card.path))
 }
 
 fn erase_later_shares(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
@@ -163,5 +170,63 @@ fn delete_secret(path: &Path) -> Result<()> {
     match delete() {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("cannot erase {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::{Bls, Digest, SigningKey};
+    use morrow_types::{Genesis, Parameters};
+
+    use super::*;
+    use crate::NetworkLayout;
+
+    fn create_config(key_directory: &Path) -> Config {
+        let mut config = NetworkLayout::new(4, 7000, None).unwrap().create_config(0);
+        config.key_file = key_directory.join(KEY_FILE_NAME);
+        config
+    }
+
+    #[test]
+    fn file_of_a_killed_command_is_erased_beside_a_share() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = create_config(directory.path());
+        let share_directory = get_epochs_directory(&config).join(Digest::ZERO.to_string());
+        fs::create_dir_all(&share_directory).unwrap();
+        let paths =
+            [(".tmpOld", 2), (".tmpNew", 0), (KEY_FILE_NAME, 2)].map(|(name, age_factor)| {
+                let path = share_directory.join(name);
+                let modified_at = std::time::SystemTime::now() - MAX_WRITE_DURATION * age_factor;
+                File::create(&path)
+                    .unwrap()
+                    .set_modified(modified_at)
+                    .unwrap();
+                path
+            });
+        erase_temporary_files(&config).unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    }
+
+    #[test]
+    fn retained_identity_survives_an_epoch_before_the_member_joined_but_not_its_removal() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = create_config(directory.path());
+        let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+        let genesis = Configuration::from_genesis(&genesis);
+        let (member, key) = (MemberId(4), SigningKey::from_seed([4; 32]));
+        StoredIdentity { member, key }.save(&config).unwrap();
+        for (next_member_id, is_kept) in [(4, true), (5, false)] {
+            let mut current = genesis.clone();
+            current.change.next_member_id = MemberId(next_member_id);
+            erase_retired_secrets(
+                &config,
+                &genesis,
+                &current,
+                member,
+                &mut MemberKeys::default(),
+            )
+            .unwrap();
+            assert_eq!(StoredIdentity::load(&config).unwrap().is_some(), is_kept);
+        }
     }
 }

@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey};
+use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey, hash_parts};
 use morrow_storage::create_directory;
 use morrow_types::{Configuration, MemberId, read_text_file};
 
 use super::{StoredIdentity, list_directory, process_all};
 use crate::keys::GENESIS_SHARE_LABEL;
-use crate::{Config, ValidatorKeys, create_public_file};
+use crate::{Config, ValidatorKeys, create_public_file, read_secret_file};
 
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 const CONFIGURATION_FILE_NAME: &str = "configuration.json";
@@ -26,6 +26,8 @@ pub struct StoredShare {
     pub member: MemberId,
     /// The identity key and the share.
     pub keys: ValidatorKeys,
+    /// The digest of the file's bytes when they were last found to hold `keys`.
+    file_digest: Option<Digest>,
 }
 
 /// The key files of one member that have been loaded. A joiner has none before its first share.
@@ -59,9 +61,26 @@ impl StoredShare {
             configuration,
             member,
             keys,
+            file_digest: None,
         };
         share.create_signer(&share.configuration)?;
         Ok(share)
+    }
+
+    /// Fails unless the file still holds the keys. It is unsealed only if its bytes have changed.
+    pub(super) fn check_file(&mut self, config: &Config) -> Result<()> {
+        let file_digest = Some(hash_file(&self.path)?);
+        if file_digest != self.file_digest {
+            let keys = ValidatorKeys::load(&self.path, config.sealing.as_ref())?;
+            let stored = Self::new(self.path.clone(), self.configuration.clone(), keys);
+            ensure!(
+                stored.is_ok_and(|stored| stored.member == self.member),
+                "{} holds another share",
+                self.path.display()
+            );
+            self.file_digest = file_digest;
+        }
+        Ok(())
     }
 
     pub(super) fn create_signer(&self, configuration: &Configuration) -> Result<ShareSigner<Bls>> {
@@ -143,6 +162,7 @@ impl MemberKeys {
         let Some((configuration, public_path)) = read_public_file()? else {
             return Ok(());
         };
+        let file_digest = hash_file(&path).ok();
         let keys = ValidatorKeys::load(&path, config.sealing.as_ref())?;
         let share = StoredShare::new(path.clone(), configuration, keys)
             .with_context(|| format!("{name} does not match {}", public_path.display()))?;
@@ -151,7 +171,10 @@ impl MemberKeys {
             member == expected,
             "{name} is for member {member}, expected {expected}"
         );
-        self.shares.push(share);
+        self.shares.push(StoredShare {
+            file_digest,
+            ..share
+        });
         (self.shares).sort_by_key(|share| share.configuration.change.epoch);
         Ok(())
     }
@@ -179,7 +202,7 @@ pub fn save_epoch_keys(
         directory.join(KEY_FILE_NAME),
         directory.join(CONFIGURATION_FILE_NAME),
     );
-    StoredShare::new(
+    let mut share = StoredShare::new(
         key_path.clone(),
         Arc::new(configuration.clone()),
         keys.clone(),
@@ -192,7 +215,14 @@ pub fn save_epoch_keys(
             serde_json::to_string_pretty(configuration)? + "\n",
         )?;
     }
-    if !key_path.exists() {
+    if key_path.exists() {
+        share.check_file(config).with_context(|| {
+            format!(
+                "{} exists and is unusable; delete it and repeat this command",
+                key_path.display()
+            )
+        })?;
+    } else {
         keys.save(
             &key_path,
             config.sealing.as_ref(),
@@ -200,6 +230,10 @@ pub fn save_epoch_keys(
         )?;
     }
     Ok(directory)
+}
+
+fn hash_file(path: &Path) -> Result<Digest> {
+    Ok(hash_parts(&[&read_secret_file(path)?]))
 }
 
 pub(super) fn get_epochs_directory(config: &Config) -> PathBuf {

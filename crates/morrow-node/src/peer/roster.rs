@@ -1,7 +1,7 @@
 //! Which identities may connect, and which one this validator presents.
 //!
-//! A connection grants nothing by itself: the machine authorizes each message by its identity. But a
-//! member id has one connection per channel, which receives everything that is sent to that id.
+//! A connection grants nothing by itself: the machine authorizes each message by its identity. But it
+//! addresses its own messages by member id, so the admission decides which of them a connection gets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use morrow_core::{PeerTable, Sender};
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_types::{Configuration, MAX_MEMBER_IDS, MemberId};
+use morrow_types::{Configuration, MAX_MEMBER_IDS, MemberId, Message};
 use tokio::sync::watch;
 
 /// How long a contested identity stays connected, in units of Δ. It can prove a handover in three.
@@ -31,6 +31,15 @@ pub struct Admission {
 }
 
 impl Admission {
+    /// Returns whether `message`, which is addressed to the member id, may go to this identity.
+    /// A contested one gets only what it needs to prove a handover.
+    pub fn may_receive(&self, message: &Message) -> bool {
+        matches!(
+            message,
+            Message::GetHandover | Message::ProbeAcknowledgement(_)
+        ) || (self.grant.upgrade()).is_some_and(|grant| !grant.is_contested.load(Ordering::Relaxed))
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.grant.upgrade().is_none_or(|grant| {
             grant.is_contested.load(Ordering::Relaxed)
@@ -156,6 +165,11 @@ impl Roster {
 
     pub fn get_member(&self) -> MemberId {
         self.member
+    }
+
+    /// Returns whether the connected members are too few for a quorum.
+    pub fn is_isolated(&self) -> bool {
+        self.state.borrow().is_isolated()
     }
 
     /// Returns Δ of the current epoch.

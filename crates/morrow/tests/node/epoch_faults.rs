@@ -3,7 +3,9 @@
 use std::fs;
 use std::sync::Arc;
 
+use morrow_api::proto;
 use morrow_crypto::SigningKey;
+use morrow_node::{Config, save_epoch_keys};
 use morrow_types::Configuration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -23,7 +25,7 @@ impl TestNetwork {
     }
 
     #[track_caller]
-    fn wait_for_status_field(&self, id: usize, pointer: &str, expected: Value) {
+    pub fn wait_for_status_field(&self, id: usize, pointer: &str, expected: Value) {
         wait_until(&format!("{pointer} of member {id} is {expected}"), || {
             self.read_status_field(id, pointer) == expected
         });
@@ -173,4 +175,42 @@ async fn joiner_of_an_abandoned_change_reads_nothing_under_another_joiners_id() 
     network.wait_for_more_blocks(1, 50);
     assert_eq!(network.get_metric(JOINER, "morrow_durable_height"), 0.0);
     assert_eq!(network.get_metric(JOINER, "morrow_pending_changes"), 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn identity_of_an_unsubmitted_change_receives_no_batch() {
+    let mut operators = Operators::start_network();
+    operators.identities[3] = SigningKey::from_seed([6; 32]);
+    let mut change = operators.current.create_change();
+    change.members[3].identity = operators.identities[3].public_key();
+    let (configuration, keys) = operators.reshare_keys(change);
+    let network = &mut operators.network;
+    for id in [0, 3] {
+        network.stop_validator(id, Signal::TERM);
+        let config = Config::load(&network.get_path(id, "config.toml")).unwrap();
+        save_epoch_keys(&config, &configuration, &keys[id]).unwrap();
+    }
+    network.start_validators(0..1);
+
+    // Without a quorum, member 0 admits the identity that only its own key file lists.
+    fs::remove_file(network.get_path(3, "validator.key")).unwrap();
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_metric(3, "morrow_epoch", 0.0);
+    network.stop_validator(2, Signal::KILL);
+    let network = &operators.network;
+    network.wait_for_metric(3, "morrow_connected_peers", 1.0);
+    let count_batches = |id| {
+        let series = r#"morrow_peer_messages_total{direction="received",kind="batch"}"#;
+        network.get_metric(id, series).max(0.0)
+    };
+    let transfer = network.create_transfers(1, 0).remove(0);
+    let request = proto::SubmitRequest {
+        transfer: transfer.to_bytes().into(),
+    };
+    let mut channel = operators.connect(0).open_channel();
+    tokio::spawn(async move { channel.submit(request).await });
+    wait_until("member 1 has the batch", || count_batches(1) > 0.0);
+    network.signal_validator(0, Signal::TERM);
+    network.wait_for_metric(3, "morrow_connected_peers", 0.0);
+    assert_eq!(count_batches(3), 0.0);
 }

@@ -26,7 +26,7 @@ pub struct Operators {
     genesis: Genesis,
     pub current: Arc<Configuration>,
     /// By member id.
-    identities: Vec<SigningKey>,
+    pub identities: Vec<SigningKey>,
     admin_keys: Vec<SigningKey>,
     receipts: Vec<Receipt>,
 }
@@ -59,7 +59,7 @@ impl Operators {
     }
 
     /// Returns the configuration of `change`, and its keys by validator index.
-    fn reshare_keys(&self, mut change: Change) -> (Arc<Configuration>, Vec<ValidatorKeys>) {
+    pub fn reshare_keys(&self, mut change: Change) -> (Arc<Configuration>, Vec<ValidatorKeys>) {
         change.reshares = true;
         let dealing =
             deal_keys::<Bls>(4, 3, GENESIS_SEED).reshare_keys::<Bls>(4, 3, rand::random());

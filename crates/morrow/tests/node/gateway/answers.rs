@@ -149,7 +149,7 @@ fn pruning_stops_only_a_state_file_that_missed_a_payment() {
 
 impl TestNetwork {
     /// Starts validators that keep only the duplicate window.
-    pub(super) fn start_with_retention(&mut self) {
+    pub fn start_with_retention(&mut self) {
         for index in 0..VALIDATOR_COUNT {
             self.edit_config(index, |config| {
                 config.retention_hours = "0.001".parse().ok()

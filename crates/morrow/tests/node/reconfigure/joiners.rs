@@ -3,7 +3,7 @@
 use morrow_node::Config;
 use rustix::process::Signal;
 
-use crate::support::TestNetwork;
+use crate::support::{TestNetwork, wait_until};
 
 const JOINER: usize = 4;
 
@@ -102,5 +102,30 @@ fn rehearsal_skips_a_joiner_that_starts_afterwards() {
         "{log}"
     );
     network.start_validators(JOINER..JOINER + 1);
+    network.wait_for_metric(JOINER, "morrow_voting", 1.0);
+}
+
+#[test]
+fn joiner_prepares_after_pruning_while_a_skipped_member_is_stopped() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "1000"]);
+    network.start_with_retention();
+    wait_until("every founder has pruned", || {
+        (0..4).all(|id| network.get_metric(id, "morrow_first_height") > 1.0)
+    });
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 0 --no-submit");
+    network.stop_validator(3, Signal::KILL);
+    // The joiner needs two refusals of the pruned blocks, so one must be the departing member's.
+    network.edit_config(JOINER, |config| config.peer.addresses[2].clear());
+    network.spawn(JOINER, network.create_validator_command(JOINER));
+    for ids in [1..3, 4..5] {
+        network.run_members(ids, "skip --channel changes/1-1 --members 3");
+    }
+    network.read_output("reconfigure submit --directory . --channel changes/1-1 --skip 3");
+    network.wait_for_status_field(JOINER, "/packages/0/preparation", "prepared".into());
+
+    network.edit_config(JOINER, |config| {
+        config.peer.addresses[2] = network.get_address(2, 0)
+    });
+    network.signal_validator(JOINER, Signal::HUP);
     network.wait_for_metric(JOINER, "morrow_voting", 1.0);
 }

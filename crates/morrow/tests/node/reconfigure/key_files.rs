@@ -182,3 +182,23 @@ fn documented_backup_restores_a_member_after_a_change() {
     network.start_validators(0..1);
     network.wait_for_metric(0, "morrow_voting", 1.0);
 }
+
+#[test]
+fn damaged_next_share_withdraws_the_preparation_until_it_is_written_again() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_validator(3, Signal::KILL);
+    network.read_output("reconfigure submit --directory . --channel changes/1-1");
+    let wait_for_preparation = |expected: &str| {
+        network.wait_for_status_field(1, "/packages/0/preparation", expected.into())
+    };
+    wait_for_preparation("prepared");
+    network.run_script("truncate -s 0 validator-1/epochs/*/validator.key");
+    let finish = "finish --channel changes/1-1";
+    network.assert_member_failure(1, finish, "delete it and repeat this command");
+    wait_for_preparation("unusable-key-files");
+
+    network.run_script("rm validator-1/epochs/*/validator.key");
+    network.run_members(1..2, finish);
+    wait_for_preparation("prepared");
+}

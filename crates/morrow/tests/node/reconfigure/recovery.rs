@@ -120,3 +120,24 @@ fn restart_finishes_an_interrupted_erasure() {
     network.start_validators(0..4);
     assert_eq!(network.count_sharings(0), 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_member_needs_no_restart_after_every_identity_has_changed() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_members(0..4, "card --directory . --output {id}.json --new-identity");
+    network
+        .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
+    network.approve_change(0..4, "c");
+    network.complete_resharing(0..4, "c");
+    network.stop_validator(3, Signal::KILL);
+    for command in ["finish", "ready", "skip --members 3"] {
+        network.run_members(0..3, &format!("{command} --channel c"));
+    }
+    network.read_output("reconfigure submit --directory . --channel c --skip 3 --wait 90");
+
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_metric(3, "morrow_epoch", 0.0);
+    network.run_members(3..4, "finish --channel c");
+    network.wait_until_only_current_secrets_remain(3);
+    assert_last_member_votes(&mut network).await;
+}
