@@ -53,7 +53,7 @@ Rival changes give one id to different joiners, and a wiped validator believes t
 ## Equivocators
 
 The status page now counts every proven offender toward f. A first version also made `/safez` exclude equivocators, and the upgrade test timed out: its network holds old evidence
-of conflicting votes. Evidence lasts for the whole epoch, so one accidental twin would have forbidden all maintenance in a network of four. `/safez` keeps its rule.
+of conflicting votes. Evidence lasts for the whole epoch, so one accidental twin would have forbidden all maintenance in a network of four. `/safez` kept its rule, until [a later review](change-review.md#equivocators-and-safez) reversed that.
 
 ## Whether the tests can fail
 
