@@ -1,7 +1,7 @@
 # A review of the fixes to member changes
 
 A model that wrote none of [key custody](key-custody.md), [key erasure](key-erasure.md) and [activation](epoch-activation.md) attacked them with real processes,
-four members and at most one hostile. This is not an audit. Every fault below has a regression test.
+four members and at most one hostile. This is not an audit. Each fault that ran has a regression test.
 
 ## A forged card disclosed the key
 
@@ -28,7 +28,7 @@ The cost is that at most f members can write their cards on another machine in o
 | `status` called an abandoned attempt `active`, and a late member's `finish` stored its useless share. | A change omits the cards, so a retry with the same `--activation-time` is an equal change. A first attack missed this, because the default time is the present. | The decided sharing is compared too. |
 | One validator made `submit --wait` report a durable block, after which operators destroy their backups. | It believed any claimed height. | It verifies a header. |
 | One validator could choose who is reported as unprepared, and so who is skipped. Found by reading. | The median of the lists by length | A member is reported if half of the validators name it. |
-| A removed member's API client read blocks of the next epoch. | Its access was checked every 500 ms. | It is checked before each poll of the connection. The peers' rule for a log that is past the known epoch now covers the API too; that case was not reproduced. |
+| A removed member's API client read blocks of the next epoch. | Its access was checked every 500 ms. | It is checked before each poll of the connection. The peers' rule for a log that is past the known epoch now covers the API too; that case was not reproduced, and has no test. |
 | Without `api.tls.client_members`, such a client kept its access. | Nothing required the entry. | `ready` refuses a removal while a client has none. Refusing to start would stop networks at the upgrade, and cutting off unassigned clients would stop a bank's own payments. |
 | Removing a client from `api.tls.clients` made the reload fail, so that it stayed admitted. | Its entry in `client_members` was an error. | It is a warning. `ready` still catches a misspelled path. |
 | The identity of an unsubmitted change received pending batches. | Messages were sent by member id. | Such a connection gets only requests for a handover. |

@@ -205,7 +205,7 @@ async fn identity_of_an_unsubmitted_change_receives_no_batch() {
     };
     let transfer = network.create_transfers(1, 0).remove(0);
     let request = proto::SubmitRequest {
-        transfer: transfer.to_bytes().into(),
+        transfer: transfer.to_bytes(),
     };
     let mut channel = operators.connect(0).open_channel();
     tokio::spawn(async move { channel.submit(request).await });
