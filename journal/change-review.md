@@ -47,8 +47,19 @@ half of all commands killed once, validators killed between steps, absent member
 | Exclude it for a day, or until a restart | A validator records only a member's first conflict, so a member that continues would count again. |
 | **Exclude it for the epoch** | Chosen, as for invalid votes. The objection was that one accidental twin forbids maintenance for ever. But any change ends it, so a quorum decides when to trust the member again. The reason names the member. |
 
+## What held, and the changed tests
+
+After the fixes, six runs of that script made 30 changes with 523 killed commands and 41 killed validators. Every final member held each of 507 acknowledged payments once,
+no payment failed, and no retired secret remained.
+
+Joiners of a pruned network of seven, with two remaining members stopped, wait for a skip list. That is necessary: nobody can tell those two from partitioned ones, and with two departed members
+and one hostile they are a quorum of the old epoch. With the list signed, the change had a durable block after 3.9 s. Only the simulator tested retention with a change, so a test with real processes was added.
+
+Two rewritten tests had lost coverage. Nothing verified a complaint of a version 1 ceremony any more, and drawn changes at most double a network, although 4 may grow to 9. Each has a test again.
+
 ## What remains
 
 - A member that lacks its current share keeps its earlier card secrets, which yield retired shares. `morrow_retired_keys` does not count them, because its alert says to delete the file.
 - `step` can deal for a change that was cancelled in the last 30 s, if its validator missed that.
 - Observers and gateways do not tie their clients to members, and a skipped member never runs `ready`.
+- One founder that never verifies its share keeps every founder's `secret.key` from being erased. It is outside the key directory, so operators delete it before the first resharing.

@@ -9,3 +9,4 @@ mod key_binding;
 pub mod random;
 mod resharing;
 mod scale;
+mod version_1;
