@@ -16,6 +16,7 @@ from threading import Event
 
 from .check import GROUPS, CheckOptions, check_records, read_samples
 from .collect import collect_reference, collect_validator
+from .epoch_change import EPOCH_CHANGES
 from .faults import DEFAULT_FAULTS, FAULT_KINDS
 from .measure import format_timeline
 from .monitor import monitor_network
@@ -53,6 +54,7 @@ def handle_run(arguments: Namespace) -> int:
         sample_interval_seconds=arguments.sample_interval,
         seed=arguments.seed,
         has_audit=arguments.audit,
+        has_services=arguments.services,
     )
     report = run_network(arguments.records, options)
     check_records(arguments.records, create_check_options(arguments), report)
@@ -140,6 +142,7 @@ def create_check_options(arguments: Namespace) -> CheckOptions:
         stall_limit_seconds=arguments.stall_limit,
         allows_unacknowledged=arguments.allow_unacknowledged,
         steady_after_seconds=arguments.steady_after,
+        has_services=arguments.services,
     )
 
 
@@ -171,7 +174,7 @@ def add_run_flags(parser: ArgumentParser) -> None:
     add("--memo-bytes", type=int, default=13)
     add("--load-timeout", type=int, default=60, help="seconds until a result counts as unknown")
     add("--validator-cores", metavar="LIST", help="confine all validators to these CPU cores")
-    fault_names = [*FAULT_KINDS, ROLLING_WIPE]
+    fault_names = [*FAULT_KINDS, ROLLING_WIPE, *EPOCH_CHANGES]
     add("--faults", nargs="*", choices=fault_names, default=DEFAULT_FAULTS, help="in order")
     add("--fault-duration", type=float, default=4, help="seconds until a fault is undone")
     add("--gap", type=float, default=4, help="seconds from a recovery to the next fault")
@@ -194,6 +197,7 @@ def add_check_flags(parser: ArgumentParser) -> None:
     add("--only", choices=GROUPS, help="run one group of checks")
     add("--stall-limit", type=float, default=5, help="allowed seconds with a quorum and no block")
     add("--allow-unacknowledged", action="store_true", help="for runs above the sustainable load")
+    add("--services", action="store_true", help="the run has two gateways and an observer")
     add("--steady-after", type=float, help="check for resource growth after this many seconds")
 
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from .check_gateway import check_gateway
 from .check_history import check_history, check_loads
 from .check_liveness import check_liveness, check_readiness, merge_samples
 from .check_payments import check_expiry, check_payments, get_restart_offset
@@ -12,6 +13,7 @@ from .check_validators import check_agreement, check_blame, check_leaders, check
 from .measure import check_growth, measure_rejoin
 from .network_clock import bound_network_clocks, list_block_times
 from .records import Fault, Genesis, HarnessError, Header, Report, Sample, read_json_lines
+from .services import OBSERVER
 
 GROUPS = ("history", "validators")
 STATE_LOSS_FAULTS = ("wipe", "restore", "rollback", "corrupt", "rolling-wipe")
@@ -24,6 +26,7 @@ class CheckOptions:
     stall_limit_seconds: float = 5.0
     allows_unacknowledged: bool = False
     steady_after_seconds: float | None = None
+    has_services: bool = False
 
 
 class Observations(NamedTuple):
@@ -35,7 +38,9 @@ class Observations(NamedTuple):
 
 def read_samples(records: Path, byzantine: frozenset[int]) -> dict[int, list[Sample]]:
     samples: dict[int, list[Sample]] = {}
-    for index in range(Genesis.load(records).validator_count):
+    # Joiners have ids above the founders'.
+    sampled = (int(path.stem.removeprefix("samples-")) for path in records.glob("samples-*.jsonl"))
+    for index in range(max([Genesis.load(records).validator_count - 1, *sampled]) + 1):
         if index not in byzantine:
             samples[index] = list(read_json_lines(records / f"samples-{index}.jsonl"))
             if not samples[index]:
@@ -71,6 +76,9 @@ def check_clients(
     probe_results = [result for path in paths for result in read_json_lines(path)]
     check_payments(probe_results, faults, report)
     check_expiry(probe_results, faults, genesis, report)
+    if options.has_services:
+        exchanges = list(read_json_lines(records / "exchanges.jsonl"))
+        check_gateway(exchanges, read_json_lines(records / "blocks.jsonl"), report)
 
 
 def check_validators(
@@ -78,7 +86,8 @@ def check_validators(
 ) -> None:
     genesis, samples, faults, headers = observations
     tolerated_count = genesis.max_faulty - len(options.byzantine)
-    check_agreement(records, headers, list(samples), report)
+    observers = [OBSERVER] if options.has_services else []
+    check_agreement(records, headers, [*samples, *observers], report)
     check_leaders(samples, report)
     # `--accept-lost-votes` may contradict a forgotten vote.
     forgetful = {

@@ -8,6 +8,7 @@ from itertools import accumulate, pairwise, product
 from .records import Fault, Header, Report, Sample
 
 MAX_VIEWS_PER_BLOCK = 5
+VIEWS_PER_EPOCH = 1 << 36
 # A ready validator has seen a block within 5 s. The rest covers the two requests of a sample.
 MAX_READY_LAG_SECONDS = 10
 
@@ -57,6 +58,9 @@ def check_view_gaps(headers: list[Header], progress: list[Sample], report: Repor
     largest_gap = 0
     first_height, last_height = progress[0]["finalized_height"], progress[-1]["durable_height"]
     for earlier, later in pairwise(headers[first_height - 1 : last_height]):
+        # A handover's header has the next epoch's base view, and hides the view that finalized it.
+        if later["view"] % VIEWS_PER_EPOCH == 0:
+            continue
         gap = later["view"] - earlier["view"]
         largest_gap = max(largest_gap, gap)
         if gap > MAX_VIEWS_PER_BLOCK:

@@ -1,6 +1,7 @@
 """Checks that the honest validators agree, blame no honest peer and do not panic."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from itertools import zip_longest
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from .records import Header, Report, Sample, read_json_lines
 
 
 def check_agreement(
-    records: Path, headers: list[Header], honest: list[int], report: Report
+    records: Path, headers: list[Header], honest: Sequence[int | str], report: Report
 ) -> None:
     """Reports each log that does not start with the whole reference log."""
     for index in honest:

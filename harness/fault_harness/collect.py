@@ -27,7 +27,8 @@ def collect_reference(network: Network, records: Path, byzantine: frozenset[int]
         (records / "blocks.jsonl").open("w") as blocks,
         (records / "headers.jsonl").open("w") as headers,
     ):
-        for block, header in pool.imap(convert_block, follow_log(network, source, last_height)):
+        lines = follow_log(network, network.get_connection_flags(source), last_height)
+        for block, header in pool.imap(convert_block, lines):
             blocks.write(block)
             headers.write(header)
     return last_height
@@ -55,23 +56,29 @@ def convert_block(line: bytes) -> tuple[str, str]:
 def collect_validator(network: Network, records: Path, index: int, min_height: int = 1) -> None:
     """Writes `log-I.sha256` and `evidence-I.jsonl`, on the machine of validator `index`."""
     [sample] = network.wait_until_recovered([index])
-    lines = follow_log(network, index, max(min_height, sample["finalized_height"] + 1))
-    digests = [hashlib.sha256(line).hexdigest() + "\n" for line in lines]
-    (records / f"log-{index}.sha256").write_text("".join(digests))
+    last_height = max(min_height, sample["finalized_height"] + 1)
+    flags = network.get_connection_flags(index)
+    write_digests(network, flags, last_height, records / f"log-{index}.sha256")
     config = network.get_validator_directory(index) / "config.toml"
     command = [str(network.binary), "evidence", "export", "--config", str(config)]
     output = subprocess.check_output([*command, "--log-level", "error"])
     (records / f"evidence-{index}.jsonl").write_bytes(output)
 
 
-def follow_log(network: Network, index: int, last_height: int) -> Iterator[bytes]:
+def write_digests(network: Network, flags: list[str], last_height: int, path: Path) -> None:
+    """Writes the digest of each block of the node that the connection `flags` name."""
+    lines = follow_log(network, flags, last_height)
+    path.write_text("".join(hashlib.sha256(line).hexdigest() + "\n" for line in lines))
+
+
+def follow_log(network: Network, flags: list[str], last_height: int) -> Iterator[bytes]:
     command = [
         *(str(network.binary), "follow", "--json", "--timeout", "60", "--log-level", "error"),
         *("--from-height", "1", "--to-height", str(last_height)),
-        *network.get_connection_flags(index),
+        *flags,
     ]
     with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=1 << 20) as process:
         assert process.stdout is not None
         yield from process.stdout
     if process.returncode != 0:
-        raise HarnessError(f"follow on validator {index} exited with code {process.returncode}")
+        raise HarnessError(f"follow with {flags} exited with code {process.returncode}")

@@ -222,7 +222,7 @@ def inject_fault(
     A fault during which payments continue also lasts until `probe` has made one or timed out.
     """
     kind, genesis = FAULT_KINDS[name], processes.network.genesis
-    tolerated = genesis.max_faulty - (genesis.validator_count - len(honest))
+    tolerated = genesis.max_faulty - len(processes.byzantine)
     victim_count = {
         "tolerated": tolerated,
         "blocking": tolerated + 1,

@@ -1,11 +1,13 @@
 """Samples every validator from one machine, so that all samples share one clock."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
 from .network import Network
 from .records import write_json_line
+
+MAX_MEMBER_COUNT = 512
 
 
 def monitor_network(
@@ -19,6 +21,12 @@ def monitor_network(
                 if sample := network.fetch_sample(index):
                     write_json_line(file, sample)
 
-    validators = network.list_validators(byzantine)
-    with ThreadPoolExecutor(len(validators)) as pool:
-        list(pool.map(monitor_validator, validators))
+    tasks: dict[int, Future[None]] = {}
+    with ThreadPoolExecutor(MAX_MEMBER_COUNT) as pool:
+        # A change of epoch may add a validator.
+        while not stop.is_set():
+            for index in network.list_validators(byzantine.union(tasks)):
+                tasks[index] = pool.submit(monitor_validator, index)
+            stop.wait(interval_seconds)
+        for task in tasks.values():
+            task.result()

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 from .records import Genesis, HarnessError, Sample
@@ -29,8 +30,25 @@ class Network:
         self.binary = binary
         self.directory = directory
         self.genesis = Genesis.load(directory)
-        nodes = json.loads((directory / "nodes.json").read_text())["nodes"]
-        self._nodes = {node["index"]: node for node in nodes}
+        self._nodes = {node["index"]: node for node in self.read_nodes()}
+
+    def read_nodes(self) -> list[dict[str, Any]]:
+        """Returns the node list that a new client would use."""
+        return list(json.loads((self.directory / "nodes.json").read_text())["nodes"])
+
+    def add_joiners(self) -> list[int]:
+        """Returns the validators that the node list has gained."""
+        joiners = {n["index"]: n for n in self.read_nodes() if n["index"] not in self._nodes}
+        self._nodes = self._nodes | joiners
+        return sorted(joiners)
+
+    def remove_node(self, index: int) -> None:
+        """Replaces the node list atomically, because clients start at any time."""
+        path, temporary_path = self.directory / "nodes.json", self.directory / "nodes.json.new"
+        content = json.loads(path.read_text())
+        content["nodes"] = [node for node in content["nodes"] if node["index"] != index]
+        temporary_path.write_text(json.dumps(content))
+        temporary_path.replace(path)
 
     def prepare_records(self, records: Path) -> None:
         records.mkdir(parents=True, exist_ok=True)

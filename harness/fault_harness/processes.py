@@ -76,7 +76,7 @@ class Processes:
         self.network = network
         self.environments = {index: dict(os.environ) for index in network.list_validators()}
         self._records = records
-        self._byzantine = byzantine
+        self.byzantine = byzantine
         self._behavior = behavior
         self._prefix = prefix
         self._running: dict[int, subprocess.Popen[bytes]] = {}
@@ -91,16 +91,16 @@ class Processes:
         return self.network.get_validator_directory(index) / "data"
 
     def start_validators(self, validators: Iterable[int], *flags: str) -> None:
-        colluders = ",".join(map(str, sorted(self._byzantine)))
+        colluders = ",".join(map(str, sorted(self.byzantine)))
         for index in validators:
             config = self.network.get_validator_directory(index) / "config.toml"
             role = ["validator", *flags]
-            if index in self._byzantine:
+            if index in self.byzantine:
                 role = ["attack", "--behavior", self._behavior, "--colluders", colluders]
             command = [*self._prefix, str(self.network.binary), *role, "--config", str(config)]
             with (self._records / f"validator-{index}.log").open("ab") as log:
                 self._running[index] = subprocess.Popen(
-                    command, stdout=log, stderr=log, env=self.environments[index]
+                    command, stdout=log, stderr=log, env=self.environments.get(index)
                 )
 
     def signal_validators(self, validators: Iterable[int], signal_number: int) -> None:

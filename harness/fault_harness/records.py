@@ -15,6 +15,8 @@ RESUMPTION_LIMIT_SECONDS = 60
 # A probe uses these amounts only with ids of the true time, and this one with a stepped clock's.
 FRESH_AMOUNTS = (1, 2)
 STEPPED_AMOUNT = 6
+# The hub pays reference R with an amount from this many times R, so that the log shows R.
+AMOUNTS_PER_REFERENCE = 2
 
 # Whether payments are also promised during a fault, or only after it.
 PaymentPromise = Literal["continue", "resume"]
@@ -37,6 +39,21 @@ class Result(TypedDict):
     time: NotRequired[float]
     # When a probe created a fresh id, whose own time is later while block time is ahead.
     created: NotRequired[float]
+
+
+class Exchange(TypedDict):
+    """A request to a gateway and its answer: one line of `exchanges.jsonl`."""
+
+    gateway: str
+    reference: int
+    # None for a lookup.
+    amount: int | None
+    request_time: float
+    time: float
+    # The HTTP status, or None if the connection failed.
+    status: int | None
+    receipt: NotRequired[Result]
+    error: NotRequired[str]
 
 
 class Header(TypedDict):

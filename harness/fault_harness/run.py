@@ -5,6 +5,7 @@ import os
 import random
 import subprocess
 import time
+from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -15,13 +16,16 @@ from threading import Event
 from typing import Any
 
 from .collect import collect_reference, collect_validator
+from .epoch_change import EPOCH_CHANGES, change_epoch
 from .faults import FAULT_KINDS, inject_fault
+from .hub import run_hub
 from .monitor import monitor_network
 from .network import POLL_INTERVAL_SECONDS, Network
 from .probe import open_probe, probe_network
 from .processes import Processes, create_network
-from .records import HarnessError, Report, write_json_line
+from .records import Fault, HarnessError, Report, write_json_line
 from .rolling_wipe import ROLLING_WIPE, SLOW_CATCH_UP_SETTING, wipe_in_turn
+from .services import Services
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +52,7 @@ class RunOptions:
     sample_interval_seconds: float
     seed: int
     has_audit: bool
+    has_services: bool
 
 
 def run_network(records: Path, options: RunOptions) -> Report:
@@ -69,12 +74,16 @@ def run_network(records: Path, options: RunOptions) -> Report:
             stack.enter_context(setup(processes))
         if ROLLING_WIPE in options.fault_names:
             network.add_setting(SLOW_CATCH_UP_SETTING)
-        honest = network.list_validators(options.byzantine)
         processes.start_validators(network.list_validators())
-        network.wait_until_recovered(honest)
-        run_workload(processes, records, options)
+        network.wait_until_recovered(network.list_validators(options.byzantine))
+        services = stack.enter_context(Services(network, records)) if options.has_services else None
+        run_workload(processes, services, records, options)
+        honest = network.list_validators(options.byzantine)
         logger.info("collecting %d logs", len(honest))
-        collect_logs(network, records, options.byzantine)
+        last_height = collect_logs(network, records, options.byzantine)
+        if services:
+            services.collect_observer(last_height)
+            services.check_running()
         if options.has_audit:
             # Only the audit needs the Python client and its dependencies.
             from .audit import audit_network
@@ -84,25 +93,35 @@ def run_network(records: Path, options: RunOptions) -> Report:
     return report
 
 
-def collect_logs(network: Network, records: Path, byzantine: frozenset[int]) -> None:
+def collect_logs(network: Network, records: Path, byzantine: frozenset[int]) -> int:
+    """Returns the last height of the reference log."""
     last_height = collect_reference(network, records, byzantine)
     collect = partial(collect_validator, network, records, min_height=last_height)
     with ThreadPoolExecutor(MAX_CONCURRENT_READERS) as pool:
         list(pool.map(collect, network.list_validators(byzantine)))
+    return last_height
 
 
-def run_workload(processes: Processes, records: Path, options: RunOptions) -> None:
+def run_workload(
+    processes: Processes, services: Services | None, records: Path, options: RunOptions
+) -> None:
     network = processes.network
     faults_finished, load_finished = Event(), Event()
-    with ThreadPoolExecutor(3) as pool:
+    with ThreadPoolExecutor(5) as pool:
         byzantine, interval = options.byzantine, options.sample_interval_seconds
         monitor = pool.submit(monitor_network, network, records, byzantine, interval, load_finished)
         probe = pool.submit(probe_network, network, records, byzantine, load_finished)
-        load = pool.submit(run_load, network, records, options, faults_finished, load_finished)
+        tasks = [pool.submit(run_load, network, records, options, faults_finished, load_finished)]
+        if services:
+            tasks += [
+                pool.submit(services.kill_repeatedly, random.Random(options.seed), faults_finished),
+                pool.submit(run_hub, services, records, faults_finished, load_finished),
+            ]
         try:
-            inject_faults(processes, records, options)
+            inject_faults(processes, services, records, options)
             faults_finished.set()
-            load.result()
+            for task in tasks:
+                task.result()
         finally:
             faults_finished.set()
             load_finished.set()
@@ -142,7 +161,9 @@ def run_load(
             return
 
 
-def inject_faults(processes: Processes, records: Path, options: RunOptions) -> None:
+def inject_faults(
+    processes: Processes, services: Services | None, records: Path, options: RunOptions
+) -> None:
     rng = random.Random(options.seed)
     honest = processes.network.list_validators(options.byzantine)
     with (
@@ -153,11 +174,17 @@ def inject_faults(processes: Processes, records: Path, options: RunOptions) -> N
         submissions: list[Future[Any]] = []
         for name in options.fault_names:
             time.sleep(options.gap_seconds)
-            for fault in (
-                wipe_in_turn(processes, honest)
-                if name == ROLLING_WIPE
-                else [inject_fault(name, processes, probe, honest, options.fault_seconds, rng)]
-            ):
+            faults: Iterable[Fault]
+            if name == ROLLING_WIPE:
+                faults = wipe_in_turn(processes, honest)
+            elif name in EPOCH_CHANGES:
+                faults = [change_epoch(name, processes, rng)]
+                honest = processes.network.list_validators(options.byzantine)
+                if services:
+                    services.reload_node_lists()
+            else:
+                faults = [inject_fault(name, processes, probe, honest, options.fault_seconds, rng)]
+            for fault in faults:
                 write_json_line(file, fault)
                 logger.info("ended %s at a load average of %.0f", fault, os.getloadavg()[0])
                 submissions.append(pool.submit(probe.make_payment, honest))

@@ -1,0 +1,93 @@
+"""Two gateways with one account key, and an observer, beside the validators of a local run."""
+
+import json
+import random
+import secrets
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+from threading import Event, Lock
+from typing import Self
+
+from .collect import write_digests
+from .network import Network
+from .records import HarnessError
+
+GATEWAYS = ("gateway-0", "gateway-1")
+OBSERVER = "observer"
+SERVICES = (*GATEWAYS, OBSERVER)
+# The ports after the last founder's that stay free for joiners.
+JOINER_PORT_COUNT = 9
+MAX_KILL_INTERVAL_SECONDS = 12
+
+
+class Services:
+    def __init__(self, network: Network, records: Path) -> None:
+        self._network = network
+        self._records = records
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+        self._lock = Lock()
+        last_port = network.create_http_connection(network.genesis.validator_count - 1).port
+        self.ports = {
+            name: port for port, name in enumerate(SERVICES, last_port + JOINER_PORT_COUNT + 1)
+        }
+        self.token = secrets.token_hex()
+        directory = network.directory
+        (directory / "token").touch(mode=0o600)
+        (directory / "token").write_text(self.token)
+        key = directory / f"{GATEWAYS[0]}.key"
+        command = [str(network.binary), "keygen", "--output", str(key), "--json"]
+        self.account: str = json.loads(subprocess.check_output(command))["public_key"]
+        for path in list(directory.glob(f"{key.name}*")):
+            shutil.copy(path, directory / path.name.replace(*GATEWAYS))
+
+    def __enter__(self) -> Self:
+        for name in SERVICES:
+            self._start_service(name)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._running.values():
+            process.kill()
+            process.wait()
+
+    def _start_service(self, name: str) -> None:
+        directory = self._network.directory
+        role = ["gateway", f"--key={directory / name}.key", f"--token-file={directory / 'token'}"]
+        if name == OBSERVER:
+            role = ["observe", f"--data-directory={directory / name}"]
+        command = [
+            *(str(self._network.binary), *role, "--directory", str(directory)),
+            *("--listen", f"127.0.0.1:{self.ports[name]}"),
+        ]
+        with (self._records / f"{name}.log").open("ab") as log:
+            # `nohup` keeps a SIGHUP from ending a process that has yet to install its handler.
+            self._running[name] = subprocess.Popen(["nohup", *command], stdout=log, stderr=log)
+
+    def check_running(self) -> None:
+        for name, process in self._running.items():
+            if process.poll() is not None:
+                raise HarnessError(f"{name} exited with code {process.returncode}; see {name}.log")
+
+    def reload_node_lists(self) -> None:
+        with self._lock:
+            for process in self._running.values():
+                process.send_signal(signal.SIGHUP)
+
+    def kill_repeatedly(self, rng: random.Random, stop: Event) -> None:
+        """Kills and restarts a random service at random times, until `stop` is set."""
+        while not stop.wait(rng.uniform(0, MAX_KILL_INTERVAL_SECONDS)):
+            self.check_running()
+            name = rng.choice(SERVICES)
+            with self._lock:
+                self._running[name].kill()
+                self._running[name].wait()
+                self._start_service(name)
+
+    def collect_observer(self, last_height: int) -> None:
+        flags = [
+            *("--node", f"http://127.0.0.1:{self.ports[OBSERVER]}"),
+            *("--genesis", str(self._network.directory / "genesis.json")),
+        ]
+        write_digests(self._network, flags, last_height, self._records / f"log-{OBSERVER}.sha256")
