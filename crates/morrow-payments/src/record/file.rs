@@ -208,7 +208,8 @@ fn connect(path: &Path) -> Result<Connection> {
 fn enable_write_ahead_log(connection: &Connection) -> Result<()> {
     let deadline = Instant::now() + BUSY_TIMEOUT;
     loop {
-        let result = connection.pragma_update(None, "journal_mode", "WAL");
+        // The change commits after its result row, so `pragma_update` would miss a failed sync.
+        let result = connection.pragma(None, "journal_mode", "WAL", |_| Ok(()));
         let code = result.as_ref().err().and_then(|it| it.sqlite_error_code());
         if code != Some(ErrorCode::DatabaseBusy) || Instant::now() >= deadline {
             return Ok(result?);
