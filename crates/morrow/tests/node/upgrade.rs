@@ -1,10 +1,11 @@
-//! A network that was killed in format version 1 continues. See `fixtures/network-v1/README.md`.
+//! Files of earlier releases open whole. See `fixtures/{network-v1,exports-v2}/README.md`.
 
 use std::process::Command;
 
 use morrow_node::Config;
 use serde_json::Value;
 
+use crate::client_support::parse_json_lines;
 use crate::support::{TestNetwork, VALIDATOR_COUNT, wait_until};
 
 const LAST_HEIGHT: u64 = 53;
@@ -97,4 +98,29 @@ async fn version_1_network_keeps_its_blocks_receipts_and_evidence() {
     });
     network.change_parameters("change");
     (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_safe_to_stop(index));
+}
+
+#[test]
+fn version_0_2_exports_and_observer_directory_open_whole() {
+    let network = TestNetwork::reserve();
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/exports-v2/exports.tar.gz"
+    );
+    // Nothing listens at `source`, so the observer can serve only what its directory holds.
+    let [source, listen] = [0, 1].map(|index| network.get_address(index, 1));
+    network.run_script(&format!(
+        "tar --no-same-owner -xzf '{path}'
+        morrow verify receipt.json --genesis genesis.json
+        morrow evidence verify evidence.jsonl --genesis genesis.json
+        morrow observe --genesis genesis.json --node http://{source} --listen {listen} \
+            --data-directory observer &
+        trap 'kill $!' EXIT
+        timeout 120 morrow follow --genesis genesis.json --node http://{listen} --json \
+            --from-height 1 --to-height $(wc -l <blocks.jsonl) | cmp - blocks.jsonl"
+    ));
+    let archive = network.run_json("archive verify blocks.archive --genesis genesis.json");
+    let blocks = parse_json_lines(&network.read_file("blocks.jsonl"));
+    assert_eq!(archive[0]["last_digest"], blocks.last().unwrap()["digest"]);
+    assert_eq!(archive[0]["transfer_count"], 2);
 }
