@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use morrow_core::Input;
+use morrow_core::{Input, get_max_request_wait};
 use morrow_types::{Envelope, Height, MAX_MEMBER_IDS, MemberId};
 
 use super::Reader;
@@ -19,7 +19,8 @@ const MAX_REQUESTS_PER_PEER: usize = 256;
 const REQUEST_COST: usize = 8 * 1024;
 
 pub struct BlockServer {
-    requests: Arc<FairQueue<(Height, u32)>>,
+    /// Each has a height, a position in that block and its time of arrival.
+    requests: Arc<FairQueue<(Height, u32, Instant)>>,
 }
 
 impl BlockServer {
@@ -37,16 +38,22 @@ impl BlockServer {
         let mib_per_second = setup.config.limits.peer_block_mib_per_second.get() as usize;
         let mut limiter = RateLimiter::new(mib_per_second * MIB);
         let read_bytes = reader.metrics.block_read_bytes.with_label_values(&["peer"]);
+        let max_wait = get_max_request_wait(&setup.network);
         supervisor.spawn("block-server", ThreadClass::Background, move || {
             loop {
-                let (peer, (height, position)) = requests.pop();
+                let (peer, (height, position, queued_at)) = requests.pop();
+                let to = MemberId(peer as u16);
+                // Answers that nobody awaits would use up the rate, and make all later ones late too.
+                if queued_at.elapsed() > max_wait {
+                    reader.inputs.send(Input::BlockServed { to, byte_count: 0 });
+                    continue;
+                }
                 let chunk = (reader.read(|blocks| blocks.read_chunk(height, position))).flatten();
                 let byte_count = chunk.as_ref().map_or(0, |c| c.transfers.as_bytes().len());
                 let sender = if chunk.is_some() { &bulk } else { &control };
                 let message = Envelope::from_stored_chunk(height, chunk);
-                sender.send(Destination::Peer(MemberId(peer as u16)), message);
+                sender.send(Destination::Peer(to), message);
                 sender.flush();
-                let to = MemberId(peer as u16);
                 reader.inputs.send(Input::BlockServed { to, byte_count });
                 read_bytes.inc_by(byte_count as u64);
                 limiter.charge(Instant::now(), REQUEST_COST + byte_count);
@@ -58,6 +65,7 @@ impl BlockServer {
 
     /// Queues the request, or drops it if `peer` has too many queued.
     pub fn request_chunk(&self, peer: MemberId, height: Height, position: u32) {
-        self.requests.try_push(peer.as_usize(), (height, position));
+        self.requests
+            .try_push(peer.as_usize(), (height, position, Instant::now()));
     }
 }
