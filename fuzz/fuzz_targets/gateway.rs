@@ -21,9 +21,7 @@ fn check_order(order: &Order, value: &Value) {
     assert_eq!(get_text("memo").as_bytes(), payment.memo);
     assert!(payment.memo.len() <= MAX_MEMO_BYTES);
     assert_eq!(value["allow_repeat"] == true, order.is_repeat_allowed);
-    assert!(
-        value["reference"].is_null() || get_text("reference") == order.reference.as_str()
-    );
+    assert!(value["reference"].is_null() || get_text("reference") == order.reference.as_str());
 }
 
 fn check_input(bytes: &[u8]) {
