@@ -28,6 +28,8 @@ struct LaneBudget {
     bucket: TokenBucket,
     /// A moving average of the cost that blocks have ordered per second.
     usage: usize,
+    /// The same average over a lease.
+    lease_usage: usize,
     /// The cost of the batches that are not yet proposable, and of the wasted ones.
     window_cost: usize,
     /// When recent batches became proposable, with their verified costs.
@@ -47,6 +49,11 @@ pub(crate) struct LaneBudgets {
     allocated_at: Duration,
     /// The transfer bytes that have become proposable since a time less than one second ago.
     recent_bytes: (Duration, usize),
+}
+
+/// Returns the cost of one window period at `cost_per_second`.
+fn get_period_cost(io: &Io, cost_per_second: usize) -> usize {
+    cost_per_second * io.get_delay(WINDOW_PERIOD).as_millis() as usize / 1000
 }
 
 impl LaneBudgets {
@@ -110,12 +117,15 @@ impl LaneBudgets {
         let elapsed = io.now - std::mem::replace(&mut self.allocated_at, io.now);
         // One block has at most half of the weight, so a stall or an empty cut erases no history.
         let period = 2 * (io.get_block_interval().max(Duration::from_secs(1))).max(elapsed);
-        let update_average = |average: usize, amount: usize| {
+        let lease_period =
+            period.max(io.get_block_interval() * io.network.get_lease_views() as u32);
+        let update_average = |average: usize, amount: usize, period: Duration| {
             let kept = average as u128 * (period - elapsed).as_micros();
             ((kept + amount as u128 * 1_000_000) / period.as_micros()) as usize
         };
         for (lane, cost) in self.lanes.iter_mut().zip(costs) {
-            lane.usage = update_average(lane.usage, *cost);
+            lane.usage = update_average(lane.usage, *cost, period);
+            lane.lease_usage = update_average(lane.lease_usage, *cost, lease_period);
             for (_, cost) in lane.wasted_costs.extract_if(.., |(end, _)| *end <= view) {
                 lane.window_cost -= cost;
             }
@@ -197,7 +207,7 @@ impl LaneBudgets {
     }
 
     fn get_ordered_cost(&self, io: &Io, lane: ValidatorIndex) -> usize {
-        self.get_usage(lane) * io.get_delay(WINDOW_PERIOD).as_millis() as usize / 1000
+        get_period_cost(io, self.get_usage(lane))
     }
 
     /// Returns whether the owner of `lane` may soon wait for reports, or its traffic is rising quickly.
@@ -227,9 +237,14 @@ impl LaneBudgets {
 
     /// Returns whether `cost` fits in the window of a peer's `lane`. The shared part is for batches
     /// that were sized for a wider window, and for an owner that restarts with a full one.
+    ///
+    /// Hostile lanes can occupy that part. So a receiver narrows a window only over a lease, and the
+    /// batches that a busy owner sent during an outage still fit afterwards.
     pub fn fits_window(&self, io: &Io, lane: ValidatorIndex, cost: usize) -> bool {
         let get_excess = |other: ValidatorIndex| {
-            let window = self.get_window(io, other) + self.limits.base_window_bytes / 2;
+            let lease_cost = get_period_cost(io, self.lanes[other.as_usize()].lease_usage);
+            let window = self.limits.base_window_bytes / 2 * 3
+                + self.get_delivered_cost(io, other).max(lease_cost);
             (self.get_window_cost(other) + cost * usize::from(other == lane)).saturating_sub(window)
         };
         get_excess(lane) == 0

@@ -253,3 +253,24 @@ fn download_resumes_within_two_seconds_after_its_answers_were_lost() {
         assert!(cluster.get_status(0).durable_height > height, "{outage_ms}");
     }
 }
+
+#[test]
+fn request_floods_at_every_source_leave_catch_up_its_share() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(16_000_000);
+    (1..7).for_each(|index| cluster.start(index));
+    order_transfers(&mut cluster, 20);
+    cluster.set_filter(|from, _, message| from < 5 || !matches!(message, Message::BlockChunk(_)));
+    for time_ms in 0..5000 {
+        if time_ms == 2000 {
+            cluster.start(0);
+        }
+        for (from, to) in (5..7).flat_map(|from| (1..5).map(move |to| (from, to))) {
+            let (height, position) = (Height(5), 0);
+            cluster.inject(from, to, Message::GetBlock { height, position });
+            cluster.inject(from, to, Message::ProbeAcknowledgement(u64::MAX));
+        }
+        cluster.run_for(1);
+    }
+    assert_eq!(cluster.read_log(0).len(), 20);
+}

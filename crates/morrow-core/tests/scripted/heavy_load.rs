@@ -153,3 +153,32 @@ fn signature_checks_are_divided_under_heavy_load_and_survive_f_silent_validators
     cluster.run_for(400);
     assert!(cluster.measure_receipt_ms(8) < 1500);
 }
+
+#[test]
+fn standby_validators_forward_shards_only_if_assigned_ones_withhold_theirs() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+    let change = &mut Arc::make_mut(&mut cluster.genesis).change;
+    change.set_data_budget(4_000_000);
+    change.members[0].lane.weight = 100;
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
+    cluster.run_for(2200);
+    let count_forwarded_shards = |cluster: &mut Cluster, duration_ms: u64| {
+        cluster.sent.clear();
+        for _ in 0..duration_ms / 2 {
+            let transfer = cluster.create_large_transfer();
+            cluster.submit(0, &transfer);
+            cluster.run_for(2);
+        }
+        let is_shard = |message: &&Message| matches!(message, Message::Fragment(_));
+        [1, 12].map(|index| cluster.iter_sent(index).filter(is_shard).count())
+    };
+    count_forwarded_shards(&mut cluster, 4000);
+    let counts = count_forwarded_shards(&mut cluster, 1000);
+    assert!(counts[0] > 0 && counts[1] == 0, "counts={counts:?}");
+
+    cluster.set_filter(|from, _, message| {
+        !(1..5).contains(&from) || !matches!(message, Message::Fragment(_))
+    });
+    let counts = count_forwarded_shards(&mut cluster, 1000);
+    assert!(counts[1] > 0, "counts={counts:?}");
+}

@@ -177,6 +177,15 @@ fn junk_at_one_validator_does_not_slow_a_busy_honest_lane() {
     cluster.cut_power(1);
     cluster.start(1);
     cluster.run_for(4000);
+    // Together the lanes exceed their windows by at most the shared part.
+    let limits = LaneLimits::new(&cluster.network);
+    let excess_bytes: usize = (cluster.get_status(1).peers[hostile.clone()].iter())
+        .map(|peer| (peer.lane_window_bytes).saturating_sub(limits.base_window_bytes / 2 * 3))
+        .sum();
+    assert!(
+        excess_bytes <= limits.shared_window_bytes,
+        "excess_bytes={excess_bytes}"
+    );
     let junk_bytes: usize = cluster.get_status(1).peers[hostile]
         .iter()
         .map(|peer| peer.lane_pending_bytes)

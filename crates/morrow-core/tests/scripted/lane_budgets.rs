@@ -125,3 +125,36 @@ fn forged_parent_that_a_lagging_validator_fetches_is_never_ordered() {
     cluster.run_for(4000);
     assert!((0..6).all(|index| cluster.read_log(index) == transfers));
 }
+
+#[test]
+fn busy_lane_resumes_after_an_outage_although_the_shared_window_is_occupied() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(3000);
+    let transfers = vec![cluster.create_large_transfer(); 144];
+    let mut tip = BatchId::create_root(to_index(6));
+    let mut create_next = |cluster: &Cluster| {
+        let index = get_first_index(cluster.get_status(0).view).max(tip.index + 1);
+        let batch = create_child(tip, index, &transfers);
+        tip = batch.id;
+        batch
+    };
+    for _ in 0..16 {
+        cluster.inject_to_all(6, Message::Batch(create_next(&cluster)));
+        cluster.run_for(200);
+    }
+    let [parent, child] = [(); 2].map(|()| create_next(&cluster));
+    cluster.inject(6, 0, Message::Batch(Arc::clone(&child)));
+    cluster.run_for(10_000);
+    let first_index = get_first_index(cluster.get_status(0).view);
+    for index in first_index..first_index + 80 {
+        cluster.inject(
+            5,
+            0,
+            Message::Batch(create_batch(5, index, &transfers[..12])),
+        );
+    }
+    cluster.run_for(100);
+    cluster.inject(6, 0, Message::Batch(parent));
+    cluster.run_for(500);
+    assert!((cluster.list_statements(0, |report| &report.held)).contains(&child.id));
+}

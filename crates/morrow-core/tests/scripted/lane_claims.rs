@@ -143,7 +143,11 @@ fn claimed_bytes_do_not_fill_the_memory_pool() {
     let peers = cluster.get_status(0).peers;
     let pool_bytes: usize = peers.iter().map(|peer| peer.lane_pending_bytes).sum();
 
-    assert!(pool_bytes < 128 << 20, "pool_bytes={pool_bytes}");
+    // Lanes borrow half of a receiver's 160 MiB, and the last batch may cross that limit.
+    assert!(
+        pool_bytes <= (80 << 20) + MAX_BATCH_BYTES,
+        "pool_bytes={pool_bytes}"
+    );
 }
 
 #[test]

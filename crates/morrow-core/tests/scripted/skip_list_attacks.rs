@@ -244,3 +244,57 @@ fn listing_is_not_renewed_after_a_restart_when_delays_are_within_the_bound() {
         |event| matches!(event, Event::ProposerAccused { proposer, .. } if proposer.as_usize() < 5)
     ));
 }
+
+/// Each honest validator gets other accusations and other valid votes, for past and future views.
+/// Validator 0 restarts meanwhile, and is the third fault.
+#[test]
+fn inconsistent_accusations_and_votes_list_no_honest_validator_across_restarts() {
+    let mut cluster = Cluster::start_all(10);
+    cluster.run_for(4000);
+    for step in 0..1500_u64 {
+        let proposal = morrow_crypto::hash_parts(&[&step.to_le_bytes()]);
+        let draws = proposal.0.map(u64::from);
+        let (from, to) = (8 + draws[0] as usize % 2, draws[1] as usize % 8);
+        let current_view = cluster.get_status(1).view;
+        let draw_view = |draw: u64| match draw % 16 {
+            0 => View(u64::MAX),
+            offset => current_view.plus(offset).minus(6),
+        };
+        let (view, rank) = (draw_view(draws[2]), draws[3] as u8 % 4);
+        let subjects = [
+            Subject::Nullify { view },
+            Subject::Notarize { view, proposal },
+            Subject::Finalize { view, proposal },
+            Subject::Endorse {
+                view,
+                rank,
+                proposal,
+            },
+            Subject::Close { view, rank },
+        ];
+        let vote = cluster.sign_vote(from, subjects[draws[4] as usize % subjects.len()]);
+        cluster.inject(from, to, Message::Vote(vote));
+        let accusations =
+            (cluster.network.iter_validators().zip(&draws[5..])).map(|(proposer, draw)| {
+                Accusation {
+                    view: draw_view(*draw),
+                    proposer,
+                }
+            });
+        let message = Message::Accusations(Vec::from_iter(accusations).into());
+        cluster.inject(from, to, message);
+        if step % 211 == 0 {
+            cluster.cut_power(0);
+            cluster.start(0);
+        }
+        cluster.run_for(30);
+    }
+    assert!(cluster.get_status(1).durable_height >= Height(45));
+    for proposer in 1..8 {
+        assert_eq!(
+            count_listers(&cluster, 0..8, proposer),
+            0,
+            "proposer={proposer}"
+        );
+    }
+}
