@@ -231,20 +231,23 @@ impl LaneBudgets {
         self.limits.base_window_bytes + self.get_delivered_cost(io, lane)
     }
 
+    /// Returns the least window of `lane` at a receiver. It narrows only over a lease, so that a batch
+    /// from before an outage needs no part of the shared window, which hostile lanes can occupy.
+    pub fn get_lease_window(&self, io: &Io, lane: ValidatorIndex) -> usize {
+        self.limits.base_window_bytes / 2 * 3
+            + get_period_cost(io, self.lanes[lane.as_usize()].lease_usage)
+    }
+
     pub fn get_window_cost(&self, lane: ValidatorIndex) -> usize {
         self.lanes[lane.as_usize()].window_cost
     }
 
     /// Returns whether `cost` fits in the window of a peer's `lane`. The shared part is for batches
     /// that were sized for a wider window, and for an owner that restarts with a full one.
-    ///
-    /// Hostile lanes can occupy that part. So a receiver narrows a window only over a lease, and the
-    /// batches that a busy owner sent during an outage still fit afterwards.
     pub fn fits_window(&self, io: &Io, lane: ValidatorIndex, cost: usize) -> bool {
         let get_excess = |other: ValidatorIndex| {
-            let lease_cost = get_period_cost(io, self.lanes[other.as_usize()].lease_usage);
-            let window = self.limits.base_window_bytes / 2 * 3
-                + self.get_delivered_cost(io, other).max(lease_cost);
+            let window = (self.get_window(io, other) + self.limits.base_window_bytes / 2)
+                .max(self.get_lease_window(io, other));
             (self.get_window_cost(other) + cost * usize::from(other == lane)).saturating_sub(window)
         };
         get_excess(lane) == 0

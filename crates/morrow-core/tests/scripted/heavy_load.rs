@@ -182,3 +182,21 @@ fn standby_validators_forward_shards_only_if_assigned_ones_withhold_theirs() {
     let counts = count_forwarded_shards(&mut cluster, 1000);
     assert!(counts[1] > 0, "counts={counts:?}");
 }
+
+/// After an outage, such a batch must not depend on the shared window.
+#[test]
+fn each_batch_of_a_first_burst_fits_the_window_of_an_idle_lane() {
+    let mut cluster = Cluster::new(31, Parameters::default());
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(200_000_000);
+    (0..31).for_each(|index| cluster.start(index));
+    cluster.run_for(2050);
+    submit_large_transfers(&mut cluster, 0, 1800);
+    cluster.run_for(600);
+    let shard_lengths = cluster.iter_sent(0).filter_map(|message| match message {
+        Message::Fragment(fragment) => Some(fragment.data.len()),
+        _ => None,
+    });
+    let shard_bytes = shard_lengths.max().unwrap() * 31;
+    let window_bytes = morrow_core::LaneLimits::new(&cluster.network).base_window_bytes / 2 * 3;
+    assert!(shard_bytes < window_bytes, "shard_bytes={shard_bytes}");
+}
