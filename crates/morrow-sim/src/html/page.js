@@ -42,11 +42,13 @@ function showVerdict(root, run) {
 function showFigures(root, { report, blocks, gap }) {
   const hasStableViews = Object.keys(report.views_to_finalize).length > 0;
   const marker = report.stabilization_ms > 0 ? " *" : "";
+  // A transfer without a receipt counts with its age, which alone would only show the run's length.
+  const latency = report.counters.answers.acknowledged ? report.latency_ms : { count: 0 };
   appendDefinitions(root.querySelector(".figures"), [
     ["Durable blocks", formatNumber(blocks.length)],
-    ["Latency p50", formatPercentile(report.latency_ms, "p50")],
-    ["Latency p99", formatPercentile(report.latency_ms, "p99")],
-    ["Latency samples", formatNumber(report.latency_ms.count)],
+    ["Latency p50", formatPercentile(latency, "p50")],
+    ["Latency p99", formatPercentile(latency, "p99")],
+    ["Latency samples", formatNumber(latency.count)],
     ["Longest block gap", formatMilliseconds(gap.durationMs)],
     [`Max views to finalize${marker}`, hasStableViews ? report.max_views_to_finalize : "no samples"],
     [`View time p50${marker}`, formatPercentile(report.view_ms, "p50")],
