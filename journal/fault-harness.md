@@ -117,3 +117,24 @@ one-machine cases and 150 validators. One figure got worse. Nine of 150 validato
 fetched 53,000 to 67,000 transfers a second, about 3 times the load, where the first check had 4 to 6 times. Their catch-up now ran
 into the partition that followed, so the two figures are not comparable, but neither is near 10. The cause was not isolated. Between
 the runs, parallel history downloads went from 6 to 12, and answers became subject to probes (`congestion.md`).
+
+## Attackers, changes of epoch and gateways in one run
+
+Each of these had tests of its own, and no run had them together. The case `combined` has ten validators, of which two attack, two
+changes of epoch with a kill of all validators near each handover, six other faults, and two gateways and an observer that are killed at random.
+The log shows no reference, so the hub encodes each reference in its amount. A double payment is then visible whatever ids the gateways chose.
+
+- **The checker was wrong first.** It reported 68,719,476,693 views for a handover block, whose header has the next epoch's base view.
+  That one gap is now skipped, and the next block's is counted from the base.
+- **A backlog outlived an outage.** After 8 s without honest validators, blocks resumed in 4 s, but a client's backlog drained at
+  under 30 transfers a second, and 1,967 of 4,500 expired. The likely cause is that the client had sent them to an attacker, which alone had answered.
+  That build lacked two later changes that move a backlog off such a validator. With them, the same seed passes, as do two
+  outages of 10 s with `withhold-batches`. The machine was also less loaded then, so the comparison is not clean.
+- **A load average of 400 breaks the five-view bound** with no attacker, because Δ no longer holds. Three cases each had one block of six views.
+  None had a wrong answer, and all passed at a load average of 40 to 90.
+- **The rolling wipe found a collapse of catch-up**; see `stale-block-requests.md`.
+
+The test of the largest block accepted anything from 64 to 144 MiB, because batch sizes depended on the machine's speed. With Δ = 2 s
+the lanes filled their memory, but the short interval then cut the block after 5 s, at 58 MiB on one core. With Δ = 10 s the block has
+128 to 132 MiB. That showed another cost: a source drops a request once its peer exceeds 32 MiB/s, and the requester waits a multiple of Δ, so the
+download did not finish in 120 s. The test limits its sources to 24 MiB/s.

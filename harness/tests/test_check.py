@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fault_harness.check import CheckOptions, check_records
+from fault_harness.check_liveness import VIEWS_PER_EPOCH
 from fault_harness.probe import create_id
 from fault_harness.records import Block, Fault, Header, Report, Result, Sample
 
@@ -261,6 +262,13 @@ class ValidatorsTest(CheckTest):
         self.assert_violations("five-views")
         self.record.faults = [Fault(name="kill", validators=[0, 1], start=2, end=2.5)]
         self.assert_violations()
+
+    def test_counts_views_from_a_handover(self) -> None:
+        self.record.blocks[2]["view"] = VIEWS_PER_EPOCH
+        self.assert_violations()
+        self.record.blocks[1]["view"] = VIEWS_PER_EPOCH
+        self.record.blocks[2]["view"] = VIEWS_PER_EPOCH + 6
+        self.assert_violations("five-views")
 
     def test_detects_ready_or_whole_validator_that_is_behind(self) -> None:
         sample = self.record.samples[2][20]
