@@ -6,7 +6,9 @@ use std::sync::Arc;
 use morrow_api::proto;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_client::{ChainVerifier, get_unix_ms};
-use morrow_types::{Genesis, Height, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Transfer};
+use morrow_types::{
+    Genesis, Height, MAX_BATCH_BYTES, MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, Transfer,
+};
 use rayon::prelude::*;
 use rustix::process::Signal;
 use tonic::Streaming;
@@ -16,8 +18,12 @@ use crate::support::*;
 
 /// The owners' memory pool: with equal shares, no owner sends a batch above this total.
 const POOL_BYTES: usize = 128 << 20;
-/// A lane is also full at 48 batches, whose size grows with its window from 340 KiB to 1 MiB.
-const MIN_FULL_BYTES: usize = VALIDATOR_COUNT * 48 * (340 << 10);
+/// A batch grows with its lane's traffic of the last 7.5Δ. With this Δ it reaches its largest size
+/// on a slow machine too, so that a lane runs out of memory before it runs out of its 48 slots.
+/// The short interval, which heavy load turns on, is then still 30 s.
+const DELAY_BOUND_MS: u64 = 10_000;
+/// Below a peer's budget of 32 MiB/s. A request above that is dropped, and repeated only after 10Δ.
+const SOURCE_MIB_PER_SECOND: u32 = 24;
 const INTERVAL_MS: u64 = 60_000;
 const TRANSFER_BYTES: usize = 4096;
 const REQUEST_TRANSFERS: usize = 128;
@@ -80,8 +86,16 @@ async fn measure_first_block(network: &TestNetwork, index: usize) -> usize {
 async fn block_of_full_lanes_is_ordered_fetched_and_streamed() {
     let mut network = TestNetwork::reserve();
     let port = network.base_port;
-    let init = format!("init --directory . --block-interval-ms {INTERVAL_MS} --base-port {port}");
+    let init = format!(
+        "init --directory . --block-interval-ms {INTERVAL_MS} \
+         --delay-bound-ms {DELAY_BOUND_MS} --base-port {port}"
+    );
     assert!(network.run_client(&init).status.success());
+    for index in 0..VALIDATOR_COUNT {
+        network.edit_config(index, |config| {
+            config.limits.peer_block_mib_per_second = SOURCE_MIB_PER_SECOND.try_into().unwrap();
+        });
+    }
     network.start_validators(0..VALIDATOR_COUNT);
     // Leaders propose at multiples of the interval.
     wait_until("an interval has just begun", || {
@@ -93,21 +107,15 @@ async fn block_of_full_lanes_is_ordered_fetched_and_streamed() {
         for index in 0..VALIDATOR_COUNT {
             streams.push(submit_round(&network, index).await);
         }
-        // A lane that has no free slot takes nothing more before the block.
-        let is_ordered = || network.get_metric(1, "morrow_window_keys") > 0.0;
         wait_until("every validator holds every full batch", || {
-            is_ordered()
-                || (0..VALIDATOR_COUNT).all(|index| {
-                    network.get_metric(index, "morrow_lane_pending_bytes") >= held_bytes as f64
-                })
+            (0..VALIDATOR_COUNT).all(|index| {
+                network.get_metric(index, "morrow_lane_pending_bytes") >= held_bytes as f64
+            })
         });
-        if is_ordered() {
-            break;
-        }
     }
     // The last batch of each lane may cross its share.
     let block_bytes = measure_first_block(&network, 1).await;
-    let expected = MIN_FULL_BYTES..POOL_BYTES + ROUND_BYTES;
+    let expected = POOL_BYTES..POOL_BYTES + VALIDATOR_COUNT * MAX_BATCH_BYTES;
     assert!(
         expected.contains(&block_bytes),
         "block_bytes is {block_bytes}"
