@@ -29,13 +29,13 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     print_line("Scenarios, for --scenario:")?;
     for scenario in list_scenarios() {
         print_line(format_args!(
-            "  {:<26}{}",
+            "  {:<25} {}",
             scenario.name, scenario.description
         ))?;
     }
     print_line("\nWeakenings, for --weaken:")?;
     for (name, description) in weakenings {
-        print_line(format_args!("  {name:<26}{description}"))?;
+        print_line(format_args!("  {name:<25} {description}"))?;
     }
     Ok(())
 }
