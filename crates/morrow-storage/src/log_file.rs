@@ -168,6 +168,13 @@ pub(crate) struct Scan {
     pub is_damaged: bool,
 }
 
+impl Scan {
+    /// Returns whether bytes follow the valid frames, and no valid watermark shows them to be unsynced.
+    pub fn has_unexplained_tail(&self, file: &File) -> Result<bool> {
+        Ok(u64::from(self.end) < file.get_length()? && read_watermark(file)?.is_none())
+    }
+}
+
 /// Passes each valid frame from `synced.start` on to `visit`. The bytes before `synced.end` are
 /// durable, whatever the watermark says.
 ///
@@ -217,8 +224,8 @@ pub(crate) fn scan_segment(
     visit: impl FnMut(FrameKind, Location, &[u8]),
 ) -> Result<Scan> {
     let mut scan = scan_frames(directory, file, segment, synced, visit)?;
-    let length = file.get_length()?.min(u32::MAX.into()) as u32;
-    if scan.end < length && read_watermark(file)?.is_none() {
+    if scan.has_unexplained_tail(file)? {
+        let length = file.get_length()?.min(u32::MAX.into()) as u32;
         (scan.watermark, scan.end, scan.is_damaged) = (length, length, true);
     }
     Ok(scan)

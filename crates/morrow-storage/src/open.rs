@@ -7,7 +7,7 @@ use morrow_types::{EpochRecord, Evidence, LogRecord, Network, Restored, Validato
 use crate::directory::Directory;
 use crate::error::Result;
 use crate::manifest::{MANIFEST_NAME, Manifest, parse_segment_name};
-use crate::permanent_log::read_records;
+use crate::permanent_log::{quarantine_damage, read_records};
 use crate::recovery::{
     ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
 };
@@ -63,7 +63,12 @@ pub fn open(
     let mut replay = replay_segments(&store)?;
     let replayed_height = store.get_catalog().height;
     let checkpoint = restore_checkpoint(&store)?;
+    let copies = [
+        quarantine_damage::<Evidence>(&directory)?,
+        quarantine_damage::<EpochRecord>(&directory)?,
+    ];
     let report = ReplayReport {
+        damaged_log_copies: copies.into_iter().flatten().collect(),
         lost_block_count: replayed_height - store.get_catalog().height,
         ..replay.report.clone()
     };

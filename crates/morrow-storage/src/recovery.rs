@@ -17,7 +17,7 @@ use crate::manifest::{FirstFiles, Manifest, get_segment_name, parse_segment_name
 use crate::scrub::verify_block;
 use crate::store::Store;
 
-/// What a start has found wrong in the segments. The driver tells the operator.
+/// What a start has found wrong in the data directory. The driver tells the operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplayReport {
     /// The names of the segments with damage. Their bytes stay, and nothing is appended to them.
@@ -26,6 +26,10 @@ pub struct ReplayReport {
     pub trimmed_bytes: u64,
     /// The number of the highest blocks that are damaged, and no longer count as stored.
     pub lost_block_count: u64,
+    /// The number of segments from the manifest's on that have existed and are gone.
+    pub missing_segment_count: u32,
+    /// The names of the copies that this start has made of a damaged `epochs.log` or `evidence.log`.
+    pub damaged_log_copies: Vec<String>,
 }
 
 /// The writer's state at the end of the segments.
@@ -41,7 +45,14 @@ pub(crate) struct Replay {
 
 /// Fills the catalog. In a writable directory it also trims a torn tail and syncs what it finds.
 pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
-    let (manifest, last_known_segment) = read_manifest(store)?;
+    let manifest = Manifest::read(&store.directory)?;
+    let manifest_segment = manifest.as_ref().map(|manifest| manifest.segment);
+    // The manifest may come from a backup. A replay that ended at the first missing segment would
+    // then give a later segment's number to a new file, which would replace it.
+    let names = store.directory.list_files()?;
+    let numbers = names.iter().filter_map(|name| parse_segment_name(name));
+    let last_known_segment = numbers.clone().max().max(manifest_segment);
+    let manifest = manifest.unwrap_or_else(|| Manifest::new(numbers.min().unwrap_or(0)));
     let mut catalog = store.get_catalog_mut();
     catalog.first_height = manifest.first_height;
     catalog.held = manifest.held.iter().map(|&(a, b)| a..=b).collect();
@@ -64,26 +75,16 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
         replay.last_file = None;
         if let Some(file) = file {
             let length = u32::try_from(file.get_length()?).unwrap_or(u32::MAX);
-            let synced_end = next_file.as_ref().map_or(offset, |_| length.max(offset));
+            let is_last = next_file.is_none() && Some(replay.next_segment) >= last_known_segment;
+            let synced_end = if is_last { offset } else { length.max(offset) };
             replay_segment(store, &mut replay, file, offset..synced_end)?;
+        } else if manifest_segment.is_some() {
+            replay.report.missing_segment_count += 1;
         }
         replay.next_segment += 1;
         (file, offset) = (next_file, FIRST_FRAME_OFFSET);
     }
     Ok(replay)
-}
-
-/// Returns the manifest and a segment number known to be used. Without a manifest, which is the
-/// only case that lists the directory, the replay covers every segment.
-fn read_manifest(store: &Store) -> Result<(Manifest, Option<u32>)> {
-    if let Some(manifest) = Manifest::read(&store.directory)? {
-        let segment = manifest.segment;
-        return Ok((manifest, Some(segment)));
-    }
-    let names = store.directory.list_files()?;
-    let numbers = names.iter().filter_map(|name| parse_segment_name(name));
-    let first_segment = numbers.clone().min().unwrap_or(0);
-    Ok((Manifest::new(first_segment), numbers.max()))
 }
 
 /// Replays one segment from the start of `synced`, a range that is known to be durable.

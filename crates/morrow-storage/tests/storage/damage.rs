@@ -251,3 +251,48 @@ fn a_zeroed_first_sector_is_reported_and_removes_no_byte() {
     open_disk(&disk, Options::default()).unwrap();
     assert_eq!(read_file(&disk, FIRST_SEGMENT)[512..], bytes[512..]);
 }
+
+#[test]
+fn a_stale_manifest_and_a_deleted_segment_cost_no_later_segment() {
+    let (disk, mut chain, options) = write_history();
+    let manifest = read_file(&disk, "manifest");
+    let mut opened = open_disk(&disk, options).unwrap();
+    for _ in 0..10 {
+        write_records(&mut opened, &chain.add_blocks(1, 4, 1_000));
+    }
+    write_file(&disk, "manifest", &manifest);
+    disk.remove_file("data-0000000003.log").unwrap();
+    let later_segment = read_file(&disk, "data-0000000004.log");
+
+    let opened = open_disk(&disk, options).unwrap();
+    assert!(read_file(&disk, "data-0000000004.log") == later_segment);
+    assert_eq!(opened.reader.get_height(), Height(15));
+    assert_eq!(opened.report.missing_segment_count, 1);
+    assert!((1..=3).contains(&check_and_repair(opened, &chain)));
+}
+
+#[test]
+fn a_damaged_permanent_log_is_reported_and_keeps_its_bytes() {
+    let disk = create_disk();
+    let records: Vec<_> = (0..8)
+        .map(|index| DataRecord::Evidence(create_evidence(index)))
+        .collect();
+    // The first damage hides every record. The second leaves some, so the start rewrites the file.
+    for (number, damaged_range) in [0..512, 600..601].into_iter().enumerate() {
+        write_records(&mut open_disk(&disk, Options::default()).unwrap(), &records);
+        let mut bytes = read_file(&disk, "evidence.log");
+        let fill_byte = if number == 0 { 0 } else { !bytes[600] };
+        bytes[damaged_range].fill(fill_byte);
+        write_file(&disk, "evidence.log", &bytes);
+
+        let opened = open_disk(&disk, Options::default()).unwrap();
+        let copy_name = format!("evidence.log.damaged-{number}");
+        assert_eq!(opened.restored.evidence.len(), number * 7);
+        let durable = disk.take_durable_snapshot();
+        assert_eq!(read_file(&durable, &copy_name), bytes);
+        assert_eq!(opened.report.damaged_log_copies, [copy_name]);
+        let reopened = open_disk(&durable, Options::default()).unwrap();
+        assert_eq!(reopened.report, Default::default());
+        assert_eq!(reopened.restored.evidence, opened.restored.evidence);
+    }
+}
