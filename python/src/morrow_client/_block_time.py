@@ -4,22 +4,18 @@ import math
 import threading
 import time
 from collections.abc import Sequence
-from contextlib import closing, suppress
-
-import grpc
-from google.protobuf.message import DecodeError
+from contextlib import closing
+from functools import partial
 
 from ._block_stream import BlockStream
 from ._connection import Connection, decode_certified
+from ._hedging import ask_validators
 from ._proto import morrow_pb2 as proto
-from .errors import MorrowError
 from .header import Header
-from .network import Network
+from .network import Network, get_fault_count
 
-FETCH_ERRORS = (grpc.RpcError, grpc.FutureCancelledError, DecodeError, MorrowError, StopIteration)
 _MAX_CACHE_AGE_S = 10.0
 _CALL_TIMEOUT_S = 2.0
-_FETCH_TIMEOUT_S = 5.0
 
 
 def fetch_header(network: Network, connection: Connection, height: int, timeout_s: float) -> Header:
@@ -41,27 +37,39 @@ def fetch_latest_header(network: Network, connection: Connection) -> Header:
 class BlockTimeCache:
     def __init__(self, network: Network, connections: Sequence[Connection]) -> None:
         self._network = network
-        self._connections = list(connections)
+        self._connections = connections
         self._max_age_s = min(_MAX_CACHE_AGE_S, network.parameters.transfer_lifetime_ms / 4000)
         self._lock = threading.Lock()
         self._timestamp_ms = 0
+        # The next fetch accepts no earlier header, because an id has expired.
+        self._min_timestamp_ms = 0
         self._fetched_at = -math.inf
 
     def get_timestamp_ms(self) -> int:
         """Returns a recent verified block's timestamp, or 0 if no validator has provided one."""
         with self._lock:
             if time.monotonic() - self._fetched_at > self._max_age_s:
-                self._timestamp_ms = max(self._timestamp_ms, self._fetch_timestamp_ms())
-                self._fetched_at = time.monotonic()
+                self._fetch_timestamp()
+                self._min_timestamp_ms, self._fetched_at = 0, time.monotonic()
             return self._timestamp_ms
 
-    def _fetch_timestamp_ms(self) -> int:
-        deadline = time.monotonic() + _FETCH_TIMEOUT_S
-        for connection in list(self._connections):
-            with suppress(*FETCH_ERRORS):
-                return fetch_latest_header(self._network, connection).timestamp_ms
-            # The next fetch starts with a validator that has not failed.
-            self._connections.append(self._connections.pop(0))
-            if time.monotonic() >= deadline:
-                break
-        return 0
+    def record_expiry(self, created_ms: int) -> None:
+        """Discards the cached time if the expiry of an id of `created_ms` shows it to be too low."""
+        end_ms = created_ms + self._network.parameters.transfer_lifetime_ms
+        with self._lock:
+            if end_ms > max(self._timestamp_ms, self._min_timestamp_ms, _get_unix_ms()):
+                self._min_timestamp_ms, self._fetched_at = end_ms, -math.inf
+
+    def _fetch_timestamp(self) -> None:
+        """Reads headers until one is near the local clock, or f + 1 validators have answered."""
+        headers = ask_validators(self._connections, partial(fetch_latest_header, self._network))
+        for answer_count, header in enumerate(headers, 1):
+            self._timestamp_ms = max(self._timestamp_ms, header.timestamp_ms)
+            is_recent = abs(self._timestamp_ms - _get_unix_ms()) <= self._max_age_s * 1000
+            has_honest_answer = answer_count > get_fault_count(len(self._connections))
+            if self._timestamp_ms >= self._min_timestamp_ms and (is_recent or has_honest_answer):
+                return
+
+
+def _get_unix_ms() -> int:
+    return time.time_ns() // 1_000_000

@@ -6,25 +6,21 @@ After the network has grown, its f hostile members outnumber the f of an earlier
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from collections.abc import Sequence
+from concurrent.futures import Future
 from functools import partial
-from typing import TypeVar
 
-from ._block_time import FETCH_ERRORS, fetch_latest_header
+from ._block_time import fetch_latest_header
 from ._connection import Connection
+from ._hedging import ask_validators, start_thread
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import UnavailableError
 from .network import get_fault_count
 
-_Value = TypeVar("_Value")
-
 # A view holds its epoch above this many bits.
 _VIEW_BITS = 36
 _CALL_TIMEOUT_S = 5.0
-# The number of validators that have been asked doubles after each such delay.
-_HEDGE_DELAY_S = 0.1
 # How long one proof serves further claims, if it succeeds and if it fails.
 _PROOF_LIFETIME_S = 5.0
 _FAILURE_LIFETIME_S = 0.5
@@ -49,14 +45,14 @@ class EpochProver:
         with self._lock:
             if self._proof is None or time.monotonic() >= self._expires_at:
                 self._expires_at = math.inf
-                self._proof = _start_thread(self._prove_epoch)
+                self._proof = start_thread(self._prove_epoch)
             return self._proof
 
     def _prove_epoch(self) -> bytes:
         lifetime_s = _FAILURE_LIFETIME_S
         try:
             epoch = self._find_epoch()
-            handovers = self._ask_validators(partial(self._fetch_handover, epoch))
+            handovers = ask_validators(self._connections, partial(self._fetch_handover, epoch))
             if epoch > self._membership.epoch and not any(handovers):
                 raise UnavailableError(f"no validator provides the handover into epoch {epoch}")
             lifetime_s = _PROOF_LIFETIME_S
@@ -70,7 +66,7 @@ class EpochProver:
         parameters = network.parameters
         max_age_ms = 2 * parameters.block_interval_ms + 10 * parameters.delay_bound_ms
         epochs = []
-        for header in self._ask_validators(partial(fetch_latest_header, network)):
+        for header in ask_validators(self._connections, partial(fetch_latest_header, network)):
             epochs.append(header.view >> _VIEW_BITS)
             age_ms = abs(header.timestamp_ms - time.time() * 1000)
             has_quorum = len(epochs) >= node_count - get_fault_count(node_count)
@@ -83,30 +79,3 @@ class EpochProver:
         response = proto.GetHandoverResponse.FromString(call.result())
         self._membership.apply_handover(response.handover, epoch)
         return True
-
-    def _ask_validators(self, fetch: Callable[[Connection], _Value]) -> Iterator[_Value]:
-        """Yields the successful results as they arrive, starting with the preferred validator."""
-        running, asked_count = set[Future[_Value]](), 0
-        while running or asked_count < len(self._connections):
-            connections = self._connections[asked_count : 2 * asked_count + 1]
-            running |= {_start_thread(partial(fetch, connection)) for connection in connections}
-            asked_count += len(connections)
-            completed, running = wait(running, _HEDGE_DELAY_S, FIRST_COMPLETED)
-            for future in completed:
-                if not isinstance(future.exception(), FETCH_ERRORS):
-                    yield future.result()
-
-
-def _start_thread(function: Callable[[], _Value]) -> "Future[_Value]":
-    """An executor's threads would delay the exit of the process until a silent call times out."""
-    future = Future[_Value]()
-    future.set_running_or_notify_cancel()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, daemon=True).start()
-    return future

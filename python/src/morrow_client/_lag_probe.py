@@ -9,7 +9,8 @@ import threading
 from collections.abc import Sequence
 from contextlib import suppress
 
-from ._block_time import FETCH_ERRORS, fetch_header
+from ._block_time import fetch_header
+from ._hedging import FETCH_ERRORS
 from ._connection import Connection
 from .network import Network
 

@@ -21,7 +21,7 @@ from .chain import Block
 from .errors import FormatError
 from .network import Network
 from .nodes import Node, load_nodes
-from .outcome import Lookup, Outcome
+from .outcome import Expired, Lookup, Outcome
 from .transfer import Transfer, check_transfer_id, generate_transfer_id
 
 _MIN_SUBMIT_TIMEOUT_S = 60.0
@@ -121,9 +121,17 @@ class Client:
             _check_timeout(timeout_s),
             sheds_overload=self._sheds_overload,
         )
-        return dispatcher.run_requests(
-            Submission(self._membership, self._trusted, transfer) for transfer in transfers
-        )
+        creation_times = []
+
+        def create_submission(transfer: Transfer) -> Submission:
+            creation_times.append(transfer.fields.created_ms)
+            return Submission(self._membership, self._trusted, transfer)
+
+        outcomes = dispatcher.run_requests(map(create_submission, transfers))
+        for created_ms, outcome in zip(creation_times, outcomes, strict=True):
+            if isinstance(outcome, Expired):
+                self._block_time.record_expiry(created_ms)
+        return outcomes
 
     def get_receipt(
         self, sender: bytes, transfer_id: UUID, *, timeout_s: float | None = None
