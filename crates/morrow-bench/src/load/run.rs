@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::BufWriter;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use cpu_time::ProcessTime;
-use morrow_client::Client;
-use tokio::time::sleep_until;
+use morrow_client::{Client, Outcome};
+use tokio::sync::Notify;
+use tokio::time::{sleep, sleep_until};
 
 use super::client_pool::{ClientSelector, PROGRESS_INTERVAL, wait_until_ready};
 use super::measurement::{
@@ -20,6 +21,8 @@ use super::recorder::{Record, Recorder};
 use super::schedule::{Schedule, Shard};
 use super::signer::{SignedSlice, Signer, choose_thread_count, estimate_lead_time};
 
+/// The least time between two requests for block time.
+const BLOCK_TIME_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two wake-ups of the sender. It is part of the measured latency.
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
 /// It divides no usual block interval, so the samples cover every phase of a block.
@@ -113,9 +116,20 @@ async fn run_schedule(
     );
     let start = began_at + Duration::from_millis(start_unix_ms).saturating_sub(since_epoch);
     let presign = lead_time.max(config.presign);
-    let slices = Signer::new(*clients[0].get_network(), config.seed, start_unix_ms)
-        .with_block_time(block_time_ms)
-        .spawn(schedule, start, presign, thread_count)?;
+    let signer = Signer::new(*clients[0].get_network(), config.seed, start_unix_ms);
+    let (set_block_time, expiry) = (signer.create_block_time_setter(), Arc::new(Notify::new()));
+    set_block_time(block_time_ms, Duration::ZERO);
+    let slices = signer.spawn(schedule, start, presign, thread_count)?;
+    // Only an expiry starts a request, so an ordinary run measures no further traffic.
+    let follow_block_time = async {
+        loop {
+            expiry.notified().await;
+            if let Ok(header) = clients[0].fetch_latest_header().await {
+                set_block_time(header.timestamp_ms, start.elapsed());
+            }
+            sleep(BLOCK_TIME_INTERVAL).await;
+        }
+    };
 
     let run = RunIdentity {
         seed: config.seed,
@@ -141,8 +155,9 @@ async fn run_schedule(
     let recorder = tokio::task::spawn_blocking(move || recorder.run(records));
     let mut client_lag = Histogram::default();
     let (send_lag, recorded) = tokio::select! {
-        result = async { (send_on_schedule(config, clients, slices, start, record_sender).await, recorder.await) } => result,
+        result = async { (send_on_schedule(config, clients, slices, start, record_sender, &expiry).await, recorder.await) } => result,
         never = monitor_clients(clients, start, &mut client_lag) => match never {},
+        never = follow_block_time => never,
     };
     let mut measurement = recorded?.context("cannot write the history file")?;
 
@@ -174,6 +189,7 @@ async fn send_on_schedule(
     mut slices: tokio::sync::mpsc::Receiver<SignedSlice>,
     start: Instant,
     records: mpsc::Sender<Record>,
+    expiry: &Arc<Notify>,
 ) -> Histogram {
     let (mut send_lag, mut selector) = (Histogram::default(), ClientSelector::new(clients));
 
@@ -187,8 +203,11 @@ async fn send_on_schedule(
                 sleep_until(due_at.max(now + SEND_INTERVAL).into()).await;
             }
             let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
-            let records = records.clone();
+            let (records, expiry) = (records.clone(), expiry.clone());
             let record_outcome = move |outcome, attempts| {
+                if matches!(outcome, Outcome::Expired) {
+                    expiry.notify_one();
+                }
                 let mut record = Record::new(
                     send.payment,
                     sender,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use morrow_api::NodeList;
 use morrow_crypto::{CertificateVerifier, PublicKey};
 use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
-use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::driver::{Command, Completion, Driver};
 use super::epoch_tracker::EpochTracker;
@@ -57,7 +57,7 @@ pub(super) struct Shared {
     pub submitter_config: SubmitterConfig,
     pub allows_failover: bool,
     pub epochs: Arc<EpochTracker>,
-    pub block_time: Mutex<BlockTimeCache>,
+    pub block_time: Arc<BlockTimeCache>,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
     lookups: OnceLock<LookupClient>,
@@ -122,7 +122,7 @@ impl Client {
             connectors,
             submitter_config,
             allows_failover: true,
-            block_time: Mutex::default(),
+            block_time: Arc::default(),
             capacity: Arc::new(Semaphore::new(
                 config.max_pending_count.clamp(1, Semaphore::MAX_PERMITS),
             )),
@@ -144,7 +144,7 @@ impl Client {
             submitter_config: self.shared.submitter_config.clone(),
             allows_failover: false,
             epochs: self.shared.epochs.clone(),
-            block_time: Mutex::default(),
+            block_time: self.shared.block_time.clone(),
             capacity: self.shared.capacity.clone(),
             commands: OnceLock::new(),
             lookups: OnceLock::new(),
@@ -213,6 +213,15 @@ impl Client {
         callback: impl FnOnce(Outcome, Vec<AttemptRecord>) + Send + 'static,
     ) {
         let permit = self.shared.capacity.clone().acquire_owned().await;
+        let created_ms = transfer.to_ref().get_id().get_created_ms();
+        let end_ms = *self.shared.network.get_id_range(created_ms).end();
+        let block_time = self.shared.block_time.clone();
+        let callback = move |outcome, attempts| {
+            if matches!(outcome, Outcome::Expired) {
+                block_time.record_expiry(end_ms);
+            }
+            callback(outcome, attempts);
+        };
         let completion = Completion {
             callback: Box::new(callback),
             is_traced,

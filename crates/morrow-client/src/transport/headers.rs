@@ -82,7 +82,7 @@ impl HeaderSource {
     }
 
     /// Asks for the header at `height`, or else the latest, starting with the preferred validator.
-    fn ask_validators(
+    pub fn ask_validators(
         &self,
         height: Option<Height>,
     ) -> impl Stream<Item = Result<LogHeader, ClientError>> + Unpin {

@@ -155,6 +155,23 @@ async fn claims_under_an_earlier_epoch_do_not_confirm_an_expiry() {
 }
 
 #[tokio::test]
+async fn expiry_makes_new_ids_ignore_a_header_that_only_looks_recent() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mock = MockNetwork::start(&[Lagging, FalseExpired, FalseExpired, FalseExpired]).await;
+    let client = mock.create_client(ClientConfig {
+        preferred: Some(ValidatorIndex(0)),
+        ..ClientConfig::default()
+    });
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    let created_ms = client.generate_id().await.get_created_ms();
+    let block_ms = created_ms + HOUR_MS;
+    mock.log.lock().unwrap().append_block(block_ms, &[]);
+    let transfer = sign_transfer(&mock.network, created_ms, 1);
+    assert_eq!(client.submit(transfer).await, Outcome::Expired);
+    assert_eq!(client.generate_id().await.get_created_ms(), block_ms);
+}
+
+#[tokio::test]
 async fn unsolicited_results_close_the_stream() {
     let client = start_with_first(Flooding)
         .await
