@@ -35,6 +35,24 @@ only injected defects, which show that the check is connected and nothing about 
 `control-over-budget` allowed 64 MiB/s on any link, which no small network can reach. It now allows half of the scenario's link. At
 3 Mbit/s and n = 16 the first 500 ms alone took 212 kB, more than the link, so the limit is at least 1 MB/s.
 
+## Exemptions that were too wide
+
+A second model compared each changed check with that of 0.2.0, and then mutated the validator. The counts are the seeds that report the defect.
+
+| Check | First exemption | Defect | Before | After |
+|---|---|---|---|---|
+| `too-few-holders` | Checked only at the first certificate, when most syncs have finished | A report leaves before its sync (`chaos`, n = 7) | 6 of 100 | 20 of 100 |
+| | | The availability threshold is one too low | 35 of 100 | 47 of 100 |
+| `honest-leader-failed` | One honest accuser excused a term of skips, even with no hostile validator | One accusation is adopted (n = 7, one validator misses finalizations for 2 s) | 0 of 10 | 10 of 10 |
+| `honest-leader-failed` | One late message anywhere excused the view | Every validator skips view 20 (n = 31, loss of 0.01%, 0.1% and 1%) | 3, 0 and 0 of 8 | 8, 8 and 3 of 8 |
+
+A vote cannot be the event for every batch, because a voter accepts a tip that only it has reported. So each tip is checked
+when an honest validator proposes it or votes without holding it. With f faulty validators every honest message is needed, so one late
+message still excuses a view there. `five-views` has no such exemption, and failed in 1 of 50 runs of `split-vote` at 5% loss.
+
+`early-expiry` was off for the whole run once a single validator had started with its clock ahead, and now needs more than f. Half
+of a link above 1 Gbit/s was more control traffic than 0.2.0 allowed, so 64 MiB/s remains the upper limit.
+
 ## Finding attacks that need a fault
 
 `selective-delivery` knows only the three steps of the broadcast. It sends each to a random subset, often of a size at a threshold, until the

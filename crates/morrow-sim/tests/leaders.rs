@@ -46,3 +46,16 @@ fn accusations_that_are_completed_late_get_no_honest_leader_accused_again() {
     });
     assert!(summary.max_views_to_finalize > 1, "no leader was skipped");
 }
+
+/// At this rate, every view has a message that takes longer than Δ.
+#[test]
+fn skipped_honest_leaders_are_reported_under_frequent_packet_loss() {
+    let mut scenario = generate("honest", 1, 31, 20);
+    scenario.network.packet_loss_ppm = 3_000;
+    run_without_violation(&scenario);
+    scenario.weaken = Some(Weakening::FullSkipList);
+    assert!(has_failed_check(
+        &run(&scenario).unwrap(),
+        "honest-leader-failed"
+    ));
+}

@@ -27,6 +27,16 @@ fn clock_steps_keep_every_promise_while_retention_prunes() {
 }
 
 #[test]
+fn start_of_f_validators_with_clocks_ahead_excuses_no_early_expiry() {
+    let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
+    let mut scenario = parse_scenario(20, fault);
+    scenario.faults[0].validators = vec![0];
+    run_without_violation(&scenario);
+    scenario.weaken = Some(morrow_sim::Weakening::EagerExpiry);
+    assert!(has_failed_check(&run(&scenario).unwrap(), "early-expiry"));
+}
+
+#[test]
 fn payments_resume_in_a_log_whose_first_block_is_hours_ahead() {
     let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
     // The run must outlast the fault by a minute, and the views of a skipped leader take no time.

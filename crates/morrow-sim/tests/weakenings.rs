@@ -156,7 +156,6 @@ fn small_receiver_window_refuses_honest_shards() {
         scenario.load.rate,
         scenario.load.burst_size,
     ) = (31, 400, 400);
-    scenario.views = 20;
     assert_caught(
         &scenario,
         Weakening::SmallReceiverWindow,

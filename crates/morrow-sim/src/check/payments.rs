@@ -1,7 +1,9 @@
 //! P4 and P7 in true time: no id expires early, and payments resume once the faults have ended.
 
+use std::collections::BTreeSet;
+
 use morrow_client::Outcome;
-use morrow_types::{Network, Transfer};
+use morrow_types::{Network, Transfer, get_fault_count};
 
 use super::Violations;
 use crate::scenario::{Fault, FaultKind, Scenario};
@@ -15,7 +17,8 @@ pub(crate) struct PaymentChecker {
     /// The least true age of an expired id.
     min_expiry_age_ms: u64,
     /// The most that a clock was ahead when its validator started, which looks like an outage.
-    /// It excuses nothing for clients that ignore block time.
+    /// It excuses nothing if at most f validators are hostile or ever have a clock that is ahead,
+    /// or for clients that ignore block time.
     start_lead_ms: Option<u64>,
     last_fault_end: Option<Micros>,
 }
@@ -30,12 +33,18 @@ impl PaymentChecker {
         };
         let lead_ms =
             step_ms + network.parameters.clock_skew_ms + u64::from(scenario.machine.clock_error_ms);
+        let is_ahead =
+            |fault: &&Fault| matches!(fault.kind, FaultKind::ClockSkew { offset_ms: 1.. });
+        let ahead = (scenario.faults.iter().filter(is_ahead)).flat_map(|fault| &fault.validators);
+        let faulty = BTreeSet::from_iter(ahead.chain(&scenario.byzantine).chain(&scenario.twins));
+        let allows_start_lead = faulty.len() > get_fault_count(network.validator_count)
+            && scenario.weaken != Some(crate::Weakening::LocalIdClock);
         Self {
             min_expiry_age_ms: network
                 .parameters
                 .transfer_lifetime_ms
                 .saturating_sub(lead_ms),
-            start_lead_ms: (scenario.weaken != Some(crate::Weakening::LocalIdClock)).then_some(0),
+            start_lead_ms: allows_start_lead.then_some(0),
             last_fault_end: scenario
                 .faults
                 .iter()

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use morrow_core::{Status, VotingState};
 use morrow_crypto::Digest;
-use morrow_types::{Batch, BatchId, Envelope, Fragment, MemberId, Message, ValidatorIndex};
+use morrow_types::{
+    Batch, BatchId, Envelope, Fragment, MemberId, Message, Proposal, ValidatorIndex, View,
+};
 
 use super::World;
 use crate::scenario::Role;
@@ -24,14 +26,27 @@ pub(super) fn index_by_lane(mut status: Status) -> Option<Status> {
 }
 
 impl World<'_, '_> {
-    /// Checks invariant 1 when a quorum has first voted for the proposal with `digest`.
-    pub(super) fn check_certified_proposal(&mut self, digest: &Digest) {
+    /// A validator logs a proposal before its vote leaves. Each tip that it lacks must be available.
+    pub(super) fn check_logged_proposal(&mut self, process: u16, proposal: &Proposal) {
+        let batches = &self.processes[usize::from(process)].synced.restored.batches;
+        let is_missing = |tip: &BatchId| batches.iter().all(|batch| batch.id != *tip);
+        let key = self.checkers.holders.register_proposal(proposal);
+        let unchecked = self.checkers.holders.take_tips(key, is_missing);
+        self.check_holders(unchecked);
+    }
+
+    /// Every tip must be available once a quorum has voted for it.
+    pub(super) fn check_certified_proposal(&mut self, view: View, digest: Digest) {
+        let unchecked = self.checkers.holders.take_tips((view, digest), |_| true);
+        self.check_holders(unchecked);
+        (self.checkers.holders).prune_proposals(self.checkers.views.highest_finalized_view);
+    }
+
+    /// Checks invariant 1.
+    fn check_holders(&mut self, proposal: Option<Proposal>) {
         let configuration = self.epochs.get_latest();
-        let Some(proposal) = &self
-            .checkers
-            .holders
-            .take_proposal(digest)
-            .filter(|proposal| proposal.view.get_epoch() == configuration.change.epoch)
+        let Some(proposal) =
+            &proposal.filter(|proposal| proposal.view.get_epoch() == configuration.change.epoch)
         else {
             return;
         };
@@ -53,13 +68,18 @@ impl World<'_, '_> {
         );
     }
 
-    /// Observes a message of an honest validator before it enters the link. Checks invariant 5.
+    /// Observes a message of an honest validator before it enters the link. Checks invariants 1 and 5.
     pub(super) fn observe_honest_send(&mut self, process: u16, message: &Message) {
         let index = usize::from(process);
         match message {
             Message::Fragment(fragment) => self.checkers.budgets[index]
                 .charged_ids
                 .push(fragment.batch),
+            Message::Propose { proposal, .. } => {
+                let key = self.checkers.holders.register_proposal(proposal);
+                let unchecked = self.checkers.holders.take_tips(key, |_| true);
+                self.check_holders(unchecked);
+            }
             Message::Vote(_) => {
                 let sent_at = self.processes[index].hardware.cpu.get_output_time(self.now);
                 let delay = self.links.get_control_backlog(sent_at, index);

@@ -114,7 +114,8 @@ mod tests {
 
     #[test]
     fn control_traffic_above_the_bound_is_a_violation() {
-        let scenario = Scenario::generate("honest", 1, 4, 3).unwrap();
+        let mut scenario = Scenario::generate("honest", 1, 4, 3).unwrap();
+        scenario.network.bandwidth_mbit_s = 10_000;
         let keys = Keys::new(&scenario);
         let mut world = World::new(&scenario, &keys, RunOptions::default(), false).unwrap();
         world.run_to_end();

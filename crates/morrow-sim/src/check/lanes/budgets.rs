@@ -19,6 +19,8 @@ const STARVATION_DELAY_BOUNDS: u64 = 100;
 const MAX_BATCH_OVERHEAD_BYTES: usize = 128;
 /// The link that the lowest data budget assumes.
 const MIN_LINK_MBIT_S: u64 = 16;
+/// The limit on control traffic however fast the link is.
+const MAX_CONTROL_BYTES_PER_SECOND: u64 = 64 << 20;
 
 /// The oldest unanswered submission, and the time and the durable height since which it has been so.
 #[derive(Clone, Copy)]
@@ -150,10 +152,10 @@ impl BudgetChecker {
         violations: &mut Violations,
     ) {
         let byte_count = sent_bytes - std::mem::replace(&mut self.control_bytes, sent_bytes);
-
+        let rate =
+            (link_mbit_s.max(MIN_LINK_MBIT_S) * 125_000 / 2).min(MAX_CONTROL_BYTES_PER_SECOND);
         let burst = self.network.parameters.delay_bound_ms * MILLISECOND;
-        let max_bytes =
-            link_mbit_s.max(MIN_LINK_MBIT_S) * 125_000 / 2 * (interval + burst) / SECOND;
+        let max_bytes = rate * (interval + burst) / SECOND;
         if byte_count > max_bytes {
             let message = format!(
                 "validator {} sent {byte_count} control bytes in {} ms, expected at most {max_bytes}",

@@ -1,19 +1,26 @@
 //! Invariant 1: a batch that a quorum has voted for is on n - 2f - n / 15 honest disks.
+//!
+//! So is a batch that an honest validator takes as available: one that it proposes, or that it votes
+//! for without holding it. Each tip of a proposal is checked at the first of these three events.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{BatchId, Network, Proposal, Restored, View};
+use morrow_types::{BatchId, Network, Proposal, Restored, ValidatorSet, View};
 
 use crate::check::Violations;
 use crate::time::Micros;
 use crate::violation::Check;
 
+/// How far below the finalized view a proposal is kept, so that a late voter repeats no check.
+const PROPOSAL_HISTORY_VIEWS: u64 = 64;
+
+type ProposalKey = (View, Digest);
+
 pub(crate) struct HolderChecker {
     network: Network,
-    /// Every logged proposal, until it is checked.
-    proposals: BTreeMap<Digest, Option<Arc<Proposal>>>,
+    /// Recent proposals, each with only the tips that are not checked yet.
+    proposals: BTreeMap<ProposalKey, Proposal>,
     /// By lane, the highest tip so far. A lower ancestor may be on a fork that holders have dropped.
     proposed_indexes: Vec<u64>,
 }
@@ -27,16 +34,32 @@ impl HolderChecker {
         }
     }
 
-    /// A validator logs a proposal before its vote leaves.
-    pub fn register_proposal(&mut self, proposal: &Arc<Proposal>) {
+    pub fn register_proposal(&mut self, proposal: &Proposal) -> ProposalKey {
+        let key = (proposal.view, proposal.compute_digest());
         self.proposals
-            .entry(proposal.compute_digest())
-            .or_insert_with(|| Some(proposal.clone()));
+            .entry(key)
+            .or_insert_with(|| proposal.clone());
+        key
     }
 
-    /// Returns the proposal with `digest`, unless it was returned before.
-    pub fn take_proposal(&mut self, digest: &Digest) -> Option<Arc<Proposal>> {
-        self.proposals.get_mut(digest)?.take()
+    /// Removes the unchecked tips for which `is_selected` holds, and returns a proposal with only those.
+    pub fn take_tips(
+        &mut self,
+        key: ProposalKey,
+        is_selected: impl Fn(&BatchId) -> bool,
+    ) -> Option<Proposal> {
+        let proposal = self.proposals.get_mut(&key)?;
+        let cut = Vec::from_iter(proposal.cut.extract_if(.., |tip| is_selected(tip)));
+        (!cut.is_empty()).then_some(Proposal { cut, ..*proposal })
+    }
+
+    pub fn prune_proposals(&mut self, finalized_view: View) {
+        let first_view = finalized_view.minus(PROPOSAL_HISTORY_VIEWS);
+        while let Some(entry) = self.proposals.first_entry()
+            && entry.key().0 < first_view
+        {
+            entry.remove();
+        }
     }
 
     /// Checks that `required_count` of `disks` hold each batch of `proposal`, or a block past it.
@@ -53,14 +76,17 @@ impl HolderChecker {
         violations: &mut Violations,
     ) {
         let mut holders = BTreeMap::<BatchId, (usize, BatchId)>::new();
-        for batch in disks.iter().flat_map(|disk| &disk.batches) {
+        let expired_index = proposal.get_expired_index(&self.network);
+        let tips = proposal.cut.iter().filter(|tip| tip.index > expired_index);
+        let lanes = ValidatorSet::from_iter(tips.clone().map(|tip| tip.lane));
+        let batches = disks.iter().flat_map(|disk| &disk.batches);
+        for batch in batches.filter(|batch| lanes.contains(batch.id.lane)) {
             holders
                 .entry(batch.id)
                 .or_insert((0, batch.get_parent_id()))
                 .0 += 1;
         }
-        let expired_index = proposal.get_expired_index(&self.network);
-        for tip in proposal.cut.iter().filter(|tip| tip.index > expired_index) {
+        for tip in tips {
             let lane = tip.lane.as_usize();
             let lowest_index = self.proposed_indexes[lane]
                 .max(expired_index)
@@ -77,7 +103,7 @@ impl HolderChecker {
                     + holders.get(&id).map_or(0, |(count, _)| *count);
                 if count < required_count {
                     let message = format!(
-                        "batch {lane}:{} has a certificate in view {} and is on {count} honest disks, expected at least {required_count}",
+                        "batch {lane}:{} counts as available in view {} and is on {count} honest disks, expected at least {required_count}",
                         id.index, proposal.view
                     );
                     violations.add(now, Check::TooFewHolders, message);
