@@ -67,5 +67,12 @@ These runs last 8 s, so they include the start and only about one pulse. The slo
 
 - By calculation, lanes that first earn wide windows can still hide about 50 MB. That was not simulated.
 - Five silent peers can hold all download attempts for up to 16 s after an outage. Replacing them sooner would send further chunks into a slow link.
-- The lane attackers were combined with random outages at 7 and 16 validators, and 38 runs ended with no violation. Four more did not finish and used
-  tens of GB. At least three of those were `saturate-pulsed` with the unscaled window of 128 MiB. The simulated disks are the likely cause, which was not confirmed.
+
+## Runs that exhausted the memory
+
+Seven lane attackers were combined with withheld votes and random outages at 7 and 16 validators. 63 of 70 runs ended with no violation. The other seven were
+`saturate-pulsed` in a scenario file, which neither scales the 128 MiB window nor shares blocks. They were stopped, at up to 77 GB.
+With the scaled window all seven end with no violation.
+
+The one that was examined is no livelock. With `sharing = "blocks"` it ends after 26 virtual seconds in 350 MB. Without it, memory follows the data budget:
+1.4 GB at 4 MB/s, and 3.0 GB at 8 MB/s, where both settings give the same trace. That predicts 25 GB at the default budget, and the rest is unexplained.
