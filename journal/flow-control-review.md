@@ -45,6 +45,7 @@ Always admitting one batch, or keeping each lane's peak window, was rejected by 
 
 - Tiny shards took as many packets as real ones for less cost. In the scripted test they caused 1,414 broadcasts against 582. They now cost as much as the smallest honest ones.
 - Standby validators forwarded their shards even if the batch was already proposable. The flow control's author noticed this one.
+- A peer that downloaded over 32 MiB/s from one source lost its next request, and started the block again. Its answers now wait for its budget. This was found outside the review.
 
 ## What held
 

@@ -4,6 +4,7 @@
 //! A *probe* follows them on the bulk channel, and a peer gets no more until it has acknowledged that.
 //! Repeated requests would otherwise collapse a slow link. See `journal/congestion.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use morrow_types::{Envelope, MAX_CHUNK_BYTES, MAX_MEMBER_IDS, MemberId, Message, Network};
@@ -29,6 +30,8 @@ struct PeerBudget {
     bucket: TokenBucket,
     /// The send time of the probe that follows an answer, until it is acknowledged.
     probed_at: Option<Duration>,
+    /// The answers that are queued or deferred.
+    answer_count: usize,
 }
 
 impl PeerBudget {
@@ -45,6 +48,8 @@ impl PeerBudget {
 pub(crate) struct PeerBudgets {
     peers: Vec<PeerBudget>,
     answers: FairQueue<MemberOutput>,
+    /// Answers that wait for their recipient's budget, by the time at which it allows one.
+    deferred_answers: BTreeMap<Duration, Vec<(MemberId, usize, MemberOutput)>>,
     answer_bucket: TokenBucket,
     /// In bytes per second.
     answer_rate: usize,
@@ -68,6 +73,7 @@ impl PeerBudgets {
         let mut budgets = Self {
             peers: vec![PeerBudget::default(); MAX_MEMBER_IDS],
             answers: FairQueue::new(MAX_MEMBER_IDS),
+            deferred_answers: BTreeMap::new(),
             answer_bucket: TokenBucket::default(),
             answer_rate: 0,
             answer_burst: Duration::ZERO,
@@ -100,7 +106,9 @@ impl PeerBudgets {
     pub fn charge_message(&mut self, now: Duration, from: MemberId, cost: MessageCost) -> bool {
         let peer = &mut self.peers[from.as_usize()];
         match cost {
-            MessageCost::Request(cost) => peer.try_charge(now, cost, REQUEST_BURST),
+            MessageCost::Request(cost) => {
+                peer.answer_count < MAX_QUEUED_ANSWERS && peer.try_charge(now, cost, REQUEST_BURST)
+            }
             MessageCost::Other(cost) => peer.try_charge(now, cost, MESSAGE_BURST),
         }
     }
@@ -126,7 +134,9 @@ impl PeerBudgets {
         if (self.peers[to.as_usize()].probed_at).is_some_and(|time| now > time + self.max_backlog) {
             return Some(self.create_probe(now, to));
         }
-        if self.answers.count_items(to.as_usize()) < MAX_QUEUED_ANSWERS {
+        let answer_count = &mut self.peers[to.as_usize()].answer_count;
+        if *answer_count < MAX_QUEUED_ANSWERS {
+            *answer_count += 1;
             self.answers.push(to.as_usize(), byte_count as u64, answer);
         }
         None
@@ -136,17 +146,34 @@ impl PeerBudgets {
     #[inline]
     pub fn get_deadline(&self) -> Duration {
         match self.answers.is_empty() {
-            true => Duration::MAX,
+            true => self
+                .deferred_answers
+                .keys()
+                .next()
+                .copied()
+                .unwrap_or(Duration::MAX),
             false => self.answer_bucket.get_ready_time(self.answer_burst),
         }
     }
 
     /// Returns the next answer that the rates allow, and the probe that must follow it.
     pub fn pop_answer(&mut self, now: Duration) -> Option<(MemberOutput, Option<MemberOutput>)> {
+        while let Some(entry) = self
+            .deferred_answers
+            .first_entry()
+            .filter(|entry| *entry.key() <= now)
+        {
+            for (to, byte_count, answer) in entry.remove() {
+                self.answers.push(to.as_usize(), byte_count as u64, answer);
+            }
+        }
         while self.get_deadline() <= now {
             let (_, answer) = self.answers.pop()?;
             let (to, byte_count) = measure_answer(&answer)?;
-            if self.peers[to.as_usize()].try_charge(now, byte_count, 2 * REQUEST_BURST) {
+            let peer = &mut self.peers[to.as_usize()];
+            // The other half stays free, so that no answer causes the loss of the next request.
+            if peer.try_charge(now, byte_count, REQUEST_BURST / 2) {
+                peer.answer_count -= 1;
                 self.answer_bucket.charge(now, byte_count, self.answer_rate);
                 let is_sent_now = matches!(answer, Output::Send { .. });
                 return Some((
@@ -154,6 +181,8 @@ impl PeerBudgets {
                     is_sent_now.then(|| self.start_probe(now, to)).flatten(),
                 ));
             }
+            let ready_at = peer.bucket.get_ready_time(REQUEST_BURST / 2);
+            (self.deferred_answers.entry(ready_at).or_default()).push((to, byte_count, answer));
         }
         None
     }

@@ -95,3 +95,24 @@ fn peer_that_has_used_up_its_requests_is_still_heard_as_a_voter() {
     );
     assert!(cluster.get_status(0).durable_height >= height.plus(3));
 }
+
+#[test]
+fn peer_that_requests_after_each_answer_is_paced_and_loses_no_request() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    cluster.start(0);
+    let batch = create_batch(3, 1, &vec![cluster.create_large_transfer(); 240]);
+    cluster.inject(3, 0, Message::Batch(Arc::clone(&batch)));
+    let is_answer = |message: &Message| matches!(message, Message::FetchedBatch(_));
+    for _ in 0..130 {
+        cluster.sent.clear();
+        cluster.inject(1, 0, Message::ProbeAcknowledgement(u64::MAX));
+        cluster.inject(1, 0, Message::GetBatch(batch.id));
+        cluster.run_until(|cluster| cluster.iter_sent(0).any(is_answer));
+    }
+    // 127 MiB at 32 MiB/s, less a burst of half a second.
+    let elapsed_ms = cluster.get_now().monotonic.as_millis();
+    assert!(
+        (3300..3700).contains(&elapsed_ms),
+        "elapsed_ms={elapsed_ms}"
+    );
+}
