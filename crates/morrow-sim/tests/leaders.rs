@@ -7,7 +7,7 @@ use morrow_sim::{Scenario, Weakening, run};
 
 #[test]
 fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
-    let mut scenario = generate("exclude-leaders-then-withhold", 2, 16, 30);
+    let mut scenario = generate("exclude-leaders-then-withhold", 1, 16, 30);
     scenario.duration_seconds = 600;
     let agreed = run_without_violation(&scenario);
     scenario.weaken = Some(Weakening::LocalSkipList);

@@ -97,6 +97,7 @@ pub struct Model {
     pub duplicate_count: usize,
     /// Transmissions by validator.
     pub send_counts: Vec<usize>,
+    sheds_overload: bool,
     submitter: Submitter<u64>,
     /// The time from which a submission can be ordered, its tag and its transfer.
     lanes: Vec<VecDeque<(u64, u64, Transfer)>>,
@@ -125,6 +126,7 @@ impl Model {
             behaviors: vec![Behavior::Honest; validator_count],
             block_capacity: usize::MAX,
             lane_capacity: usize::MAX,
+            sheds_overload,
             lane_rate: u64::MAX,
             lane_free_us: vec![0; validator_count],
             refusals_ms: Vec::new(),
@@ -244,7 +246,7 @@ impl Model {
                 Output::Done {
                     context,
                     outcome: Outcome::Unknown(UnknownCause::Busy(_)),
-                } => self.refusals_ms.push((context, self.now_ms - context)),
+                } if self.sheds_overload => self.refusals_ms.push((context, self.now_ms - context)),
                 Output::Done { outcome, .. } => panic!("unexpected {outcome:?} at {now:?}"),
             }
         }
