@@ -23,7 +23,7 @@ transfers/s and the busiest bank sends 10,000. The design question was how a lan
 A receiver lets data over the rate *wait*, where the prototype refused it. Owner and receiver then need not agree exactly, so usage can be a moving
 average on local time, and a restarted validator needs no history.
 
-Only 40% of the unused guarantees is lent. By calculation that is the least that carries one bank with half of 80,000/s. Lending 25% lowered the traffic under saturation on 150
+Only 45% of the unused guarantees is lent, which just carries one bank with half of 80,000/s. Lending 25% instead of 40% lowered the traffic under saturation on 150
 machines from 41.8 to 38.5 MB/s and the CPU time from 0.67 to 0.64 core, which does not pay for that case.
 
 ## What stayed, and why
@@ -59,11 +59,23 @@ By itself:
 | Dividing signature checks and forwarding, 200,000/s | 2,068 and 1.31 cores | 1,948 and 1.10 cores; this run also had wider slots | Machines |
 | Prompt reports while a window grows, and judging load by deliveries instead of blocks; a step to 80,000/s without failover | 2,249 | 1,638 | Simulated; measured together |
 
-Dividing the forwarding gains nothing at the peak. Nothing is lent there, so every lane sends whole batches: the runs at 160,000/s and 200,000/s received no fragments.
+That gain is from the signature checks alone: a bug then forwarded every standby shard anyway. Dividing the forwarding has not been measured by itself, and gains nothing at the peak. Nothing is lent there, so every lane sends whole batches: the runs at 160,000/s and 200,000/s received no fragments.
 
 ## Wrong guesses
 
 - Batches were first sized for the sum of a lane's rate and the spare rate. Such a batch fits neither bucket, and the lane got half of its budget.
 - A lane whose backlog shrank went back to small batches, and used up its 48 slots within one interval.
 - Heavy load was first read from ordered blocks. A flood then delayed two one-second blocks before the short interval began, which put a p99 of 1,694 into a 12 s run.
+- I first lent 40% and let a lane ask for twice its usage, having calculated for one borrower. With one bank at 40,000/s and no failover, the
+  simulated p99 was 0.8 s at first and 3.8 s after nine seconds: the next 30 banks held loans that they did not use, and left it 9.3 of the 13.9 MB/s that
+  it needs, by calculation. The test of a sudden step had ended before their averages rose. Lanes now ask for 1.4 times their usage.
 - Under overload the validators kept their pace, with batches durable within 1.2 s at p99. The collapse that remained was the clients': 3.0 million resends for 300,000/s.
+
+## Flooding clients
+
+Hostile clients that send 20,000 transfers of the largest size a second to the honest validators use nearly every honest lane's guarantee, so nothing is lent.
+The busiest bank's simulated p99 is then 3.8 s, or 9.4 s if the hostile lanes saturate too.
+
+No rule that treats banks equally avoids this. Among 50 clients with unlimited demand, that bank's fair share of 100 other lanes is about 3,700 transfers/s. Its own
+lane adds 1,500, and it sends 8,000. Only a weight says that its traffic matters more. With weights of 20 and 4 for the two busiest banks, the p99 is 1.0 s under both floods.
+Counting turns in transfers instead of bytes would only make the flood use small ones.

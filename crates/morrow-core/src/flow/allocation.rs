@@ -4,9 +4,10 @@
 //! the lanes leave unused is lent, because any of them may take its guarantee back at once.
 
 /// The part of the unused guaranteed rates that is lent, in percent.
-const LENT_PERCENT: usize = 40;
-/// A lane asks for this multiple of its usage, so that its traffic can grow between two blocks.
-const DEMAND_FACTOR: usize = 2;
+const LENT_PERCENT: usize = 45;
+/// A lane asks for this percentage of its usage, so that its traffic can grow between two blocks.
+/// The busiest lane cannot borrow what the others hold for that.
+const DEMAND_PERCENT: usize = 140;
 
 /// All rates are costs per second.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,8 +32,8 @@ pub(super) fn allocate_rates(lanes: &[(usize, usize)]) -> Allocation {
     for index in indexes {
         let (guaranteed_rate, usage) = lanes[index];
         let fair_share = spare_rate as u128 * guaranteed_rate as u128 / remaining_weight as u128;
-        let loan =
-            (fair_share as usize).min((DEMAND_FACTOR * usage).saturating_sub(guaranteed_rate));
+        let loan = (fair_share as usize)
+            .min((usage * DEMAND_PERCENT / 100).saturating_sub(guaranteed_rate));
         rates[index] += loan;
         spare_rate -= loan;
         remaining_weight -= guaranteed_rate;
@@ -51,19 +52,28 @@ mod tests {
 
     #[test]
     fn idle_lanes_leave_a_spare_rate() {
-        assert_eq!(allocate(&[(100, 0); 5]), (vec![100; 5], 200));
+        assert_eq!(allocate(&[(100, 0); 5]), (vec![100; 5], 225));
     }
 
     #[test]
-    fn busy_lane_borrows_up_to_twice_its_usage() {
+    fn busy_lane_borrows_more_than_its_usage() {
         let lanes = [(100, 120), (1000, 0)];
-        assert_eq!(allocate(&lanes), (vec![240, 1000], 260));
+        assert_eq!(allocate(&lanes), (vec![168, 1000], 382));
+    }
+
+    /// One bank sends half of 80,000 transfers a second, and 149 share the rest by Zipf's law.
+    #[test]
+    fn busiest_of_many_borrowers_gets_more_than_it_uses() {
+        let get_usage = |rate: usize| rate * if rate > 1500 { 345 } else { 234 } + 60_000;
+        let rates = std::iter::once(40_000).chain((1..150).map(|rank| 7160 / rank));
+        let lanes: Vec<_> = rates.map(|rate| (426_666, get_usage(rate))).collect();
+        assert!(allocate(&lanes).0[0] > get_usage(40_000) * 11 / 10);
     }
 
     #[test]
     fn saturating_lanes_share_by_weight_what_a_modest_lane_leaves() {
-        let lanes = [(100, 900), (100, 60), (300, 9000), (1010, 0)];
-        assert_eq!(allocate(&lanes), (vec![200, 120, 600, 1010], 0));
+        let lanes = [(100, 900), (100, 100), (300, 9000), (800, 0)];
+        assert_eq!(allocate(&lanes), (vec![180, 140, 540, 800], 0));
     }
 
     #[test]
