@@ -7,7 +7,7 @@ from typing import NamedTuple
 from .check_gateway import check_gateway
 from .check_history import check_history, check_loads
 from .check_liveness import check_liveness, check_readiness, merge_samples
-from .check_payments import check_expiry, check_payments, get_restart_offset
+from .check_payments import check_expiry, check_payments, list_jump_ranges
 from .check_signals import check_retained_blocks, check_signals
 from .check_validators import check_agreement, check_blame, check_leaders, check_output
 from .measure import check_growth, measure_rejoin
@@ -69,9 +69,7 @@ def check_clients(
     block_times = list_block_times(merge_samples(samples), len(headers))
     clock_bounds = bound_network_clocks(block_times, faults)
     check_history(records, clock_bounds, bool(options.byzantine), report)
-    # A running load signs its ids in advance, so a jump of block time expires them.
-    has_jump = get_restart_offset(faults, float("inf")) * 1000 > genesis.step_budget_ms
-    check_loads(records, options.allows_unacknowledged, has_jump, report)
+    check_loads(records, options.allows_unacknowledged, list_jump_ranges(faults, genesis), report)
     paths = records.glob("history-probe*.jsonl")
     probe_results = [result for path in paths for result in read_json_lines(path)]
     check_payments(probe_results, faults, report)

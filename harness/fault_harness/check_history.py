@@ -8,7 +8,16 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from .records import MAX_ID_LEAD_MS, Block, Genesis, HarnessError, Report, Result, read_json_lines
+from .records import (
+    MAX_ID_LEAD_MS,
+    Block,
+    Genesis,
+    HarnessError,
+    Report,
+    Result,
+    get_creation_seconds,
+    read_json_lines,
+)
 from .workers import WORKER_COUNT, create_worker_pool
 
 SENDER_BYTES = 32
@@ -149,18 +158,29 @@ def check_history(
 
 
 def check_loads(
-    records: Path, allows_unacknowledged: bool, allows_expiry: bool, report: Report
+    records: Path,
+    allows_unacknowledged: bool,
+    jump_ranges: list[tuple[float, float]],
+    report: Report,
 ) -> None:
-    """Checks each `load-NAME.json` from `bench load` against the length of its history."""
+    """Checks each `load-NAME.json` from `bench load` against the length of its history.
+
+    Only ids whose time is in one of `jump_ranges` may expire.
+    """
     for path in sorted(records.glob("load-*.json")):
         load = json.loads(path.read_text())
         names = ("submitted", "acknowledged", "scheduled_retries", "latency_ms")
         report.figures[path.stem] = {name: load[name] for name in names}
-        with (records / f"history-{path.stem.removeprefix('load-')}.jsonl").open() as history:
+        history_path = records / f"history-{path.stem.removeprefix('load-')}.jsonl"
+        with history_path.open() as history:
             line_count = sum(1 for _ in history)
         if line_count != load["submitted"]:
             detail = f"{path.name} has {load['submitted']} transfers, its history {line_count}"
             report.add_violation("incomplete-record", detail)
-        answered_count = load["acknowledged"] + (load["expired"] if allows_expiry else 0)
+        answered_count = load["acknowledged"]
+        for result in read_json_lines(history_path) if jump_ranges else ():
+            if result["status"] == "expired":
+                seconds = get_creation_seconds(result["id"])
+                answered_count += any(first <= seconds <= last for first, last in jump_ranges)
         if answered_count != load["submitted"] and not allows_unacknowledged:
             report.add_violation("unacknowledged", f"{path.name} has {load['statuses']}")

@@ -55,6 +55,21 @@ def get_restart_offset(faults: list[Fault], time: float) -> int:
     return max((f["clock_offset_seconds"] for f in restarts if f["start"] < time), default=0)
 
 
+def list_jump_ranges(faults: list[Fault], genesis: Genesis) -> list[tuple[float, float]]:
+    """Returns the id times, in seconds, that each restart far ahead may expire.
+
+    A client must date its ids by the new block time within the resumption limit.
+    """
+    return [
+        (
+            fault["start"] - genesis.transfer_lifetime_ms / 1000,
+            fault["end"] + get_restart_offset(faults, fault["start"]) + RESUMPTION_LIMIT_SECONDS,
+        )
+        for fault in faults
+        if get_restart_offset([fault], float("inf")) * 1000 > genesis.step_budget_ms
+    ]
+
+
 def check_expiry(
     results: list[Result], faults: list[Fault], genesis: Genesis, report: Report
 ) -> None:
@@ -63,7 +78,13 @@ def check_expiry(
     for result in results:
         if result["status"] != "expired":
             continue
-        latest_time = result["time"] + get_restart_offset(faults, result["time"])
-        age_seconds = latest_time - get_creation_seconds(result["id"])
+        # A restart excuses nothing for a fresh id that was created long after it.
+        min_end = result.get("created", 0) - RESUMPTION_LIMIT_SECONDS
+        recent_faults = [fault for fault in faults if fault["end"] >= min_end]
+        latest_time = result["time"] + get_restart_offset(recent_faults, result["time"])
+        age_seconds = max(
+            latest_time - get_creation_seconds(result["id"]),
+            result["time"] - result.get("created", float("inf")),
+        )
         if age_seconds < min_age_seconds:
             report.add_violation("early-expiry", f"{result} is {age_seconds:.1f} s old")

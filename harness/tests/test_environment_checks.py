@@ -1,7 +1,14 @@
 """Plants defects in the record of a run with a clock, disk or connection fault."""
 
+import json
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import Mock
+
+from fault_harness.check_history import check_loads
+from fault_harness.check_payments import check_expiry, list_jump_ranges
 from fault_harness.probe import create_id
-from fault_harness.records import FRESH_AMOUNTS, STEPPED_AMOUNT, Block, Fault, Result
+from fault_harness.records import FRESH_AMOUNTS, STEPPED_AMOUNT, Block, Fault, Report, Result
 
 from .test_check import SENDER, START_MS, CheckTest, create_samples
 
@@ -77,6 +84,22 @@ class ClockTest(FaultTest):
         self.assert_violations()
         self.record.results[-1]["time"] = START + 149
         self.assert_violations("early-expiry")
+
+    def test_restart_ahead_excuses_only_the_expiry_of_ids_from_its_time(self) -> None:
+        self.add_fault("restart-ahead-all", [0])["clock_offset_seconds"] = OFFSET_SECONDS
+        for created_seconds, expected in [(89, set()), (91, {"early-expiry", "unacknowledged"})]:
+            transfer_id = create_id(START_MS + created_seconds * 1000)
+            result = Result(sender=SENDER, id=transfer_id, amount=1, status="expired")
+            result["time"] = result["created"] = START + created_seconds
+            load = dict.fromkeys(("acknowledged", "scheduled_retries", "latency_ms", "statuses"), 0)
+            faults, report = self.record.faults, Report()
+            genesis = Mock(transfer_lifetime_ms=300_000, step_budget_ms=150_000)
+            with TemporaryDirectory() as directory:
+                Path(directory, "load-0.json").write_text(json.dumps({**load, "submitted": 1}))
+                Path(directory, "history-0.jsonl").write_text(json.dumps(result) + "\n")
+                check_loads(Path(directory), False, list_jump_ranges(faults, genesis), report)
+            check_expiry([result], faults, genesis, report)
+            self.assertEqual(set(report.violations), expected)
 
     def test_detects_pruning_unless_validator_is_fetching(self) -> None:
         sample = self.record.samples[1][20]

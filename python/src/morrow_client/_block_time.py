@@ -54,7 +54,7 @@ class BlockTimeCache:
             return self._timestamp_ms
 
     def record_expiry(self, created_ms: int) -> None:
-        """Discards the cached time if the expiry of an id of `created_ms` shows it to be too low."""
+        """Discards the cached time if an expired id of `created_ms` shows it to be too low."""
         end_ms = created_ms + self._network.parameters.transfer_lifetime_ms
         with self._lock:
             if end_ms > max(self._timestamp_ms, self._min_timestamp_ms, _get_unix_ms()):

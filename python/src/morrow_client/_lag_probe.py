@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from ._block_time import fetch_header
-from ._hedging import FETCH_ERRORS
 from ._connection import Connection
+from ._hedging import FETCH_ERRORS
 from .network import Network
 
 
