@@ -1,0 +1,94 @@
+# Comparing releases on one machine
+
+The new flow control had to leave 4 and 16 validators no slower than 0.2.0 (5e03e78), and 150 processes no slower than 0.1.0
+(6cbc05c). The first target is met and the second is missed. [Performance](../docs/performance.md#one-machine) lists the runs, from
+idle machines with 32 AMD EPYC virtual cores without AVX-512 IFMA.
+
+## A suspicion that did not reproduce
+
+On an overloaded machine, four validators that were offered 60,000 transfers/s once acknowledged only 15,000 to 19,000/s, and the lane
+budgets were suspected. On an idle machine, 13295f4 acknowledged all of 80,000/s in three runs of 6 s, with a p99 of 534 to 771 ms
+against 1,348 to 1,378 ms for 0.2.0. The two commits were not compared under CPU starvation.
+
+## The CPU time of 150 processes
+
+At 10 transfers/s, a view costs each validator 58 ms in 0.1.0, 93 ms in 0.2.0, and 78 to 80 ms now. The regression therefore precedes
+the new flow control. The table gives CPU ms per validator and second by thread name, from two samples of `/proc/PID/task/*/stat`
+taken 10 s apart during `TMPDIR=/dev/shm scripts/measure-devnet 150 10 12`.
+
+| Threads | 5e03e78 | 94e9b36 |
+|---|---|---|
+| `consensus-job` | 43.3, 42.6, 42.1 | 43.3, 41.6, 41.2 |
+| `consensus`, user mode | 13.7, 14.5, 14.0 | 11.3, 10.5, 10.1 |
+| `consensus`, kernel mode | 22.8, 22.8, 22.7 | 15.4, 14.3, 14.1 |
+| `block-job` and `bulk-job` | 10.2, 10.1, 9.7 | 10.6, 10.2, 9.8 |
+
+Nearly all of the gain since 0.2.0 is in the consensus threads. 0.1.0 was not sampled by thread, so the remaining 20 ms are not
+attributed. 0.2.0 was not run at 2,000 transfers/s, so it is unknown which release added the 208 ms to the p99 at that rate.
+
+## The simulator became slower
+
+CPU seconds of alternating runs. The cause was not profiled.
+
+| Command, after `morrow sim run --scenario honest` | 5e03e78 | 94e9b36 |
+|---|---|---|
+| `--validators 4 --views 3000` | 1.84, 1.61, 1.43 | 2.13, 1.98, 2.28 |
+| `--validators 150 --views 60` | 7.53, 8.00, 5.81 | 11.85, 11.96, 11.37 |
+| `--validators 150 --views 12 --rate 20000` | 21.30, 20.22, 18.61 | 25.49, 23.32, 22.30 |
+
+## Figures of earlier commits
+
+Cells list every run in order. CPU and memory are means per validator.
+
+### Against the first working version
+
+The two commits ran alternately, each with its own load generator, and with data on ext4.
+
+    MORROW_BINARY=... scripts/measure-devnet VALIDATORS RATE 10
+
+| Validators | Transfers/s | Commit | p50 | p99 | CPU ms per view | Peak MiB |
+|---|---|---|---|---|---|---|
+| 4 | 20,000 | ca25af2 | 773, 714, 707 | 1,269, 1,205, 1,202 | 618, 622, 604 | 323, 293, 298 |
+| 4 | 20,000 | 7a3f4de | 631, 632, 627 | 1,118, 1,118, 1,112 | 500, 520, 463 | 104, 113, 109 |
+| 16 | 20,000 | ca25af2 | 752, 743, 734 | 1,267, 1,238, 1,226 | 767, 755, 719 | 273, 267, 270 |
+| 16 | 20,000 | 7a3f4de | 636, 637, 631 | 1,126, 1,128, 1,118 | 526, 543, 524 | 98, 101, 96 |
+| 150 | 10 | ca25af2 | 6,955, 7,057, 6,025 | 10,543, 10,396, 8,569 | 272, 221, 206 | 99, 97, 93 |
+| 150 | 10 | 7a3f4de | 781, 762, 755 | 1,264, 1,253, 1,255 | 60, 59, 61 | 39, 39, 39 |
+
+With 150 validators the first version saturates the machine, and the later one keeps its one-second pace.
+
+### Against Commonware's threshold Simplex
+
+`baseline/` runs commonware-consensus 2026.10.0 (BLS12-381 threshold VRF scheme, authenticated p2p, tokio runtime) as one process
+per validator. Its leader waits one second and proposes a digest with no body. Morrow carries 10 transfers/s with receipts, so it does
+more work per view. 150 validators, data on tmpfs, alternating runs.
+
+    cargo build --release --manifest-path baseline/Cargo.toml
+    TMPDIR=/dev/shm baseline/measure-simplex 150 12
+    TMPDIR=/dev/shm scripts/measure-devnet 150 10 12
+
+| Machine and commit | System | CPU ms per validator and view | Peak MiB |
+|---|---|---|---|
+| Idle, 7a3f4de | Simplex | 90.9, 91.6, 92.9 | 87, 87, 86 |
+| | Morrow | **59.4, 57.1, 58.7** | 40, 39, 40 |
+| With IFMA, at a load average of 43 to 102, 8158f3e | Simplex | 79.2, 80.5, 74.2 | 87, 87, 87 |
+| | Morrow | 53.6, 36.8, 34.1 | 39, 40, 39 |
+
+The target of half of Commonware's CPU time is missed: Morrow takes 62 to 65% on the idle machine. About 38 ms of it are share
+checks in three rounds, where Simplex has two. With IFMA it is under half in two noisy runs of three.
+
+### Growth with the number of validators
+
+`TMPDIR=/dev/shm scripts/measure-devnet VALIDATORS 10 12`, at commit 8158f3e. 300 processes fit the machine only with
+`--block-interval-ms 3000 --delay-bound-ms 500`.
+
+| Validators | p50 | p99 | CPU ms per view | Peak MiB |
+|---|---|---|---|---|
+| 4 | 520, 521, 520 | 1,020, 1,021, 1,020 | 16.0, 17.3, 16.4 | 20, 20, 20 |
+| 16 | 525, 525, 524 | 1,025, 1,024, 1,024 | 21.8, 21.8, 21.1 | 22, 23, 22 |
+| 50 | 547, 545, 547 | 1,046, 1,044, 1,044 | 31.4, 31.5, 30.9 | 28, 28, 27 |
+| 150 | 726, 727, 727 | 1,227, 1,226, 1,228 | 57.0, 57.3, 56.5 | 43, 43, 43 |
+| 300 | 2,730, 2,742, 2,759 | 4,180, 4,211, 4,239 | 104.1, 104.2, 106.1 | 55, 55, 55 |
+
+A view costs each validator about 16 ms plus 0.3 ms per peer. From 7 validators, the erasure code's tables now add about 8 MiB to the
+memory figures of this section.
