@@ -152,6 +152,7 @@ impl<C> Submitter<C> {
 
     fn handle_busy(&mut self, now: Duration, from: ValidatorIndex, tag: u64, reason: BusyReason) {
         self.statistics.busy_count += 1;
+        self.deficit.refusal_count += u64::from(reason == BusyReason::Overloaded);
         // A refusal takes one round trip. A late one, with no receipts beside it, is censorship.
         if let Some(attempt) = self.pending[&tag].in_flight
             && now > attempt.sent_at + REFUSAL_TIMEOUT * self.get_delay_bound()

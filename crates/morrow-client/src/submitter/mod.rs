@@ -31,7 +31,7 @@ use morrow_types::{
     CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
     ValidatorSet,
 };
-use overload::Saturation;
+use overload::{ReceiptDeficit, Saturation};
 use timers::{Frontier, LatenessCounts};
 
 use crate::expiry::ExpiryRule;
@@ -182,6 +182,7 @@ pub struct Submitter<C> {
     budgets: RetryBudgets,
     lateness: LatenessCounts,
     saturation: Saturation,
+    deficit: ReceiptDeficit,
     /// Most receipts were late recently, and some were stale. Copies would only add load.
     congested_until: Duration,
     ticked_at: Duration,
@@ -271,6 +272,7 @@ impl<C> Submitter<C> {
             budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
             saturation: None,
+            deficit: ReceiptDeficit::default(),
             lag_tolerance: Duration::ZERO,
             block_history: BlockHistory::default(),
             progress_at: now,
@@ -315,6 +317,7 @@ impl<C> Submitter<C> {
         self.pending.insert(self.next_tag, Box::new(pending));
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
+        self.deficit.submission_count += 1;
         self.budgets.add_submission();
     }
 
@@ -352,7 +355,10 @@ impl<C> Submitter<C> {
                 }
             }
             Input::Epoch(configuration) => self.expiry_rule.enter_epoch(&configuration),
-            Input::Tick => self.handle_tick(now),
+            Input::Tick => {
+                self.deficit.update_period(now, self.config.attempt_timeout);
+                self.handle_tick(now);
+            }
         }
     }
 
@@ -399,6 +405,9 @@ impl<C> Submitter<C> {
         self.end_attempt(tag);
         self.waiting.remove(&tag);
         if let Some(pending) = self.pending.remove(&tag) {
+            self.deficit.receipt_count += u64::from(!matches!(outcome, Outcome::Unknown(_)));
+            self.deficit.refusal_count +=
+                u64::from(matches!(outcome, Outcome::Unknown(UnknownCause::Busy(_))));
             let context = pending.context;
             self.outputs.push_back(Output::Done { context, outcome });
         }

@@ -17,10 +17,51 @@ const MAX_OVERLOAD_WAIT: u32 = 2;
 /// The latest period in which transfers waited because every healthy validator was full.
 pub type Saturation = Option<Range<Duration>>;
 
+/// The number of consecutive periods with a deficit that make an overload. A load that starts, or a
+/// stall that ends, can cause two.
+const MIN_DEFICIT_PERIODS: u32 = 3;
+
+/// Compares receipts with submissions, in periods of one attempt timeout. Among many validators, one
+/// is nearly always due for another try, so an overload need not find all of them full at once.
+#[derive(Default)]
+pub struct ReceiptDeficit {
+    started_at: Duration,
+    pub submission_count: u64,
+    pub receipt_count: u64,
+    pub refusal_count: u64,
+    period_count: u32,
+}
+
+impl ReceiptDeficit {
+    /// Starts another period if the current one has ended.
+    pub fn update_period(&mut self, now: Duration, period: Duration) {
+        if now < self.started_at + period {
+            return;
+        }
+        let has_deficit = now < self.started_at + 2 * period
+            && (1..self.submission_count * 9 / 10).contains(&self.receipt_count)
+            && self.refusal_count > self.submission_count / 10;
+        *self = Self {
+            started_at: now,
+            period_count: if has_deficit {
+                self.period_count + 1
+            } else {
+                0
+            },
+            ..Self::default()
+        };
+    }
+
+    fn is_lasting(&self) -> bool {
+        self.period_count >= MIN_DEFICIT_PERIODS
+    }
+}
+
 impl<C> Submitter<C> {
     pub(super) fn is_overloaded(&self, now: Duration) -> bool {
         let period = OVERLOAD_FACTOR * self.config.attempt_timeout;
-        (self.saturation.as_ref()).is_some_and(|saturation| now < saturation.end + period)
+        self.deficit.is_lasting()
+            || (self.saturation.as_ref()).is_some_and(|saturation| now < saturation.end + period)
     }
 
     /// Returns whether no receipt has arrived for an attempt timeout.
@@ -49,7 +90,7 @@ impl<C> Submitter<C> {
             now < saturation.end + max_wait && now >= saturation.start + period
         };
         self.config.sheds_overload
-            && self.saturation.as_ref().is_some_and(is_lasting)
+            && (self.deficit.is_lasting() || self.saturation.as_ref().is_some_and(is_lasting))
             && now >= self.pending[&tag].submitted_at + max_wait
     }
 }
