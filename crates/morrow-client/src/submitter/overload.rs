@@ -94,3 +94,37 @@ impl<C> Submitter<C> {
             && now >= self.pending[&tag].submitted_at + max_wait
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each period has 1,000 submissions, and the given receipts and refusals.
+    fn is_lasting_after(periods: &[(u64, u64)]) -> bool {
+        let (mut deficit, period) = (ReceiptDeficit::default(), Duration::from_millis(1800));
+        for (number, counts) in (1..).zip(periods) {
+            deficit.submission_count = 1000;
+            (deficit.receipt_count, deficit.refusal_count) = *counts;
+            deficit.update_period(number * period, period);
+        }
+        deficit.is_lasting()
+    }
+
+    #[test]
+    fn three_periods_of_missing_receipts_and_refusals_are_an_overload() {
+        assert!(!is_lasting_after(&[(700, 300); 2]));
+        assert!(is_lasting_after(&[(700, 300); 3]));
+    }
+
+    #[test]
+    fn stalls_draining_backlogs_and_delays_without_refusals_end_an_overload() {
+        for last in [(0, 900), (2500, 900), (700, 0)] {
+            assert!(!is_lasting_after(&[
+                (700, 300),
+                (700, 300),
+                (700, 300),
+                last
+            ]));
+        }
+    }
+}
