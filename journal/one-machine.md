@@ -92,3 +92,9 @@ checks in three rounds, where Simplex has two. With IFMA it is under half in two
 
 A view costs each validator about 16 ms plus 0.3 ms per peer. From 7 validators, the erasure code's tables now add about 8 MiB to the
 memory figures of this section.
+
+## A profile against 0.1.0
+
+One later profile of ten validators in each release, on a busy machine with IFMA, puts most of the difference in the consensus threads: 3,896 samples against 2,304,
+over half of them in the kernel. A validator makes about 630 control writes per block, against 460, and sends three times as many statement messages. That is the price of
+making availability a reliable broadcast. Wider slots would save those packets and delay the tips; `statement-slots.md` has that trade. Nothing was changed.

@@ -1,0 +1,42 @@
+# What 150 machines showed about the budgets
+
+[Performance](../docs/performance.md) has the tables. This file has what went wrong in those runs, and what is still unexplained.
+
+## Clients did not notice an overload
+
+With 300,000 transfers/s offered, the validators kept their pace: batches were durable within 1.3 s at p99. But the clients gave up nothing, and their backlog collapsed them.
+Their rule waited until every validator had been full for 3.6 s. It worked with four real validators and in the simulator. With 150, refusals took up to 2 s, and my explanation is that some
+validator's pacer was always ready for another try.
+
+| Rule | Verdict |
+|---|---|
+| Give up a transfer after several refusals | Hostile validators could end any transfer that reaches them, and the backlog of a partition would be lost. Not built. |
+| Give up while the backlog grows | It stops growing as soon as the client sheds, so the rule oscillates. Not built. |
+| **Three periods in which receipts arrive for under 90% of the submissions, and over 10% are refused** | Chosen. It stays true during shedding. It is false in a stall, which has no receipts, and in a drain, which has too many. |
+
+| One run of 30 s each | Receipts/s | p99, ms | Ended as `unknown` |
+|---|---|---|---|
+| Before; two of nine generators did not finish, and are not counted | 120,000 | 29,386 | 0 |
+| After | 222,000 | 3,201 | 2.9 million |
+
+A 12 s partition still lost no transfer. The earlier rule stays for an excess of under 10%, so there are now two, and the new one has not been attacked. Clients still
+resend 7 million times, because a refusal takes too long to pace them.
+
+## Open leads
+
+- **200,000/s on the default budget** had a p99 of 1.3 s for 20 s, passed 2 s after 37 s, and reached 10 s. With 110 MB/s it stayed under 2 s, with an eighteenth of the refusals.
+  At over 80% of the budget nearly every lane must be used evenly. I do not know what made it drift.
+- **Copies of control messages turn on under load.** At 160,000/s the tunnel causes about 140 retransmissions a second per host, and each validator then sends 7,000 copies a second.
+  They add packets when packets are scarcest. No run had them off.
+- **A validator that falls behind near the full budget stays behind,** as one did under overload. It receives live batches and downloads blocks at once.
+- **A healed partition** delivers 188,000 receipts in its second second, but the last ones take 5.5 to 6.9 s, after 290,000 refusals. The simulator says 3.0 to 3.8 s.
+- **`censor-stall`** has a p99 of 1,867 over 300 s, against 1,534 simulated at a light load. Its transfers wait 1.3 s for a proposal at p99; see `leader-run-tail.md`.
+
+## Two faults that other checks found
+
+- A seed stepped the clocks between the validators' start and the first block. That block had no previous time to compare with, took the step whole, and expired every id.
+  It now compares with its own witnessed time. `step-before-first-block.toml` replays it.
+- The load generator signs a scheduled retry again. Once it followed block time, a retry could get another id than its original. The fault harness reported those transfers as forged.
+
+A sweep of about 72,000 seeds at commit 651ef51 has one failure that is not fixed: in `morrow sim run --scenario chaos --seed 70032800 --validators 31`, a validator catches up more slowly than
+200 ms blocks arrive, under `flood-snapshots`. Two more seeds exceeded 5 GB of memory, and have no result.
