@@ -38,7 +38,9 @@ fn start_of_f_validators_with_clocks_ahead_excuses_no_early_expiry() {
 
 #[test]
 fn payments_resume_in_a_log_whose_first_block_is_hours_ahead() {
-    let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
+    // Validators believe only the clock with which they start, so they restart after the step.
+    let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000 },
+        { validators = [0, 1, 2, 3], kind = "crash", at_ms = 1, duration_ms = 1"#;
     // The run must outlast the fault by a minute, and the views of a skipped leader take no time.
     let mut scenario = parse_scenario(400, fault);
     run_without_violation(&scenario);
