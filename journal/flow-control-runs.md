@@ -19,7 +19,7 @@ validator's pacer was always ready for another try.
 | Before; two of nine generators did not finish, and are not counted | 120,000 | 29,386 | 0 |
 | After | 222,000 | 3,201 | 2.9 million |
 
-A 12 s partition still lost no transfer. The earlier rule stays for an excess of under 10%, so there are now two, and the new one has not been attacked. Clients still
+A 12 s partition still lost no transfer. Both rules now also need a recent submission, because the earlier one had shed the rest of a single burst. The earlier rule stays for an excess of under 10%, so there are now two, and the new one has not been attacked. Clients still
 resend 7 million times, because a refusal takes too long to pace them.
 
 ## Open leads

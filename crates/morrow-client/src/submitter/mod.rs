@@ -318,6 +318,7 @@ impl<C> Submitter<C> {
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
         self.deficit.submission_count += 1;
+        self.deficit.last_submitted_at = now;
         self.budgets.add_submission();
     }
 

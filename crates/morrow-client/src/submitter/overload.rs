@@ -26,6 +26,7 @@ const MIN_DEFICIT_PERIODS: u32 = 3;
 #[derive(Default)]
 pub struct ReceiptDeficit {
     started_at: Duration,
+    pub last_submitted_at: Duration,
     pub submission_count: u64,
     pub receipt_count: u64,
     pub refusal_count: u64,
@@ -89,7 +90,9 @@ impl<C> Submitter<C> {
         let is_lasting = |saturation: &Range<Duration>| {
             now < saturation.end + max_wait && now >= saturation.start + period
         };
+        // Without new submissions, any backlog drains.
         self.config.sheds_overload
+            && now < self.deficit.last_submitted_at + self.config.attempt_timeout
             && (self.deficit.is_lasting() || self.saturation.as_ref().is_some_and(is_lasting))
             && now >= self.pending[&tag].submitted_at + max_wait
     }

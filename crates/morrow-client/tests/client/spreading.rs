@@ -117,3 +117,13 @@ fn late_refusals_do_not_multiply_the_requests_of_an_overload() {
     model.run_load(20, 6000, |_| 0);
     assert!(model.finish().resend_count < model.submitted_count / 2);
 }
+
+#[test]
+fn single_burst_drains_however_long_that_takes() {
+    let mut model = create_model(4);
+    model.lane_rate = 50;
+    model.run_load_ms(100, 20_000, |_| 0);
+    model.finish();
+    assert!(model.refusals_ms.is_empty());
+    assert!(model.get_latency_ms(0, 1.0) > 5000);
+}
