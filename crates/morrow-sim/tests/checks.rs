@@ -94,6 +94,13 @@ fn select_weakening(check: Check, seed: u64) -> (Weakening, Scenario) {
                 scenario.duration_seconds,
                 scenario.load.stale_percent,
             ) = (0, 70, 0);
+            // Validators believe only the clock with which they start.
+            let mut restart =
+                parse_fault("kind = 'crash', validators = [0, 1, 2, 3], duration_ms = 1")
+                    .faults
+                    .remove(0);
+            restart.at_ms = 1;
+            scenario.faults.push(restart);
             (LocalIdClock, scenario)
         }
         Check::UnansweredTransfer => (UnansweredDuplicates, parse_scenario("")),
