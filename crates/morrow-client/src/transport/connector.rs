@@ -97,10 +97,10 @@ impl Connector {
         self.endpoint.connect_with_connector_lazy(tcp)
     }
 
-    pub(super) fn create_error(&self, reason: String) -> ClientError {
+    pub(super) fn create_error(&self, reason: impl ToString) -> ClientError {
         ClientError::Request {
             url: self.url.clone(),
-            reason,
+            reason: reason.to_string(),
         }
     }
 

@@ -115,10 +115,10 @@ impl Connector {
             let chunk = request_first_chunk(self, network, verifier, height).await?;
             Some(chunk.certified.header)
                 .filter(|header| header.height == height)
-                .ok_or_else(|| create_error(self, format!("wrong header for block {height}")))
+                .ok_or_else(|| self.create_error(format!("wrong header for block {height}")))
         };
         (timeout(REQUEST_TIMEOUT, request).await)
-            .map_err(|_| create_error(self, format!("no header within {REQUEST_TIMEOUT:?}")))?
+            .map_err(|_| self.create_error(format!("no header within {REQUEST_TIMEOUT:?}")))?
     }
 }
 
@@ -138,16 +138,9 @@ pub(super) async fn request_first_chunk(
         response.into_inner().message().await
     };
     let message = (read_first_chunk.await)
-        .map_err(|status| create_error(connector, describe_error(&status)))?
-        .ok_or_else(|| create_error(connector, "the block stream is empty"))?;
-    let chunk = BlockChunk::try_from(message).map_err(|error| create_error(connector, error))?;
-    (chunk.certified.verify(network, verifier)).map_err(|error| create_error(connector, error))?;
+        .map_err(|status| connector.create_error(describe_error(&status)))?
+        .ok_or_else(|| connector.create_error("the block stream is empty"))?;
+    let chunk = BlockChunk::try_from(message).map_err(|error| connector.create_error(error))?;
+    (chunk.certified.verify(network, verifier)).map_err(|error| connector.create_error(error))?;
     Ok(chunk)
-}
-
-fn create_error(connector: &Connector, reason: impl ToString) -> ClientError {
-    ClientError::Request {
-        url: connector.get_url().to_owned(),
-        reason: reason.to_string(),
-    }
 }

@@ -107,12 +107,7 @@ impl LookupClient {
                 Ok(_) => {
                     tally.unknown_to.insert(target.index);
                 }
-                Err(reason) => {
-                    tally.error = Some(ClientError::Request {
-                        url: target.connector.get_url().to_owned(),
-                        reason,
-                    })
-                }
+                Err(reason) => tally.error = Some(target.connector.create_error(reason)),
             }
             concurrency = self.count_missing_denials(&tally);
             if concurrency == 0 {
