@@ -58,7 +58,7 @@ pub struct ValidationResult {
     /// Valid shares of `seed(0)` for the decided transcript.
     pub seed_shares: BTreeMap<ValidatorIndex, Arc<SignedShares>>,
     /// Their further complaints and reveals are skipped, which bounds the work that they cause.
-    liars: ValidatorSet,
+    false_claimants: ValidatorSet,
 }
 
 impl ValidationResult {
@@ -138,7 +138,7 @@ impl ValidationResult {
             return;
         };
         let exposure = self.exposures.get(&digest);
-        if self.liars.contains(author)
+        if self.false_claimants.contains(author)
             || exposure.is_some_and(|exposure| exposure.complainers.contains(author))
         {
             return;
@@ -148,7 +148,7 @@ impl ValidationResult {
             .verify_disclosure(author, &complaint.key)
             .is_none_or(|key| dealing.has_valid_share(author, &key))
         {
-            self.liars.insert(author);
+            self.false_claimants.insert(author);
             self.blame(author, Offense::FalseComplaint(dealer), &evidence);
             return;
         }
@@ -166,7 +166,7 @@ impl ValidationResult {
         let Some(exposure) = self.exposures.get_mut(&revealed.dealing) else {
             return;
         };
-        if self.liars.contains(author)
+        if self.false_claimants.contains(author)
             || exposure.shares.contains_key(&author)
             || exposure.shares.len() == message_set.roster.get_quorum()
         {
@@ -179,7 +179,7 @@ impl ValidationResult {
                 exposure.reveals.push(message.get_digest());
             }
             None => {
-                self.liars.insert(author);
+                self.false_claimants.insert(author);
                 let evidence = [message, &message_set.messages[&revealed.dealing]];
                 self.blame(author, Offense::InvalidReveal(dealing.dealer), &evidence);
             }

@@ -46,11 +46,11 @@ impl SkipPolicy for LocalSkipList {
         self.entries.iter().any(|entry| entry.proposer == proposer)
     }
 
-    /// A turn that ends within 2Δ is excused, because the other validators must have skipped it.
+    /// A turn that ends within 2Δ is exempt, because the other validators must have skipped it.
     fn record_failure(&mut self, now: Duration, turn: Accusation) {
         let entered_at = self.entered_at.get(&turn.view);
-        let is_excused = entered_at.is_none_or(|time| now < *time + self.network.get_delay(200));
-        if is_excused || turn.proposer == self.index || self.is_listed(turn.proposer) {
+        let is_exempt = entered_at.is_none_or(|time| now < *time + self.network.get_delay(200));
+        if is_exempt || turn.proposer == self.index || self.is_listed(turn.proposer) {
             return;
         }
         if self.entries.len() == self.network.validator_count / 2 {

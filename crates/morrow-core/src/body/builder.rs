@@ -81,7 +81,7 @@ impl BodyInput {
     pub fn build_body(mut self, network: &Network) -> BodyOutput {
         let (timestamp_ms, clock) = (self.timestamp_ms, &self.clock);
         self.window.expire(network, timestamp_ms);
-        let has_room =
+        let has_capacity =
             self.version == ProposalVersion::V1 || !self.window.is_full(network, timestamp_ms);
         // A lane sends a transfer that was too early again with every block. One that was admitted
         // under a wrong clock would take up the lane for as long as that clock was ahead.
@@ -100,7 +100,7 @@ impl BodyInput {
                     IdAge::TooEarly if get_age(retry_until_ms) != IdAge::TooEarly => {
                         Placement::TooEarly
                     }
-                    IdAge::Current if has_room && self.window.insert(&hashed.keys[index]) => {
+                    IdAge::Current if has_capacity && self.window.insert(&hashed.keys[index]) => {
                         last_created_ms = created_ms.max(last_created_ms);
                         Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))
                     }

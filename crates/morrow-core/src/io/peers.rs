@@ -10,8 +10,8 @@ const PENALTY_PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 struct Peer {
-    first_heard_at: Option<Duration>,
-    heard_at: Option<Duration>,
+    first_received_at: Option<Duration>,
+    last_received_at: Option<Duration>,
     /// The time of the latest offense of each kind. `None` if an earlier run found it.
     offenses: BTreeMap<Offense, Option<Duration>>,
 }
@@ -31,26 +31,26 @@ impl Peers {
 
     pub fn record_message(&mut self, peer: ValidatorIndex, now: Duration) {
         let peer = &mut self.peers[peer.as_usize()];
-        peer.first_heard_at.get_or_insert(now);
-        peer.heard_at = Some(now);
+        peer.first_received_at.get_or_insert(now);
+        peer.last_received_at = Some(now);
     }
 
     /// Returns when the first message of `peer` arrived in this run.
-    pub fn get_first_heard_at(&self, peer: ValidatorIndex) -> Option<Duration> {
-        self.peers[peer.as_usize()].first_heard_at
+    pub fn get_first_receive_time(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.peers[peer.as_usize()].first_received_at
     }
 
-    /// A peer that has sent nothing counts as heard at the start, so that it gets a full period.
-    pub fn get_heard_at(&self, peer: ValidatorIndex) -> Duration {
+    /// Returns the start time for a peer that has sent nothing, so that it gets a full inactivity timeout.
+    pub fn get_last_receive_time(&self, peer: ValidatorIndex) -> Duration {
         self.peers[peer.as_usize()]
-            .heard_at
+            .last_received_at
             .unwrap_or(self.started_at)
     }
 
-    pub fn get_silence(&self, peer: ValidatorIndex, now: Duration) -> Option<Duration> {
+    pub fn get_idle_time(&self, peer: ValidatorIndex, now: Duration) -> Option<Duration> {
         self.peers[peer.as_usize()]
-            .heard_at
-            .map(|heard_at| now.saturating_sub(heard_at))
+            .last_received_at
+            .map(|last_received_at| now.saturating_sub(last_received_at))
     }
 
     /// Returns whether this is the peer's first offense of the kind.
@@ -90,7 +90,7 @@ impl Peers {
             || self.has_offense(peer, Offense::InvalidIdentity)
     }
 
-    /// A penalty expires, so that a repaired validator is heard again.
+    /// A penalty expires, so that the input of a repaired validator is accepted again.
     pub fn is_penalized(&self, peer: ValidatorIndex, offense: Offense, now: Duration) -> bool {
         let offense_at = self.peers[peer.as_usize()]
             .offenses

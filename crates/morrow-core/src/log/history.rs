@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use morrow_types::Height;
+use morrow_types::{Height, Network};
 use rangemap::RangeInclusiveSet;
 
 #[derive(Default)]
@@ -26,14 +26,17 @@ impl History {
         self.missing.iter().map(count_heights).sum::<u64>() + self.unsynced.len() as u64
     }
 
-    /// Counts the missing blocks that no reachable peer supplied and `peer_count` peers refused.
-    pub fn count_refused(&self, peer_count: usize) -> u64 {
-        self.iter_refused(peer_count).map(count_heights).sum()
+    /// Counts the missing blocks that no reachable peer supplied, and that a quorum lacks. This
+    /// validator is one of that quorum, and the others have refused the block.
+    pub fn count_unavailable(&self, network: &Network) -> u64 {
+        self.iter_refused(network.quorum - 1)
+            .map(count_heights)
+            .sum()
     }
 
-    /// Returns whether `peer_count` peers have refused every missing block.
-    pub fn is_complete(&self, peer_count: usize) -> bool {
-        self.count_missing() == self.count_refused(peer_count)
+    /// Returns whether every missing block is unavailable, so that waiting would add none.
+    pub fn is_complete(&self, network: &Network) -> bool {
+        self.count_missing() == self.count_unavailable(network)
     }
 
     pub fn get_pruned_count(&self) -> u64 {

@@ -42,7 +42,7 @@ impl Validator {
         let peer_statuses = io.network.iter_validators().map(|peer| PeerStatus {
             silent_ms: io
                 .peers
-                .get_silence(peer, now)
+                .get_idle_time(peer, now)
                 .map(|silence| silence.as_millis() as u64),
             has_voted: !io.peers.is_suspect(peer)
                 && voters.iter().any(|voters| voters.contains(peer)),
@@ -98,7 +98,7 @@ impl Validator {
             is_whole: missing_block_count == 0,
             has_history: self.has_history(clocks),
             missing_block_count,
-            unavailable_block_count: history.count_refused(io.network.quorum - 1),
+            unavailable_block_count: history.count_unavailable(&io.network),
             pruned_block_count: history.get_pruned_count(),
             healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),

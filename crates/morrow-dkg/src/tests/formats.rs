@@ -82,6 +82,6 @@ fn roster_refuses_invalid_cards() {
     assert!(get_error(&|file| file.members[1].name = "a\nb".into()).contains(r#""a\nb""#));
     assert!(get_error(&|file| file.members[1].address = "a".into()).contains("HOST:PORT"));
 
-    let stranger = Participant::new(&Roster::new(file).unwrap(), MemberSecret::generate());
-    assert!(matches!(stranger.err(), Some(RosterError::NotMember(_))));
+    let non_member = Participant::new(&Roster::new(file).unwrap(), MemberSecret::generate());
+    assert!(matches!(non_member.err(), Some(RosterError::NotMember(_))));
 }

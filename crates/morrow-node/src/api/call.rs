@@ -34,7 +34,10 @@ pub struct Call {
 }
 
 impl Call {
-    fn admit(client: &Arc<Client>, request: &Request<Incoming>) -> Result<Arc<Self>, Status> {
+    fn admit_request(
+        client: &Arc<Client>,
+        request: &Request<Incoming>,
+    ) -> Result<Arc<Self>, Status> {
         let headers = request.headers().iter();
         let header_bytes: usize = headers
             .map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES)
@@ -60,7 +63,7 @@ pub fn start_call(
 ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
     let path = request.uri().path();
     let is_streaming = STREAMING_METHODS.iter().any(|name| path.ends_with(name));
-    let started = Call::admit(client, &request).map(|call| {
+    let started = Call::admit_request(client, &request).map(|call| {
         request.extensions_mut().insert(client.clone());
         let request = request.map(|body| limit_request(body, call.clone(), is_streaming));
         (routes.call(request), call)

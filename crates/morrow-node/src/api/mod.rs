@@ -160,7 +160,7 @@ impl ResultCounters {
         }
     }
 
-    fn record(&self, answer: &Answer) {
+    fn record_answer(&self, answer: &Answer) {
         match answer {
             Answer::Receipt(_) | Answer::Conflict(_) => self.ordered.inc(),
             Answer::Expired => self.expired.inc(),

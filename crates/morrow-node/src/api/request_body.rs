@@ -29,7 +29,7 @@ struct Framing {
 }
 
 impl Framing {
-    fn advance(&mut self, mut bytes: &[u8]) {
+    fn consume_bytes(&mut self, mut bytes: &[u8]) {
         while let Some(&byte) = bytes.first() {
             if self.missing_bytes > 0 {
                 let byte_count = self.missing_bytes.min(bytes.len());
@@ -83,7 +83,7 @@ impl RequestReader {
             return Ok(None);
         };
         let started_count = self.framing.started_count;
-        self.framing.advance(&bytes);
+        self.framing.consume_bytes(&bytes);
         if self.is_streaming && self.framing.started_count > started_count {
             self.deadline = Instant::now() + timeout;
         }
@@ -130,9 +130,9 @@ mod tests {
         let bytes = [0, 0, 0, 0, 2, 9, 9, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 9];
         for frame_bytes in 1..=bytes.len() {
             let mut framing = Framing::default();
-            (bytes[..12].chunks(frame_bytes)).for_each(|frame| framing.advance(frame));
+            (bytes[..12].chunks(frame_bytes)).for_each(|frame| framing.consume_bytes(frame));
             assert!(!framing.is_inside_message());
-            (bytes[12..].chunks(frame_bytes)).for_each(|frame| framing.advance(frame));
+            (bytes[12..].chunks(frame_bytes)).for_each(|frame| framing.consume_bytes(frame));
             let state = (framing.started_count, framing.max_message_bytes);
             assert_eq!((state, framing.missing_bytes), ((3, 256), 255));
         }

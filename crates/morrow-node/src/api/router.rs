@@ -100,11 +100,13 @@ impl Router {
 
     async fn route_replies(self: Arc<Self>, mut receiver: UnboundedReceiver<Vec<Reply>>) {
         while let Some(replies) = receiver.recv().await {
-            replies.into_iter().for_each(|reply| self.route(reply));
+            replies
+                .into_iter()
+                .for_each(|reply| self.route_reply(reply));
         }
     }
 
-    fn route(&self, reply: Reply) {
+    fn route_reply(&self, reply: Reply) {
         match reply {
             Reply::Block(block, receipts) => {
                 let mut groups: BTreeMap<u64, Vec<(usize, u32)>> = BTreeMap::new();
@@ -113,22 +115,22 @@ impl Router {
                     groups.entry(id).or_default().push((slot, position));
                 }
                 for (id, positions) in groups {
-                    self.deliver(id, SessionEvent::Ordered(block.clone(), positions));
+                    self.send_event(id, SessionEvent::Ordered(block.clone(), positions));
                 }
             }
             Reply::Lookup(ticket) => {
                 let (id, slot) = split_ticket(ticket);
-                self.deliver(id, SessionEvent::NeedsLookup(slot));
+                self.send_event(id, SessionEvent::NeedsLookup(slot));
             }
             Reply::Refusal(ticket, refusal) => {
                 let (id, slot) = split_ticket(ticket);
-                self.deliver(id, SessionEvent::Refused(slot, refusal));
+                self.send_event(id, SessionEvent::Refused(slot, refusal));
             }
         }
     }
 
     /// The event is dropped if the client has gone.
-    fn deliver(&self, session_id: u64, event: SessionEvent) {
+    fn send_event(&self, session_id: u64, event: SessionEvent) {
         if let Some(events) = self.sessions.lock().get(&session_id) {
             let _ = events.send(event);
         }

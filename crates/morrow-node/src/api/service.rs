@@ -56,7 +56,7 @@ impl Validator for Service {
         request: Request<proto::GetReceiptRequest>,
     ) -> RpcResult<proto::TransferResult> {
         let answer = find_receipt(&self.0.lookups, request).await?;
-        self.0.results.record(&answer);
+        self.0.results.record_answer(&answer);
         Ok(Response::new(answer.into()))
     }
 

@@ -66,7 +66,7 @@ impl Session {
     /// Passes `submissions` to the machine, and returns the results that are known at once.
     pub fn submit(&mut self, submissions: Vec<proto::Submission>) -> Results {
         let (mut results, received_at) = (Results::default(), Instant::now());
-        let (admitted_count, mut buffer) = self.admit(&submissions).unwrap_or_default();
+        let (admitted_count, mut buffer) = self.admit_submissions(&submissions).unwrap_or_default();
         let (admitted, refused) = submissions.split_at(admitted_count);
         let is_own_bank =
             (self.api.authenticator).is_client_of(self.client.index, self.api.own_sender.member);
@@ -128,7 +128,7 @@ impl Session {
 
     /// Returns how many of the first `submissions` fit the client's quotas, and their concatenated
     /// bytes. Those hold the quota until the last queue drops them, also after the session ends.
-    fn admit(&mut self, submissions: &[proto::Submission]) -> Option<(usize, Bytes)> {
+    fn admit_submissions(&mut self, submissions: &[proto::Submission]) -> Option<(usize, Bytes)> {
         if self.client.is_paused() {
             return None;
         }
@@ -182,7 +182,7 @@ impl Session {
     }
 
     fn add_answer(&self, results: &mut Results, tag: u64, answer: Answer) {
-        self.api.results.record(&answer);
+        self.api.results.record_answer(&answer);
         results.answers.push((tag, answer));
     }
 

@@ -34,10 +34,10 @@ impl World<'_, '_> {
     /// Checks that `next` has waited for every honest member that no quorum has skipped.
     pub(super) fn check_preparation(&mut self, next: &Change) {
         let epochs = &mut self.epochs;
-        let excused = [&mut epochs.able_members, &mut epochs.skipped_members].map(std::mem::take);
+        let exempt = [&mut epochs.able_members, &mut epochs.skipped_members].map(std::mem::take);
         let is_missing = |id: &MemberId| {
             self.processes[id.as_usize()].role == Role::Honest
-                && !excused.iter().any(|ids| ids.contains(id))
+                && !exempt.iter().any(|ids| ids.contains(id))
         };
         if let Some(id) = next.iter_member_ids().find(is_missing) {
             let message = format!(

@@ -98,7 +98,7 @@ async fn run_steps(cluster: &mut Cluster, directory: &Path) -> Result<()> {
     ];
     let flags = flags.iter().map(Path::new).chain([directory]);
     let arguments = load::Arguments::try_parse_from(flags)?;
-    let report = tokio::task::spawn_blocking(move || load::measure(&arguments)).await??;
+    let report = tokio::task::spawn_blocking(move || load::measure_load(&arguments)).await??;
     load::print_report(&report, false)
 }
 

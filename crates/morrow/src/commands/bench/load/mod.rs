@@ -27,7 +27,7 @@ use crate::output_file::OutputFormat;
 const STREAM_THREAD_COUNT: usize = 2;
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    print_report(&measure(&arguments)?, arguments.json)
+    print_report(&measure_load(&arguments)?, arguments.json)
 }
 
 /// Prints `report`, then fails unless every transfer was acknowledged.
@@ -46,7 +46,7 @@ pub fn print_report(report: &Report, is_json: bool) -> Result<()> {
 }
 
 /// Runs the benchmark on a runtime of its own, and writes the files that `arguments` name.
-pub fn measure(arguments: &Arguments) -> Result<Report> {
+pub fn measure_load(arguments: &Arguments) -> Result<Report> {
     let shard = Shard {
         index: arguments.shard_index.unwrap_or(0),
         count: arguments.shard_count.unwrap_or(1),
