@@ -1,8 +1,9 @@
 //! Whether a block is due. Each validator judges that alone, and `ready` turns it into agreement.
 //!
-//! A block becomes due at a tick. A notarized block *serves* the ticks up to the moment at which its
-//! view opened, so a leader gains no idle time by proposing early or by finishing late. A failed
-//! view serves none, and neither does a block that is not finalized soon.
+//! A block becomes due at a tick. A notarized block *serves* the ticks up to its *cutoff*, which is
+//! when its view opened, or when the oldest batch that it omits was confirmed. So a leader gains no
+//! idle time by proposing early, by finishing late or by proposing an old cut. A failed view serves
+//! no tick, and neither does a block that is not finalized soon.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,6 +42,12 @@ impl ProposalSchedule {
         self.due_ticks.front().copied()
     }
 
+    /// Returns the first due tick that a block with this `cutoff` would not serve.
+    pub fn find_tick_after(&self, io: &Io, cutoff: Duration) -> Option<Duration> {
+        let served_until = add_tolerance(io, cutoff);
+        (self.due_ticks.iter().copied()).find(|tick| *tick > served_until)
+    }
+
     /// Returns the next of `short_ticks` once it has passed, unless a block has served it.
     pub fn poll_tick(&mut self, io: &mut Io, short_ticks: &Ticks) -> Option<Duration> {
         if !io.poll_timer(Timer::BlockTick, self.next_tick) {
@@ -61,13 +68,9 @@ impl ProposalSchedule {
         self.due_ticks.push_back(tick);
     }
 
-    /// Call when `view` is notarized. It opened at `opened_at`, and must be final by `deadline`.
-    pub fn serve_ticks(&mut self, io: &Io, view: View, opened_at: Duration, deadline: Duration) {
-        // The leader's clock may be a little ahead.
-        let tolerance = io
-            .get_delay(TICK_TOLERANCE)
-            .min(io.get_block_interval() / 4);
-        self.served_until = self.served_until.max(opened_at + tolerance);
+    /// Call when `view` is notarized. Its block has this `cutoff`, and must be final by `deadline`.
+    pub fn serve_ticks(&mut self, io: &Io, view: View, cutoff: Duration, deadline: Duration) {
+        self.served_until = self.served_until.max(add_tolerance(io, cutoff));
         self.due_ticks.retain(|tick| *tick > self.served_until);
         self.unfinalized = Some((view, deadline));
     }
@@ -86,4 +89,9 @@ impl ProposalSchedule {
             self.due_ticks.push_front(Duration::ZERO);
         }
     }
+}
+
+/// Extends `cutoff`, because the leader's clock may be a little ahead.
+fn add_tolerance(io: &Io, cutoff: Duration) -> Duration {
+    cutoff + (io.get_delay(TICK_TOLERANCE)).min(io.get_block_interval() / 4)
 }
