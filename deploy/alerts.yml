@@ -179,7 +179,7 @@ groups:
         expr: morrow_retired_keys == 1
         labels: {severity: critical}
         annotations:
-          summary: A retired key share could not be erased. The log names the file. Delete it and restart.
+          summary: A secret of an earlier sharing is not erased. The log names the file and the remedy. Delete nothing while the member lacks its share.
       - alert: MorrowMemberNotInEpoch
         expr: morrow_unconfirmed_members > 0
         for: 10m

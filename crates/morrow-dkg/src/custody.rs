@@ -25,7 +25,7 @@ pub enum DealingRefusal {
     )]
     ForeignCard,
     /// The member cannot tell whether another change has cancelled this one.
-    #[error("this member's validator has no recent block, so it may have missed a handover")]
+    #[error("this member's validator has stored no new block, so it may have missed a handover")]
     StaleValidator,
 }
 
@@ -34,8 +34,8 @@ pub enum DealingRefusal {
 pub struct LocalEpoch {
     /// The epoch of the last handover.
     pub epoch: u64,
-    /// Whether a recent certified block shows that the network is still in that epoch.
-    pub is_recent: bool,
+    /// Whether a quorum has voted for a block of that epoch since the member's step began.
+    pub is_confirmed: bool,
 }
 
 /// How far a card's secret has been used.
@@ -99,7 +99,7 @@ impl ProposedChange {
             Err(DealingRefusal::NotApproved(digest))
         } else if has_foreign_card {
             Err(DealingRefusal::ForeignCard)
-        } else if !local.is_recent {
+        } else if !local.is_confirmed {
             Err(DealingRefusal::StaleValidator)
         } else {
             Ok(())
@@ -131,8 +131,13 @@ impl CardState {
     /// Returns whether the secret must be erased once `current` has a durable block.
     pub fn is_retired(&self, current: &Configuration, status: ShareStatus) -> bool {
         match (self, status) {
-            // Any of the member's cards may be its only means to compute the missing share.
-            (_, ShareStatus::Missing) => false,
+            // The resharing that this member missed may have used any card that it has not used itself.
+            (Self::Unused { .. }, ShareStatus::Missing) => false,
+            // A configuration does not name its cards, so only the epoch can rule a change out.
+            (Self::Bound { epoch, .. }, ShareStatus::Missing) => match current.change.reshares {
+                true => *epoch < current.change.epoch,
+                false => *epoch == current.change.epoch,
+            },
             // A card stays fresh for as long as the shares stay the same.
             (Self::Unused { epoch }, ShareStatus::Held { first_epoch }) => *epoch < first_epoch,
             (Self::Unused { epoch }, ShareStatus::NotMember) => *epoch < current.change.epoch,

@@ -14,7 +14,7 @@ use morrow_crypto::{Digest, GroupVerifier};
 use morrow_dkg::ProposedChange;
 use morrow_node::{Config, MemberKeys, StoredIdentity, get_share_label, list_card_files};
 use morrow_storage::{FileDisk, open_reader, read_epochs};
-use morrow_types::{Change, Configuration, EpochRecord, Genesis};
+use morrow_types::{ClockState, Configuration, EpochRecord, Genesis};
 use serde::{Deserialize, Serialize};
 
 use super::change_file::{load_change, read_decided_configuration};
@@ -24,9 +24,6 @@ use crate::files::{delete_file, format_json, load_json, replace_file};
 const CEREMONY_DIRECTORY_NAME: &str = "ceremonies";
 const APPROVAL_FILE_NAME: &str = "approved-change.json";
 const APPROVAL_FORMAT_VERSION: u32 = 1;
-/// Added to the block interval. It allows for failed views and clock errors, and is short compared
-/// with the time that operators take to cancel a change.
-const MAX_BLOCK_DELAY_MS: u64 = 30_000;
 
 /// A member's configuration and key files.
 pub struct KeyStore {
@@ -196,27 +193,27 @@ impl KeyStore {
         }
     }
 
-    /// Returns whether the validator's last block is of the epoch of `current`, and is recent.
-    pub(super) fn has_recent_block(&self, current: &Change) -> Result<bool> {
-        let directory = &self.config.data_directory;
+    /// Returns the epoch of the validator's last block, and the network clock at that block. Block
+    /// time itself lags behind the validators' clocks after they have stepped.
+    pub(super) fn read_last_block_time(&self) -> Result<Option<(u64, u64)>> {
+        let (directory, network) = (&self.config.data_directory, self.genesis.to_network());
         if !directory.try_exists()? {
-            return Ok(false);
+            return Ok(None);
         }
-        let header = open_reader(
-            FileDisk::open_read_only(directory)?,
-            &self.genesis.to_network(),
-        )
-        .and_then(|reader| reader.read_header(reader.get_height()))
-        .with_context(|| format!("cannot read the last block in {}", directory.display()))?;
-        let max_age_ms = current.parameters.block_interval_ms + MAX_BLOCK_DELAY_MS;
-        Ok(header.is_some_and(|certified| {
-            certified.header.view.get_epoch() == current.epoch
-                && morrow_client::get_unix_ms().saturating_sub(certified.header.timestamp_ms)
-                    <= max_age_ms
+        let chunk = open_reader(FileDisk::open_read_only(directory)?, &network)
+            .and_then(|reader| reader.read_chunk(reader.get_height(), 0))
+            .with_context(|| format!("cannot read the last block in {}", directory.display()))?;
+        Ok(chunk.map(|chunk| {
+            let header = chunk.certified.header;
+            let clock = ClockState::decode(&network, &chunk.lane_indexes);
+            (
+                header.view.get_epoch(),
+                clock.get_network_clock_ms(header.timestamp_ms),
+            )
         }))
     }
 
-    fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
+    pub(super) fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
         let directory = &self.config.data_directory;
         let records = match directory.try_exists()? {
             true => read_epochs(

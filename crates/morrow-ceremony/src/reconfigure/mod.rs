@@ -6,6 +6,7 @@ mod approve;
 mod card;
 mod card_secret;
 mod change_file;
+mod current_epoch;
 mod description;
 mod finish;
 mod joiner;

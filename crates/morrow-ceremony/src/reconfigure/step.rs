@@ -1,16 +1,16 @@
 //! One step of a member in a resharing.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, Stage, StepOptions};
+use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, StepOptions};
 use morrow_types::MemberId;
 
 use super::addresses::publish_addresses;
 use super::card_secret::OwnCard;
 use super::change_file::create_roster;
+use super::current_epoch::confirm_epoch;
 use super::description::format_members;
 use super::key_store::{KeyStore, LocalChange};
 use crate::channel::Channel;
@@ -18,15 +18,11 @@ use crate::member_directory::{MemberDirectory, MemberState};
 use crate::report::{Report, describe_tolerance};
 use crate::step::advance_member;
 
-/// How long a needed dealing waits for a validator that has just started or entered the epoch.
-const RECENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-
 /// The operator's decisions for one step.
 pub struct StepRequest {
     /// The change to deal for. The default is the one that this member approved most recently.
     pub digest: Option<Digest>,
-    /// Whether to deal although the data directory has no recent block.
+    /// Whether to deal although the validator stores no new block.
     pub assumes_current_epoch: bool,
     /// The next members that, as agreed, have no fresh card.
     pub absent_members: Vec<MemberId>,
@@ -102,15 +98,9 @@ pub fn step_resharing(
     });
     let (mut dealing_kind, mut refusal) = (None, None);
     if let Some(dealing) = dealing.transpose()?.flatten() {
-        let timeout = match state.message_set.get_progress(request.options.round).stage {
-            Stage::Dealings => RECENT_BLOCK_TIMEOUT,
-            _ => Duration::ZERO,
-        };
         let has_foreign_card =
             recipient.is_none() && share.is_some_and(|share| proposed.has_card(share.member));
-        let check_dealing =
-            |local| proposed.check_dealing(local, approved_digest, has_foreign_card);
-        refusal = find_refusal(store, &change, check_dealing, request, timeout)?;
+        refusal = find_refusal(store, &change, request, approved_digest, has_foreign_card)?;
         if refusal.is_none() {
             dealing_kind = Some(dealing.get_kind());
             state.store_messages(vec![dealing])?;
@@ -136,28 +126,24 @@ pub fn step_resharing(
     Ok(report)
 }
 
-/// Returns why this member may not deal, after waiting up to `timeout` for a recent block.
+/// Returns why this member may not deal. It waits for a new block only if nothing else forbids it.
 fn find_refusal(
     store: &KeyStore,
     change: &LocalChange,
-    check_dealing: impl Fn(LocalEpoch) -> Result<(), DealingRefusal>,
     request: &StepRequest,
-    timeout: Duration,
+    approved_digest: Option<Digest>,
+    has_foreign_card: bool,
 ) -> Result<Option<DealingRefusal>> {
-    let (proposed, start) = (&change.proposed, Instant::now());
-    loop {
-        let local = LocalEpoch {
-            epoch: change.latest_epoch,
-            is_recent: request.assumes_current_epoch
-                || store.has_recent_block(&proposed.current.change)?,
-        };
-        match check_dealing(local) {
-            Err(DealingRefusal::StaleValidator) if start.elapsed() < timeout => {
-                std::thread::sleep(POLL_INTERVAL)
-            }
-            result => return Ok(result.err()),
-        }
+    let proposed = &change.proposed;
+    let check_dealing = |local| proposed.check_dealing(local, approved_digest, has_foreign_card);
+    let mut result = check_dealing(LocalEpoch {
+        epoch: change.latest_epoch,
+        is_confirmed: request.assumes_current_epoch,
+    });
+    if result == Err(DealingRefusal::StaleValidator) {
+        result = check_dealing(confirm_epoch(store, &proposed.current.change)?);
     }
+    Ok(result.err())
 }
 
 fn describe_refusal(refusal: &DealingRefusal) -> String {
@@ -167,7 +153,7 @@ fn describe_refusal(refusal: &DealingRefusal) -> String {
                 .to_owned()
         }
         DealingRefusal::StaleValidator => format!(
-            "{refusal}. It deals once its validator has caught up, or with --assume-current-epoch"
+            "{refusal}. Start the validator, check the clock of this machine, and repeat this command"
         ),
         DealingRefusal::ForeignCard => format!(
             "this member does not deal and will get no share, because {refusal}. Unless you wrote that card, tell the other members to stop"

@@ -176,7 +176,7 @@ impl Reporter {
             ("pending_changes", "Approved changes that could end the current epoch.", status.packages.len() as f64),
             ("change_activation_timestamp_seconds", "The earliest activation time of a pending change.", activation_ms.map_or(f64::INFINITY, |time| time as f64 / 1000.0)),
             ("unprepared_members", "Next members that a pending change waits for.", unprepared_count.unwrap_or(0) as f64),
-            ("retired_keys", "1 if a retired share could not be erased.", self.keyring.has_retired_keys().into()),
+            ("retired_keys", "1 if a secret of an earlier sharing is not yet erased.", self.keyring.has_retired_keys().into()),
         ]
     }
 }

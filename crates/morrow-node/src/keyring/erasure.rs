@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -55,13 +55,14 @@ pub fn check_write_access(config: &Config) -> Result<()> {
 }
 
 /// Erases what has no use once `current` has a durable block, from the disk and from `keys`.
+/// Returns the secrets that stay only because one of them may yield the member's missing share.
 pub fn erase_retired_secrets(
     config: &Config,
     genesis: &Configuration,
     current: &Configuration,
     member: MemberId,
     keys: &mut MemberKeys,
-) -> Result<()> {
+) -> Result<Vec<PathBuf>> {
     let status = match (current.change.find_member(member), keys.find_share(current)) {
         (None, _) => ShareStatus::NotMember,
         (Some(_), Some(share)) => ShareStatus::Held {
@@ -92,7 +93,20 @@ pub fn erase_retired_secrets(
     (keys.shares).retain(|share| !current.retires_sharing(&share.configuration));
     result
         .and(finish_erasures(config))
-        .and(erase_temporary_files(config))
+        .and(erase_temporary_files(config))?;
+    match status {
+        ShareStatus::Missing => list_deferred_secrets(config, current),
+        _ => Ok(Vec::new()),
+    }
+}
+
+fn list_deferred_secrets(config: &Config, current: &Configuration) -> Result<Vec<PathBuf>> {
+    let mut cards = list_unfinished_cards(config)?;
+    cards.retain(|card| card.state.is_retired(current, ShareStatus::NotMember));
+    let mut paths = list_share_directories(config)?;
+    paths.retain(|directory| matches!(read_configuration(directory), Ok(None)));
+    paths.extend(cards.into_iter().map(|card| card.path));
+    Ok(paths)
 }
 
 /// Deletes the directories that are marked as retired.
@@ -125,20 +139,14 @@ fn erase_later_shares(config: &Config, current: &Configuration, status: ShareSta
     process_all(list_share_directories(config)?, |directory| {
         // `finish` writes the configuration before the key file, so this test must come first.
         let is_in_progress = !directory.join(KEY_FILE_NAME).exists() && !is_abandoned(&directory);
-        let Some(configuration) = read_configuration(&directory)? else {
+        let is_retired = match read_configuration(&directory)? {
+            Some(configuration) => CardState::Finished(configuration).is_retired(current, status),
             // Nothing can load a share without its configuration, but it may be the missing one.
-            return match is_in_progress || status == ShareStatus::Missing {
-                true => Ok(()),
-                false => mark_retired(&directory),
-            };
+            None => !is_in_progress && status != ShareStatus::Missing,
         };
-        let is_share_retired = current.retires_sharing(&configuration);
-        if CardState::Finished(configuration).is_retired(current, status) {
-            mark_retired(&directory)
-        } else if is_share_retired {
-            delete_secret(&directory.join(KEY_FILE_NAME))
-        } else {
-            Ok(())
+        match is_retired {
+            true => mark_retired(&directory),
+            false => Ok(()),
         }
     })
 }

@@ -44,16 +44,32 @@ fn member_without_a_recent_block_does_not_deal() {
         "ln -s 60 clock; CLOCK_LINK=clock LD_PRELOAD={} morrow reconfigure step --channel change --config validator-3/config.toml",
         shim.display()
     ));
-    assert!(output_after_one_minute.contains("has no recent block"));
+    assert!(output_after_one_minute.contains("has stored no new block"));
     network.run_script("rm -r validator-3/data/*");
     assert!(
         network
             .run_members(3..4, "step --channel change")
-            .contains("has no recent block")
+            .contains("has stored no new block")
     );
     assert_eq!(network.count_dealings("change"), 0);
     network.run_members(3..4, "step --channel change --assume-current-epoch");
     assert_eq!(network.count_dealings("change"), 1);
+}
+
+#[test]
+fn member_does_not_deal_just_after_a_cancellation_that_its_validator_missed() {
+    let mut network = TestNetwork::start(&[]);
+    network.approve_refresh("cancelled");
+    network.read_output("reconfigure propose --directory . --channel other --lane-weight 0=2");
+    network.approve_change(0..3, "other");
+    for command in ["ready", "skip --members 3"] {
+        network.run_members(0..3, &format!("{command} --channel other"));
+    }
+    network.stop_validator(3, Signal::KILL);
+    network.read_output("reconfigure submit --directory . --channel other --skip 3 --wait 90");
+    let output = network.run_members(3..4, "step --channel cancelled");
+    assert_eq!(network.count_dealings("cancelled"), 0);
+    assert!(output.contains("has stored no new block"), "{output}");
 }
 
 #[test]

@@ -56,6 +56,36 @@ fn card_secrets_of_stalled_and_unproposed_attempts_are_erased() {
 }
 
 #[test]
+fn member_without_its_share_keeps_only_the_card_that_yields_it() {
+    let network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    network.wait_until_only_current_secrets_remain(3);
+    // The card of epoch 1 has yielded a share, and that of epoch 2 would yield one.
+    for epoch in [2, 3] {
+        let channel = format!("change-{epoch}");
+        network.approve_refresh(&channel);
+        network.complete_resharing(0..4, &channel);
+        for command in ["finish", "ready", "skip --members 3"] {
+            network.run_members(0..3, &format!("{command} --channel {channel}"));
+        }
+        network.read_output(&format!(
+            "reconfigure submit --directory . --channel {channel} --skip 3 --wait 90"
+        ));
+        let digest = network.read_digest(&channel);
+        wait_until("only the latest card and the identity key remain", || {
+            network.list_secret_files(3)
+                == format!("retained-identity.key\nused-{epoch}-{digest}.key\n")
+        });
+        network.wait_for_metric(3, "morrow_retired_keys", 1.0);
+    }
+    network.wait_for_log(3, "do not delete it");
+    network.run_members(3..4, "finish --channel change-3");
+    network.wait_until_only_current_secrets_remain(3);
+    network.wait_for_metric(3, "morrow_retired_keys", 0.0);
+    network.wait_for_metric(3, "morrow_voting", 1.0);
+}
+
+#[test]
 fn each_card_has_new_secrets() {
     let network = TestNetwork::start(&[]);
     for (flags, field) in [

@@ -203,7 +203,7 @@ impl History {
             .rng
             .random_range(0..=get_fault_count(proposed.change.members.len()));
         for &id in &ids[..stale_count] {
-            self.members[id].local_epoch.is_recent = false;
+            self.members[id].local_epoch.is_confirmed = false;
         }
         for &id in &ids[stale_count..] {
             // The operator of any other validator may also have missed the approval.
@@ -387,6 +387,10 @@ impl History {
             .iter_mut()
             .for_each(|member| member.erase_retired_secrets(&next));
         let ids = self.list_honest_ids(&next.change);
+        // This holds before any late member has obtained its share.
+        if (ids.iter()).any(|&id| self.members[id].has_card_used_before(next.change.epoch)) {
+            return Err(Violation::RetiredSecretRemains);
+        }
         let prompt_count = self.list_honest_shares().len();
         let channel = &mut self.channels[channel_index];
         let digest = channel.proposed.compute_digest();

@@ -46,7 +46,7 @@ impl Member {
             approved_digest: None,
             local_epoch: LocalEpoch {
                 epoch: 0,
-                is_recent: true,
+                is_confirmed: true,
             },
         }
     }
@@ -169,7 +169,7 @@ impl Member {
     pub fn erase_retired_secrets(&mut self, current: &Configuration) {
         self.local_epoch = LocalEpoch {
             epoch: current.change.epoch,
-            is_recent: true,
+            is_confirmed: true,
         };
         let status = match (
             current.change.find_member(self.id),
@@ -181,14 +181,19 @@ impl Member {
             (Some(_), None) => ShareStatus::Missing,
             (None, _) => ShareStatus::NotMember,
         };
-        self.cards.retain(|card| match &card.state {
-            CardState::Finished(configuration) if self.weakenings.reuses_cards => {
-                !current.retires_sharing(configuration)
-            }
-            state => !state.is_retired(current, status),
-        });
+        self.cards
+            .retain(|card| !card.state.is_retired(current, status));
         self.shares
             .retain(|(configuration, _)| !current.retires_sharing(configuration));
+    }
+
+    /// Returns whether the member keeps a card that it has used for an epoch before `epoch`.
+    pub fn has_card_used_before(&self, epoch: u64) -> bool {
+        self.cards.iter().any(|card| match &card.state {
+            CardState::Unused { .. } => false,
+            CardState::Bound { epoch: used, .. } => *used < epoch,
+            CardState::Finished(configuration) => configuration.change.epoch < epoch,
+        })
     }
 
     fn find_card(&self, proposed: &ProposedChange) -> Option<usize> {
