@@ -1,15 +1,17 @@
 //! A member's private state.
 //!
 //! ```text
-//! secret.key     the seed of the identity key and the decryption keys
+//! secret.key     the seed of the identity key and the decryption keys, until `finish` moves it
 //! card.json
 //! roster.json
 //! messages/      bundles of the member's own messages and of those that justify them
-//! finished       present once a vote log has been created
+//! finished       the path of the validator directory, once its vote log has been created
 //! ```
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,7 +23,7 @@ use morrow_storage::create_directory;
 use zeroize::Zeroizing;
 
 use crate::files::{delete_file, format_json};
-use crate::genesis::load_roster;
+use crate::genesis::{load_card, load_roster};
 
 /// The name of a founder's card in its member directory.
 pub const CARD_FILE_NAME: &str = "card.json";
@@ -80,12 +82,16 @@ impl MemberDirectory {
         parse_secret(&path, &read_secret_file(&path)?)
     }
 
-    pub fn has_secret(&self) -> bool {
+    fn has_secret(&self) -> bool {
         self.path.join(SECRET_FILE_NAME).exists()
     }
 
     pub fn erase_secret(&self) -> Result<()> {
         delete_file(&self.path.join(SECRET_FILE_NAME))
+    }
+
+    pub fn load_card(&self) -> Result<Card> {
+        load_card(&self.path.join(CARD_FILE_NAME))
     }
 
     pub fn save_card(&self, card: &Card) -> Result<PathBuf> {
@@ -108,8 +114,15 @@ impl MemberDirectory {
         self.path.join(FINISHED_FILE_NAME).exists()
     }
 
-    pub fn mark_finished(&self) -> Result<()> {
-        create_secret_file(&self.path.join(FINISHED_FILE_NAME), b"")
+    pub fn mark_finished(&self, output_directory: &Path) -> Result<()> {
+        create_secret_file(
+            &self.path.join(FINISHED_FILE_NAME),
+            output_directory.as_os_str().as_bytes(),
+        )
+    }
+
+    pub fn read_output_directory(&self) -> Result<PathBuf> {
+        Ok(OsString::from_vec(fs::read(self.path.join(FINISHED_FILE_NAME))?).into())
     }
 
     fn save_once(&self, name: &str, text: &str, difference: &str) -> Result<PathBuf> {
@@ -127,7 +140,7 @@ impl MemberDirectory {
 }
 
 impl MemberState {
-    /// Loads a member of the first ceremony. It has no participant once its secret is erased.
+    /// Loads a member of the first ceremony. It has no participant once `finish` has moved its secret.
     pub fn load_founder(path: &Path) -> Result<(Self, Option<Participant>)> {
         let directory = MemberDirectory::open(path)?;
         let roster_path = path.join(ROSTER_FILE_NAME);

@@ -111,6 +111,11 @@ impl Participant {
         &self.identity
     }
 
+    /// Returns the secret with which the member decrypts its shares.
+    pub fn get_secret(&self) -> &MemberSecret {
+        &self.secret
+    }
+
     /// Returns the round in which the member acts.
     pub fn get_round(&self, message_set: &MessageSet, options: &StepOptions) -> Round {
         (message_set.iter_messages_of(self.index))

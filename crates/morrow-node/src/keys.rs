@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_crypto::{SecretShare, SigningKey};
+use morrow_dkg::MemberSecret;
 use morrow_types::{Genesis, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -11,7 +12,9 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 use crate::sealing::{SealingConfig, create_sealed_file, read_sealed_file};
 
 pub(crate) const GENESIS_SHARE_LABEL: &str = "share-0";
-const KEY_FORMAT_VERSION: u32 = 1;
+/// The format of a key file without a ceremony secret, which every release can read.
+const BASE_FORMAT_VERSION: u32 = 1;
+const CEREMONY_SECRET_FORMAT_VERSION: u32 = 2;
 const SECRET_BYTES: usize = 32;
 
 /// One validator's secrets.
@@ -21,6 +24,9 @@ pub struct ValidatorKeys {
     pub identity: SigningKey,
     /// The share of the threshold key.
     pub share: SecretShare,
+    /// With it, a founder answers the complaint of a late founder. Together with the ceremony's
+    /// public files it yields `share`, so it is sealed, moved and erased in the same file.
+    pub ceremony_secret: Option<MemberSecret>,
 }
 
 #[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -29,15 +35,31 @@ struct KeyFile {
     format_version: u32,
     identity_seed: String,
     threshold_share: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ceremony_secret: Option<String>,
 }
 
 impl ValidatorKeys {
+    /// Returns keys without a ceremony secret.
+    pub fn new(identity: SigningKey, share: SecretShare) -> Self {
+        Self {
+            identity,
+            share,
+            ceremony_secret: None,
+        }
+    }
+
     /// Creates the key file with mode 0600, sealed under `label`. Fails if `path` exists.
     pub fn save(&self, path: &Path, sealing: Option<&SealingConfig>, label: &str) -> Result<()> {
         let file = KeyFile {
-            format_version: KEY_FORMAT_VERSION,
+            format_version: match self.ceremony_secret {
+                Some(_) => CEREMONY_SECRET_FORMAT_VERSION,
+                None => BASE_FORMAT_VERSION,
+            },
             identity_seed: hex::encode(&Zeroizing::new(self.identity.to_seed())[..]),
             threshold_share: hex::encode(&Zeroizing::new(self.share.to_bytes())[..]),
+            ceremony_secret: (self.ceremony_secret.as_ref())
+                .map(|secret| hex::encode(secret.as_bytes())),
         };
         // The capacity prevents a reallocation, which would leave a copy of the secrets.
         let mut text = Zeroizing::new(Vec::with_capacity(512));
@@ -73,8 +95,8 @@ impl ValidatorKeys {
             )
         })?;
         ensure!(
-            file.format_version == KEY_FORMAT_VERSION,
-            "format_version is {}, expected {KEY_FORMAT_VERSION}",
+            (BASE_FORMAT_VERSION..=CEREMONY_SECRET_FORMAT_VERSION).contains(&file.format_version),
+            "format_version is {}, expected {BASE_FORMAT_VERSION} or {CEREMONY_SECRET_FORMAT_VERSION}",
             file.format_version
         );
         let seed = decode_secret("identity_seed", &file.identity_seed)?;
@@ -82,6 +104,9 @@ impl ValidatorKeys {
         Ok(Self {
             identity: SigningKey::from_seed(*seed),
             share: SecretShare::from_bytes(*share),
+            ceremony_secret: (file.ceremony_secret.as_deref())
+                .map(|text| decode_secret("ceremony_secret", text).map(MemberSecret::from_bytes))
+                .transpose()?,
         })
     }
 }
@@ -104,10 +129,10 @@ mod tests {
     fn key_file_is_private_and_never_overwritten() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("validator.key");
-        let keys = ValidatorKeys {
-            identity: SigningKey::from_seed([1; 32]),
-            share: SecretShare::from_bytes([2; 32]),
-        };
+        let keys = ValidatorKeys::new(
+            SigningKey::from_seed([1; 32]),
+            SecretShare::from_bytes([2; 32]),
+        );
         keys.save(&path, None, GENESIS_SHARE_LABEL).unwrap();
         assert!(keys.save(&path, None, GENESIS_SHARE_LABEL).is_err());
         let loaded = ValidatorKeys::load(&path, None).unwrap();

@@ -5,8 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
+use morrow_crypto::{Digest, hash_parts};
+use morrow_dkg::MemberSecret;
 use morrow_node::Setup;
-use morrow_types::KeyOrigin;
+use morrow_types::{KeyOrigin, encode};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -91,6 +93,30 @@ impl Workspace {
         Setup::load(&self.get_path(&format!("v{index}/config.toml"))).unwrap()
     }
 
+    /// Member 0 alters the last ciphertext of its dealing, and signs the result.
+    fn deal_invalid_share_to_last_member(&self) {
+        const SIGNATURE_BYTES: usize = 64;
+        /// The option's tag, a point and a proof follow the ciphertexts.
+        const EPHEMERAL_KEY_BYTES: usize = 1 + 48 + 64;
+        self.step(0, "");
+        let paths = self.list_files("channel");
+        // The dealing sorts before the review.
+        let dealing_path = paths.iter().min().unwrap();
+        let mut bytes = fs::read(dealing_path).unwrap();
+        bytes.truncate(bytes.len() - SIGNATURE_BYTES);
+        *bytes.iter_mut().nth_back(EPHEMERAL_KEY_BYTES).unwrap() ^= 1;
+
+        let text = fs::read_to_string(self.get_path("m0/secret.key")).unwrap();
+        let seed: Digest = text.trim().split_once(':').unwrap().1.parse().unwrap();
+        let identity = MemberSecret::from_bytes(seed.0.into()).derive_identity();
+        let message = encode(&("morrow/v1/dkg-message", hash_parts(&[&bytes])));
+        bytes.extend(identity.sign(&message).0);
+        for path in paths.iter().chain(&self.list_files("m0/messages")) {
+            fs::remove_file(path).unwrap();
+        }
+        fs::write(dealing_path, bytes).unwrap();
+    }
+
     fn list_files(&self, directory: &str) -> Vec<PathBuf> {
         let entries = fs::read_dir(self.get_path(directory)).unwrap();
         entries.map(|entry| entry.unwrap().path()).collect()
@@ -164,18 +190,42 @@ fn absent_member_is_reported_and_finishes_later() {
     assert_eq!(last.config.api.listen.to_string(), "127.0.0.1:7001");
     for (name, mode) in [
         ("m3", 0o700),
-        ("m0/secret.key", 0o600),
+        ("m1/secret.key", 0o600),
         ("v3/validator.key", 0o600),
     ] {
         assert_eq!(get_mode(&workspace.get_path(name)), mode, "{name}");
     }
+}
 
-    // Member 0 kept its secret until member 3 had verified its share.
-    workspace.finish(0);
-    for index in [0, 3] {
+#[test]
+fn finish_moves_the_secret_to_the_key_file_which_still_answers_a_late_complaint() {
+    let workspace = Workspace::join_members();
+    workspace.deal_invalid_share_to_last_member();
+    workspace.step_until_idle(3, "--skip-late reviews");
+    workspace.step_until_idle(3, "--skip-late approvals");
+    for index in 0..3 {
+        workspace.finish(index);
         assert!(!workspace.get_path(&format!("m{index}/secret.key")).exists());
-        assert_eq!(workspace.step(index, "")["stage"], "complete");
     }
+    fs::rename(workspace.get_path("v2"), workspace.get_path("installed")).unwrap();
+    assert_eq!(workspace.step(2, "")["obstacle"], Value::Null);
+
+    assert_eq!(workspace.step(3, "")["stage"], "reveals");
+    for (flags, expected) in [
+        ("", "pass that validator's --config"),
+        ("--config v1/config.toml", "belongs to another member"),
+    ] {
+        let report = workspace.step(2, flags);
+        assert!(
+            report["obstacle"].as_str().unwrap().contains(expected),
+            "{report}"
+        );
+    }
+    for (index, flags) in [(0, ""), (1, ""), (2, "--config installed/config.toml")] {
+        assert_eq!(workspace.step(index, flags)["signed"], json!(["reveal"]));
+    }
+    assert_eq!(workspace.step(3, "")["stage"], "complete");
+    workspace.finish(3);
 }
 
 #[test]

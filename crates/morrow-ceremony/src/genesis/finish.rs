@@ -11,11 +11,10 @@ use morrow_node::{
 };
 use morrow_types::{Genesis, ValidatorIndex};
 
-use super::roster::load_card;
 use crate::channel::Channel;
 use crate::files::sync_parent;
 use crate::member_config::create_member_config;
-use crate::member_directory::{CARD_FILE_NAME, MemberState};
+use crate::member_directory::MemberState;
 
 /// The result of [`finish_ceremony`].
 pub struct FinishedCeremony {
@@ -23,8 +22,6 @@ pub struct FinishedCeremony {
     pub index: ValidatorIndex,
     /// The digest of genesis.
     pub network_id: Digest,
-    /// False while a late member may need this one to answer a complaint.
-    pub is_secret_erased: bool,
 }
 
 /// Writes the genesis, configuration, key file and vote log of the member in `directory`.
@@ -43,7 +40,7 @@ pub fn finish_ceremony(
     let index = member
         .message_set
         .get_roster()
-        .find_identity(load_card(&directory.join(CARD_FILE_NAME))?.identity)?;
+        .find_identity(member.directory.load_card()?.identity)?;
     let output = std::path::absolute(output_directory)?;
     // The staged directory is complete before the marker exists, so a rerun can always resume.
     let staged = output.with_added_extension("partial");
@@ -54,7 +51,7 @@ pub fn finish_ceremony(
             output.display()
         );
         stage_validator_directory(&member.message_set, &participant, &genesis, &staged)?;
-        member.directory.mark_finished()?;
+        member.directory.mark_finished(&output)?;
     }
     if !output.exists() && staged.exists() {
         fs::rename(&staged, &output)?;
@@ -67,14 +64,11 @@ pub fn finish_ceremony(
          could make it vote twice; after a lost disk, use `morrow validator --recover`",
         output.display()
     );
-    // The secret and the public dealings yield the share, even after a refresh has retired it.
-    if member.directory.has_secret() && member.message_set.has_every_member_verified() {
-        member.directory.erase_secret()?;
-    }
+    // The secret and the public dealings yield the share, so only the key file may keep a copy.
+    member.directory.erase_secret()?;
     Ok(FinishedCeremony {
         index,
         network_id: genesis.to_network().id,
-        is_secret_erased: !member.directory.has_secret(),
     })
 }
 
@@ -88,6 +82,7 @@ fn stage_validator_directory(
         identity: participant.get_identity().clone(),
         share: (participant.compute_share(message_set))
             .context("cannot compute the share; run `morrow dkg step` and exchange the files")?,
+        ceremony_secret: Some(participant.get_secret().clone()),
     };
     ensure!(
         !staged.exists(),

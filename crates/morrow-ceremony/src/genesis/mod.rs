@@ -5,13 +5,15 @@ mod roster;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_dkg::{Card, MessageSet, Participant, Roster, Round, StepOptions};
+use morrow_node::{CONFIG_FILE_NAME, Config, ValidatorKeys};
 use morrow_types::{Genesis, ValidatorIndex};
 use serde::Serialize;
 
 pub use self::finish::{FinishedCeremony, finish_ceremony};
+pub(crate) use self::roster::load_card;
 pub use self::roster::{create_roster, describe_roster, load_roster};
 use crate::channel::Channel;
 use crate::member_config::parse_address;
@@ -49,11 +51,52 @@ pub fn join_ceremony(directory: &Path, roster: &Roster) -> Result<ValidatorIndex
     Ok(participant.get_index())
 }
 
-/// Writes whatever the member in `directory` owes to `channel`.
-pub fn step_ceremony(directory: &Path, channel: &Path, options: StepOptions) -> Result<Report> {
-    let (mut state, participant) = MemberState::load_founder(directory)?;
+/// Writes whatever the member in `directory` owes to `channel`. A member that has finished takes its
+/// secret from the validator at `config_path`, or else from the one that `finish` wrote.
+pub fn step_ceremony(
+    directory: &Path,
+    channel: &Path,
+    config_path: Option<&Path>,
+    options: StepOptions,
+) -> Result<Report> {
+    let (mut state, mut participant) = MemberState::load_founder(directory)?;
     let channel = Channel::read(channel, &mut state.message_set)?;
-    advance_member(&mut state, participant.as_ref(), &channel, options)
+    // Even without its secret, the member restores the files that the channel has lost.
+    let mut obstacle = None;
+    if participant.is_none() && !state.message_set.is_complete() {
+        match load_finished_participant(&state, config_path) {
+            Ok(loaded) => participant = Some(loaded),
+            Err(error) => {
+                obstacle = Some(format!(
+                    "this member's secret is in its validator's key file, so pass that validator's --config: {error:#}"
+                ));
+            }
+        }
+    }
+    let mut report = advance_member(&mut state, participant.as_ref(), &channel, options)?;
+    report.obstacle = report.obstacle.or(obstacle);
+    Ok(report)
+}
+
+fn load_finished_participant(
+    state: &MemberState,
+    config_path: Option<&Path>,
+) -> Result<Participant> {
+    let default_path = state
+        .directory
+        .read_output_directory()?
+        .join(CONFIG_FILE_NAME);
+    let config = Config::load(config_path.unwrap_or(&default_path))?;
+    let keys = ValidatorKeys::load(&config.key_file, config.sealing.as_ref())?;
+    let secret = (keys.ceremony_secret)
+        .with_context(|| format!("{} has no ceremony_secret", config.key_file.display()))?;
+    // With another member's secret, this directory's messages would not prevent a second signature.
+    ensure!(
+        secret.derive_identity().public_key() == state.directory.load_card()?.identity,
+        "{} belongs to another member",
+        config.key_file.display()
+    );
+    Ok(Participant::new(state.message_set.get_roster(), secret)?)
 }
 
 /// Describes `round`, or else the last one with approvals from f + 1 members.

@@ -58,7 +58,7 @@ pub fn load_roster(path: &Path) -> Result<Arc<Roster>> {
     load_json(path, "roster", |file| Ok(Arc::new(Roster::new(file)?)))
 }
 
-pub(super) fn load_card(path: &Path) -> Result<Card> {
+pub(crate) fn load_card(path: &Path) -> Result<Card> {
     load_json(path, "card", |card: Card| {
         Ok(card.validate().map(|()| card)?)
     })

@@ -33,12 +33,10 @@ pub fn finish_resharing(
         false => state.message_set.build_configuration(),
     };
     let next = Arc::new(next.context(INCOMPLETE_MESSAGE)?);
-    let keys = ValidatorKeys {
-        identity: card.secret.identity.clone(),
-        share: (participant.compute_share(&state.message_set)).context(
-            "cannot compute the share; run `morrow reconfigure step` and exchange the files",
-        )?,
-    };
+    let share = (participant.compute_share(&state.message_set)).context(
+        "cannot compute the share; run `morrow reconfigure step` and exchange the files",
+    )?;
+    let keys = ValidatorKeys::new(card.secret.identity.clone(), share);
     let (member, previous_id) = (card.member, store.keys.get_member().unwrap_or(card.member));
     ensure!(
         previous_id == member,

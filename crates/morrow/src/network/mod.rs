@@ -125,7 +125,7 @@ impl NetworkArguments {
             Genesis::deal::<Bls>(count, get_quorum(count), parameters, rand::random());
         let genesis = genesis.with_lanes(self.parameters.get_lane_settings(count)?);
         let keys = keys.identities.into_iter().zip(keys.shares);
-        let keys = keys.map(|(identity, share)| ValidatorKeys { identity, share });
+        let keys = keys.map(|(identity, share)| ValidatorKeys::new(identity, share));
         layout.write_network(&self.directory, &genesis, keys)?;
         Ok(genesis)
     }

@@ -40,10 +40,7 @@ impl Operators {
         for (index, share) in secrets.shares.into_iter().enumerate() {
             let (config, directory) = (load_config(&network, index), network.get_path(index, ""));
             fs::remove_dir_all(&directory).unwrap();
-            let keys = ValidatorKeys {
-                identity: secrets.identities[index].clone(),
-                share,
-            };
+            let keys = ValidatorKeys::new(secrets.identities[index].clone(), share);
             write_validator_directory(&directory, &genesis, &config, &keys).unwrap();
         }
         network.start_validators(0..VALIDATOR_COUNT);
@@ -67,9 +64,8 @@ impl Operators {
             .members
             .iter()
             .zip(dealing.shares)
-            .map(|(member, share)| ValidatorKeys {
-                identity: self.identities[usize::from(member.id.0)].clone(),
-                share,
+            .map(|(member, share)| {
+                ValidatorKeys::new(self.identities[usize::from(member.id.0)].clone(), share)
             })
             .collect();
         (

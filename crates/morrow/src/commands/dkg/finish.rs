@@ -9,8 +9,7 @@ use crate::output::print_line;
 
 /// Write this member's genesis, config, key file and data directory
 ///
-/// It erases the ceremony's secret, unless a member is late: one that a dealer cheated needs one more
-/// `step` from a quorum.
+/// It moves the ceremony's secret into the key file, which the validator erases at the first resharing.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The member's private directory
@@ -27,11 +26,6 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let output = std::path::absolute(&arguments.output)?;
     let finished = finish_ceremony(&arguments.directory, &arguments.channel, &output)?;
-    if !finished.is_secret_erased {
-        tracing::warn!(
-            "kept the ceremony's secret for the late members; once they have run `step`, repeat this command to erase it"
-        );
-    }
     print_line(format_args!(
         "Wrote validator {} of network {} to {}",
         finished.index,

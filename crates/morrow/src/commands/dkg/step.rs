@@ -18,6 +18,9 @@ pub struct Arguments {
     /// The member's private directory
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
+    /// After `finish`: the configuration of the member's validator [default: the one that `finish` wrote]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     #[command(flatten)]
     step: StepArguments,
 }
@@ -56,8 +59,19 @@ impl StepArguments {
     }
 }
 
-pub fn run(Arguments { directory, step }: Arguments) -> Result<()> {
-    let report = step_ceremony(&directory, &step.channel, step.get_options())?;
+pub fn run(
+    Arguments {
+        directory,
+        config,
+        step,
+    }: Arguments,
+) -> Result<()> {
+    let report = step_ceremony(
+        &directory,
+        &step.channel,
+        config.as_deref(),
+        step.get_options(),
+    )?;
     print_report(&report, step.json)
 }
 
