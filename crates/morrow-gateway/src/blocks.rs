@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, anyhow};
 use axum::body::Body;
 use axum::extract::{RawQuery, State};
 use axum::http::header::CONTENT_TYPE;
@@ -32,7 +32,7 @@ pub async fn stream_blocks(
         };
         // The status code has been sent, so the last line reports the failure.
         if let Err(error) = result {
-            let line = format!("{}\n", serde_json::json!(ApiError::from(error)));
+            let line = format!("{}\n", serde_json::json!(error));
             drop(sender.send(line.into_bytes()).await);
         }
     });
@@ -44,13 +44,13 @@ async fn send_blocks(
     server: &Server,
     mut config: FollowConfig,
     sender: &mpsc::Sender<Vec<u8>>,
-) -> Result<()> {
+) -> Result<(), ApiError> {
     let (mut reloads, shutdown) = (server.0.subscribe(), server.get_gateway().shutdown.clone());
     let mut follower = server.get_gateway().client.follow(config);
     loop {
         let block = tokio::select! {
-            block = follower.next_block() => block?,
-            () = shutdown.cancelled() => bail!("the gateway is stopping"),
+            block = follower.next_block() => block.map_err(anyhow::Error::from)?,
+            () = shutdown.cancelled() => return Err(anyhow!("the gateway is stopping").into()),
             _ = reloads.changed() => {
                 follower = server.get_gateway().client.follow(config);
                 continue;
@@ -59,9 +59,13 @@ async fn send_blocks(
         let Some(block) = block else {
             return Ok(());
         };
+        let epoch = block.get_header().view.get_epoch();
+        server.get_gateway().check_token_member(epoch).await?;
         config.from_height = block.get_header().height.plus(1);
         let sender = sender.clone();
         spawn_blocking(move || block.write_json(|part| sender.blocking_send(part.to_vec())))
-            .await??;
+            .await
+            .context("cannot encode a block")?
+            .context("the hub has closed the stream")?;
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_service::tls::TlsServer;
+use morrow_types::MemberId;
 use rustls::server::NoClientAuth;
 use subtle::ConstantTimeEq;
 
@@ -53,6 +54,8 @@ pub struct Credentials {
     metrics_token: Option<Token>,
     is_loopback: bool,
     pub(crate) tls: Option<TlsServer>,
+    /// The member whose hub holds `token`, if another member operates the gateway.
+    pub token_member: Option<MemberId>,
 }
 
 /// A token that a request has presented, and what it permitted at that time.
@@ -100,6 +103,7 @@ impl Credentials {
             metrics_token,
             is_loopback,
             tls,
+            token_member: None,
         })
     }
 

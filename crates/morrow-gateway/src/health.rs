@@ -69,7 +69,7 @@ async fn monitor_nodes(gateway: &Gateway) {
     NodeSurvey::monitor_nodes(
         &connectors,
         (client.get_network(), client.get_verifier()),
-        || (gateway.payer.get_followed_header()).map_or(0, |header| header.view.get_epoch()),
+        || gateway.get_followed_epoch(),
         |survey| gateway.metrics.record_survey(&survey),
     )
     .await;

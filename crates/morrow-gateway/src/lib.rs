@@ -15,6 +15,7 @@ mod payments;
 mod request;
 mod routes;
 mod server;
+mod token_member;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{FromRef, Request, State};
 use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{Next, from_fn_with_state, map_request};
+use axum::middleware::{Next, from_fn_with_state, map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -36,6 +36,10 @@ pub fn create_router(server: Server) -> Router {
         .route("/v1/batches", post(payments::post_batch))
         .route_layer(map_request(refuse_query))
         .route("/v1/blocks", get(blocks::stream_blocks))
+        .route_layer(map_request_with_state(
+            server.clone(),
+            refuse_departed_member,
+        ))
         .route("/healthz", get(health::get_health))
         .route("/readyz", get(health::get_readiness))
         .route("/metrics", get(metrics::get_metrics))
@@ -89,6 +93,14 @@ fn authorize_request(
         }
     }
     Ok(())
+}
+
+async fn refuse_departed_member(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Request, ApiError> {
+    let epoch = gateway.get_followed_epoch();
+    gateway.check_token_member(epoch).await.map(|()| request)
 }
 
 /// Ignoring a query string would make `INV?1` and `INV?2` one reference.

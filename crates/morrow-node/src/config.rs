@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_core::Ticket;
-use morrow_types::{MemberId, read_text_file};
+use morrow_types::{Change, MemberId, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::SealingConfig;
@@ -75,6 +75,24 @@ pub struct ApiConfig {
     pub tls: Option<ApiTlsConfig>,
 }
 
+impl ApiConfig {
+    /// Fails if the validator of `own_id` refuses a client in the epoch of `change`, only because
+    /// that client's member is unknown.
+    pub fn check_client_members(&self, change: &Change, own_id: MemberId) -> Result<()> {
+        let paths = Vec::from_iter(
+            self.tls
+                .iter()
+                .flat_map(ApiTlsConfig::list_unassigned_clients),
+        );
+        ensure!(
+            paths.is_empty() || !change.has_departures(),
+            "{paths:?} may belong to a member that has left by epoch {}, and would be refused. Name the member of each in api.tls.client_members, with id {own_id} for this bank's own clients, and send the validator SIGHUP",
+            change.epoch
+        );
+        Ok(())
+    }
+}
+
 /// The `[api.tls]` table. All files are PEM.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -88,6 +106,15 @@ pub struct ApiTlsConfig {
     /// The member that operates a client, by that client's file. Its access ends when it leaves.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub client_members: BTreeMap<PathBuf, MemberId>,
+}
+
+impl ApiTlsConfig {
+    /// Returns the clients that `client_members` omits. Any member's removal ends their access.
+    pub(crate) fn list_unassigned_clients(&self) -> Vec<&PathBuf> {
+        (self.clients.iter())
+            .filter(|path| !self.client_members.contains_key(*path))
+            .collect()
+    }
 }
 
 /// The `[http]` table.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Configuration, EpochRecord, Handover};
+use morrow_types::{Configuration, EpochRecord, Handover, MemberId, View};
 
 #[derive(Clone)]
 pub struct Membership {
@@ -28,6 +28,18 @@ impl Membership {
             configuration,
             handovers,
         }
+    }
+
+    /// Returns whether the block of `view` follows the handover that ends the known epoch.
+    pub fn is_outdated_by(&self, view: View) -> bool {
+        view > View::from_epoch(self.configuration.change.epoch + 1)
+    }
+
+    /// Returns whether a client of `member` may belong to a departed one. A client that is assigned
+    /// to no member may belong to any.
+    pub fn may_have_departed(&self, member: Option<MemberId>) -> bool {
+        let change = &self.configuration.change;
+        member.map_or(change.has_departures(), |id| change.has_departed(id))
     }
 
     /// Returns the age up to which a block or a vote is recent.

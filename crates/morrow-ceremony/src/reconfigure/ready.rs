@@ -46,22 +46,9 @@ impl<'a> Readiness<'a> {
         })
     }
 
-    /// Fails if the change removes a member, and an API client that might be that member's would
-    /// keep its access.
+    /// Fails if the validator would refuse an API client only because its member is unknown.
     pub fn check_api_clients(&self) -> Result<()> {
-        let mut current_ids = self.proposed.current.change.iter_member_ids();
-        let has_removal = current_ids.any(|id| self.next.change.find_member(id).is_none());
-        let Some(tls) = self.store.config.api.tls.as_ref().filter(|_| has_removal) else {
-            return Ok(());
-        };
-        let mut paths = tls.clients.clone();
-        paths.retain(|path| !tls.client_members.contains_key(path));
-        ensure!(
-            paths.is_empty(),
-            "the change removes a member, whose API access ends only if api.tls.client_members names its clients. Add {paths:?} there, with id {} for this member's own, and send the validator SIGHUP",
-            self.member
-        );
-        Ok(())
+        (self.store.config.api).check_client_members(&self.next.change, self.member)
     }
 
     /// Signs that this member is ready.

@@ -71,6 +71,11 @@ impl EpochTracker {
             Some(header) => header.view.get_epoch(),
             None => self.search_current_epoch().await?,
         };
+        self.reach_epoch(epoch).await
+    }
+
+    /// Verifies the configuration of `epoch`, unless that of a later one is known.
+    pub async fn reach_epoch(self: &Arc<Self>, epoch: u64) -> Result<(), ClientError> {
         if self.has_reached(epoch) {
             return Ok(());
         }

@@ -4,9 +4,18 @@ use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Handover, Network, Package, encode};
+use morrow_types::{Handover, MemberId, Network, Package, encode};
 
-use super::{ClientError, Connector, await_response};
+use super::{Client, ClientError, Connector, await_response};
+
+impl Client {
+    /// Returns whether `member` has left by `epoch`, or by a later epoch that the client has verified.
+    pub async fn has_departed(&self, member: MemberId, epoch: u64) -> Result<bool, ClientError> {
+        let epochs = &self.shared.epochs;
+        epochs.reach_epoch(epoch).await?;
+        Ok((epochs.get_latest()).is_some_and(|latest| latest.change.has_departed(member)))
+    }
+}
 
 impl Connector {
     /// Returns the verified handover into `epoch`, or else the latest one, if the validator holds it.

@@ -25,11 +25,20 @@ const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
 
+/// A refusal whose reason the client is told, because it has proved who it is.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "user id {0} is not in api.allowed_user_ids of this validator, or --allow-user-id of this observer"
-)]
-pub struct UserRefused(u32);
+pub enum ClientRefusal {
+    #[error(
+        "user id {0} is not in api.allowed_user_ids of this validator, or --allow-user-id of this observer"
+    )]
+    UnlistedUser(u32),
+    #[error("the client belongs to member {0}, which is not known to be a current member")]
+    DepartedMember(MemberId),
+    #[error(
+        "the client may belong to a departed member; name its member in api.tls.client_members of this validator, or --client-member of this observer"
+    )]
+    UnknownMember,
+}
 
 /// Without TLS, the listener is on loopback and every connection counts as client 0.
 pub enum AccessPolicy {
@@ -91,18 +100,19 @@ impl AccessPolicy {
         match (self, identity) {
             (Self::AnyLocalUser, _) => Ok(0),
             (Self::LocalUsers(user_ids), Identity::LocalUser(user_id)) => {
-                ensure!(user_ids.contains(user_id), UserRefused(*user_id));
+                ensure!(
+                    user_ids.contains(user_id),
+                    ClientRefusal::UnlistedUser(*user_id)
+                );
                 Ok(0)
             }
             (Self::Tls(settings), Identity::Certificate(certificate)) => {
                 let index = settings.clients.find_index(certificate, UnixTime::now())?;
-                if let Some(member) = settings.find_member(index) {
-                    ensure!(
-                        !health.is_member_excluded(member),
-                        "the client belongs to member {member}, which is not known to be a current member"
-                    );
+                match settings.find_member(index) {
+                    member if !health.is_member_excluded(member) => Ok(index),
+                    Some(member) => bail!(ClientRefusal::DepartedMember(member)),
+                    None => bail!(ClientRefusal::UnknownMember),
                 }
-                Ok(index)
             }
             _ => bail!("a reload has changed the method of authentication"),
         }
@@ -197,7 +207,7 @@ impl Admission {
                 Err(error) => return error,
             }
             let member = (policies.borrow().get_tls_settings())
-                .and_then(|settings| settings.find_member(self.client_index));
+                .map(|settings| settings.find_member(self.client_index));
             // This is polled before each write of the connection, so that no later block leaves.
             // The timer wakes an idle connection.
             let exclusion = poll_fn(|_| match member {

@@ -29,11 +29,9 @@ pub trait Health: Send + Sync {
     /// Records why no client can use the API, such as an expired certificate.
     fn set_api_problem(&self, problem: Option<&'static str>);
 
-    /// Returns whether the log may have blocks from after the removal of `member`. Only validators
-    /// assign clients to members.
-    fn is_member_excluded(&self, _member: MemberId) -> bool {
-        false
-    }
+    /// Returns whether the log may have blocks from after the removal of `member`, or with `None`,
+    /// of any member.
+    fn is_member_excluded(&self, member: Option<MemberId>) -> bool;
 }
 
 impl Health for SnapshotCell {
@@ -50,11 +48,10 @@ impl Health for SnapshotCell {
         SnapshotCell::set_api_problem(self, problem);
     }
 
-    fn is_member_excluded(&self, member: MemberId) -> bool {
+    fn is_member_excluded(&self, member: Option<MemberId>) -> bool {
         let snapshot = self.get();
-        let change = &snapshot.membership.configuration.change;
-        let has_left = member < change.next_member_id && change.find_member(member).is_none();
         // A bank may always read what its own validator stores.
-        member != snapshot.status.index && (has_left || snapshot.status.is_epoch_outdated)
+        member != Some(snapshot.status.index)
+            && (snapshot.membership.may_have_departed(member) || snapshot.status.is_epoch_outdated)
     }
 }

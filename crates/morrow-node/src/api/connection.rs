@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
 use super::Authenticator;
-use super::access::{Admission, Transport, UserRefused};
+use super::access::{Admission, ClientRefusal, Transport};
 use super::backend::Backend;
 use super::call::start_call;
 use super::client::Client;
@@ -74,7 +74,7 @@ impl Connection {
         set_write_timeout(&socket, 2 * clients[0].timeout)?;
         let (transport, identity) = authenticator.identify_client(socket).await?;
         let admission = match authenticator.admit_client(identity, health.clone()) {
-            Err(error) if error.is::<UserRefused>() => {
+            Err(error) if error.is::<ClientRefusal>() => {
                 refuse_calls(transport, &error.to_string()).await;
                 return Err(error);
             }

@@ -29,6 +29,12 @@ pub struct TlsSettings {
 impl TlsSettings {
     /// A client whose path is also in `previous` keeps its index, and with it its quotas.
     pub fn load(config: &ApiTlsConfig, previous: Option<&Self>) -> Result<Self> {
+        for path in config.list_unassigned_clients() {
+            tracing::warn!(
+                client = %path.display(),
+                "no member is named for this client, so it is refused once any member has left; set api.tls.client_members, or --client-member for an observer"
+            );
+        }
         let provider = aws_lc_rs::default_provider();
         let previous_files = previous.map_or(&[][..], |settings| &settings.clients.files);
         let clients = Arc::new(ListedClients {

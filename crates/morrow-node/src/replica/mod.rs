@@ -13,7 +13,7 @@ use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
-use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex};
+use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex, View};
 use tokio::sync::mpsc;
 
 pub use self::sink::BlockSink;
@@ -86,7 +86,14 @@ impl Replica {
             &Configuration::from_genesis(genesis).into(),
             &opened.restored.epochs,
         );
-        let state = Arc::new(ReplicaState::new(network, reader.clone(), membership));
+        let checkpoint = opened.restored.checkpoint.as_ref();
+        let restored_view = checkpoint.map_or(View(0), |block| block.certified.header.view);
+        let state = Arc::new(ReplicaState::new(
+            network,
+            reader.clone(),
+            membership,
+            restored_view,
+        ));
         let (supervisor, failures) = Supervisor::new();
         let (checker, directory) = (reader.clone(), directory.to_owned());
         supervisor.spawn("disk-check", ThreadClass::Data, move || {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use morrow_service::health::LogProgress;
-use morrow_types::{Configuration, Height, Network};
+use morrow_types::{Configuration, Height, MemberId, Network, View};
 use tokio::sync::watch;
 
 use crate::api::{Health, LogState};
@@ -24,11 +24,20 @@ pub struct ReplicaState {
     pub membership: Mutex<Membership>,
     pub is_read_stalled: AtomicBool,
     api_problem: Mutex<Option<&'static str>>,
+    /// The view of the last block that an earlier run stored, whose handover may have been lost.
+    /// This run stores each handover before the blocks of its epoch.
+    restored_view: View,
 }
 
 impl ReplicaState {
-    pub fn new(network: Network, reader: Reader, membership: Membership) -> Self {
+    pub fn new(
+        network: Network,
+        reader: Reader,
+        membership: Membership,
+        restored_view: View,
+    ) -> Self {
         Self {
+            restored_view,
             network,
             stored_height: watch::Sender::new(reader.blocks.get_height()),
             reader,
@@ -65,5 +74,10 @@ impl Health for ReplicaState {
 
     fn set_api_problem(&self, problem: Option<&'static str>) {
         *self.api_problem.lock() = problem;
+    }
+
+    fn is_member_excluded(&self, member: Option<MemberId>) -> bool {
+        let membership = self.membership.lock();
+        membership.may_have_departed(member) || membership.is_outdated_by(self.restored_view)
     }
 }

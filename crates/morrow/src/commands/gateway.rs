@@ -12,6 +12,7 @@ use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
 use morrow_service::signals::{ReloadSignal, listen_for_stop_signal};
 use morrow_service::sockets::bind_listener;
+use morrow_types::MemberId;
 use tokio::runtime::Handle;
 
 use crate::client::account::AccountArguments;
@@ -35,6 +36,10 @@ pub struct Arguments {
     /// Holds the bearer token that requests must present. Other users must not be able to read it
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// The member whose hub holds that token, if another member operates the gateway. Its removal
+    /// ends the hub's access
+    #[arg(long, value_name = "ID")]
+    token_member: Option<u16>,
     /// Holds a bearer token that permits only /metrics. Without it, /metrics needs no token on a
     /// loopback address
     #[arg(long, value_name = "FILE")]
@@ -144,8 +149,10 @@ impl Arguments {
             .as_ref()
             .zip(self.server_private_key.as_ref());
         let tls = tls_paths.map(|(chain_path, key_path)| load_tls_server(chain_path, key_path));
-        Credentials::new(self.listen, token, metrics_token, tls.transpose()?)
-            .map_err(|error| UsageError(error.to_string()).into())
+        let mut credentials = Credentials::new(self.listen, token, metrics_token, tls.transpose()?)
+            .map_err(|error| UsageError(error.to_string()))?;
+        credentials.token_member = self.token_member.map(MemberId);
+        Ok(credentials)
     }
 }
 

@@ -32,7 +32,7 @@ impl TestNetwork {
     }
 
     #[track_caller]
-    fn wait_for_more_blocks(&self, id: usize, count: u32) {
+    pub fn wait_for_more_blocks(&self, id: usize, count: u32) {
         let get_height = || self.get_metric(id, "morrow_durable_height");
         let target = get_height() + f64::from(count);
         wait_until("the log has grown", || get_height() >= target);

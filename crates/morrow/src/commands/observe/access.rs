@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use morrow_core::Ticket;
 use morrow_node::{ApiConfig, ApiTlsConfig};
+use morrow_types::MemberId;
 
 use crate::output::UsageError;
 
@@ -34,6 +35,10 @@ pub struct AccessArguments {
     /// The certificates of one admitted client (PEM). Repeat it for each client
     #[arg(long, value_name = "FILE", requires = "server_certificate")]
     allow_client: Vec<PathBuf>,
+    /// The member whose removal ends the access of an --allow-client. A client without one is
+    /// refused once any member has left
+    #[arg(long, value_name = "FILE=ID", requires = "allow_client", value_parser = parse_client_member)]
+    client_member: Vec<(PathBuf, MemberId)>,
 }
 
 impl AccessArguments {
@@ -59,6 +64,15 @@ impl AccessArguments {
                 "--allow-client is given {client_count} times, above the limit of {max_count}"
             ))
         );
+        for (path, _) in &self.client_member {
+            ensure!(
+                self.allow_client.contains(path),
+                UsageError(format!(
+                    "--client-member names {}, which is no --allow-client",
+                    path.display()
+                ))
+            );
+        }
         Ok(Some(ApiConfig {
             listen,
             allowed_user_ids: self.allow_user_id.clone(),
@@ -66,13 +80,18 @@ impl AccessArguments {
                 certificate,
                 private_key,
                 clients: self.allow_client.clone(),
-                client_members: Default::default(),
+                client_members: self.client_member.iter().cloned().collect(),
             }),
         }))
     }
 }
 
+fn parse_client_member(text: &str) -> Result<(PathBuf, MemberId)> {
+    let (path, id) = text.rsplit_once('=').context("expected FILE=ID")?;
+    Ok((path.into(), MemberId(id.parse()?)))
+}
+
 fn resolve_address(text: &str) -> Result<SocketAddr> {
     let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)?;
-    anyhow::Context::context(addresses.next(), "the host has no address")
+    addresses.next().context("the host has no address")
 }

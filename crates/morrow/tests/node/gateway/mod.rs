@@ -9,6 +9,7 @@ mod property;
 mod readiness;
 mod slow_clients;
 mod state_file;
+mod token_member;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};

@@ -1,101 +1,18 @@
 //! API certificates that expire, are renewed or cannot be used.
 
-use std::fs;
 use std::time::{Duration, SystemTime};
 
-use morrow_api::{ClientCredentials, proto};
+use morrow_api::proto;
 use morrow_client::Connector;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
 use tonic::Streaming;
 
 use super::run_check;
+use super::tls_network::{TlsNetwork, YEAR};
 use crate::support::*;
 
-const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 const RELOAD_FAILED: &str = "morrow_config_reload_failed";
 const CLIENT_FILE: &str = "clients/development.pem";
-
-/// A network in which `authority` issues the certificates of validator 0 and its clients.
-struct TlsNetwork {
-    network: TestNetwork,
-    authority: CertifiedIssuer<'static, KeyPair>,
-}
-
-impl TlsNetwork {
-    fn initialize() -> Self {
-        let hosts = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&hosts, "127.0.0.1\n".repeat(VALIDATOR_COUNT)).unwrap();
-        let mut parameters = CertificateParams::default();
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        parameters
-            .distinguished_name
-            .push(DnType::CommonName, "authority");
-        let tls = Self {
-            network: TestNetwork::initialize(&["--hosts", to_text(hosts.path())]),
-            authority: CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap())
-                .unwrap(),
-        };
-        tls.write_server_certificate(SystemTime::now() + YEAR);
-        tls
-    }
-
-    /// Returns a certificate and its key, as PEM.
-    fn issue_certificate(&self, expires_at: SystemTime) -> (String, String) {
-        let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
-        parameters.not_after = expires_at.into();
-        let key = KeyPair::generate().unwrap();
-        let certificate = parameters.signed_by(&key, &self.authority).unwrap();
-        (certificate.pem(), key.serialize_pem())
-    }
-
-    fn write_file(&self, name: &str, text: &str) {
-        fs::write(self.network.get_path(0, name), text).unwrap();
-    }
-
-    fn write_server_certificate(&self, expires_at: SystemTime) {
-        let (certificate, key) = self.issue_certificate(expires_at);
-        self.write_file("api.pem", &certificate);
-        self.write_file("api.key", &key);
-    }
-
-    /// Returns a new client certificate, and a connector that presents it.
-    fn create_client(&self, lifetime: Duration) -> (String, Connector) {
-        let (certificate, key) = self.issue_certificate(SystemTime::now() + lifetime);
-        let connector = self.create_connector(&certificate, &key);
-        (certificate, connector)
-    }
-
-    fn create_connector(&self, certificate: &str, key: &str) -> Connector {
-        let save_file = |text: &str| {
-            let path = self
-                .network
-                .get_path(0, &format!("{}.pem", rand::random::<u64>()));
-            morrow_node::create_secret_file(&path, text).unwrap();
-            path
-        };
-        let credentials = ClientCredentials {
-            ca_certificate: save_file(&self.authority.pem()),
-            certificate: save_file(certificate),
-            private_key: save_file(key),
-            server_name: None,
-        };
-        let url = format!("https://{}", self.network.get_address(0, 1));
-        Connector::new(&url, Some(&credentials)).unwrap()
-    }
-
-    fn reload_config(&self) {
-        let count_reloads = || {
-            self.network
-                .read_log(0)
-                .matches("configuration reloaded")
-                .count()
-        };
-        let earlier_count = count_reloads();
-        self.network.signal_validator(0, Signal::HUP);
-        wait_until("the reload is logged", || count_reloads() > earlier_count);
-    }
-}
 
 async fn open_block_stream(connector: &Connector) -> Streaming<proto::BlockChunk> {
     let request = proto::StreamBlocksRequest {
@@ -252,60 +169,4 @@ fn check_refuses_an_authority_as_the_server_certificate() {
     tls.write_file("api.pem", &tls.authority.pem());
     tls.write_file("api.key", &tls.authority.key().serialize_pem());
     assert_failure(&run_check(&tls.network), 1, "CA:FALSE");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn client_of_a_removed_member_is_disconnected_and_refused() {
-    let mut tls = TlsNetwork::initialize();
-    let [remaining_client, removed_client] = [2, 3].map(|id| {
-        let (certificate, connector) = tls.create_client(YEAR);
-        let path = format!("clients/member-{id}.pem");
-        tls.write_file(&path, &certificate);
-        tls.network.edit_config(0, |config| {
-            let settings = config.api.tls.as_mut().unwrap();
-            settings.clients.push(path.clone().into());
-            settings
-                .client_members
-                .insert(path.into(), morrow_types::MemberId(id));
-        });
-        connector
-    });
-    let network = &mut tls.network;
-    network.start_validators(0..VALIDATOR_COUNT);
-    let stream = open_block_stream(&removed_client).await;
-    network.write_file("joiners", "127.0.0.1\n");
-    network.read_output(
-        "reconfigure rehearse --directory . --add 1 --remove 3 --hosts joiners --no-submit",
-    );
-    let ready = "reconfigure ready --channel changes/1-1 --config validator-0/config.toml";
-    network.edit_config(0, |config| {
-        let members = &mut config.api.tls.as_mut().unwrap().client_members;
-        members.retain(|_, member| member.0 != 3);
-    });
-    assert_failure(&network.run_client(ready), 1, "clients/member-3.pem");
-
-    let reader = tokio::spawn(read_last_epoch(stream));
-    network.spawn(4, network.create_validator_command(4));
-    network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
-    assert_eq!(reader.await.unwrap(), 0);
-    assert!(removed_client.get_status().await.is_err());
-    remaining_client.get_status().await.unwrap();
-}
-
-/// Returns the epoch of the last block that `stream` delivers before it is closed.
-async fn read_last_epoch(mut stream: Streaming<proto::BlockChunk>) -> u64 {
-    let read_to_end = async {
-        let mut epoch = 0;
-        while let Ok(Some(chunk)) = stream.message().await {
-            let view = morrow_types::BlockChunk::try_from(chunk)
-                .unwrap()
-                .certified
-                .header
-                .view;
-            // A handover has the view that precedes the next epoch's first.
-            epoch = view.minus(1).get_epoch();
-        }
-        epoch
-    };
-    tokio::time::timeout(TIMEOUT, read_to_end).await.unwrap()
 }

@@ -3,6 +3,8 @@
 mod certificates;
 #[cfg(target_os = "linux")]
 mod local_users;
+mod removed_members;
+mod tls_network;
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;

@@ -1,0 +1,25 @@
+//! Ends the access of a hub whose member has left, although the gateway's own access continues.
+
+use crate::error::ErrorCode;
+use crate::{ApiError, Gateway};
+
+impl Gateway {
+    /// Returns the epoch of the block that the state file has reached, or 0 while it catches up.
+    pub fn get_followed_epoch(&self) -> u64 {
+        (self.payer.get_followed_header()).map_or(0, |header| header.view.get_epoch())
+    }
+
+    /// Fails if the token belongs to a member that has left by `epoch`.
+    pub async fn check_token_member(&self, epoch: u64) -> Result<(), ApiError> {
+        let Some(member) = self.credentials.token_member else {
+            return Ok(());
+        };
+        match self.client.has_departed(member, epoch).await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(ErrorCode::Unauthorized.with_message(format_args!(
+                "the token belongs to member {member}, which has left the network"
+            ))),
+            Err(error) => Err(ErrorCode::Unavailable.with_message(error)),
+        }
+    }
+}
