@@ -9,10 +9,7 @@ use morrow_node::{Setup, run_node};
 use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{listen_for_stop_signal, wait_for_closed_input};
 
-/// Blocking threads only resolve host names.
-const MAX_BLOCKING_THREADS: usize = 16;
-
-/// The flags of a process that takes one validator's place.
+/// The flags of a process that runs one validator, honest or hostile.
 #[derive(clap::Args)]
 pub struct NodeArguments {
     /// The validator's config.toml
@@ -61,7 +58,6 @@ impl NodeArguments {
 /// Runs `future`, and then abandons any task that remains.
 pub fn run_on_main_thread<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
         .enable_all()
         .build()?;
     let result = runtime.block_on(future);
