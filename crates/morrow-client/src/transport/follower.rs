@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use morrow_api::proto;
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{BlockChunk, Height, Network};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, Streaming};
 
@@ -100,8 +102,18 @@ impl FailureHistory {
     }
 }
 
+type BlockResult = Result<Option<VerifiedBlock>, ClientError>;
+
 /// Yields each block once, in order and verified.
 pub struct Follower {
+    state: Arc<Mutex<FollowState>>,
+    /// The read of the next block. It outlives a cancelled call, because restarting its timeouts
+    /// would let a stalled validator keep the stream. The mutex only makes the follower `Sync`.
+    pending_read: Mutex<Option<BoxFuture<'static, BlockResult>>>,
+    requires_lane_indexes: bool,
+}
+
+struct FollowState {
     /// The validator in use, then the others in the order of their turns.
     connectors: Vec<Connector>,
     config: FollowConfig,
@@ -131,7 +143,7 @@ impl Follower {
         let stall_timeout = Duration::from_millis(
             2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms,
         );
-        Self {
+        let state = FollowState {
             connectors,
             lag_probe: LagProbe::new(network, verifier.clone(), stall_timeout),
             config,
@@ -141,17 +153,41 @@ impl Follower {
             catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
+        };
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            pending_read: Mutex::new(None),
+            requires_lane_indexes: false,
         }
     }
 
     /// Also leaves a validator whose lane indexes do not match `lanes_digest`.
     pub fn require_lane_indexes(&mut self) {
-        self.chain.require_lane_indexes();
+        self.requires_lane_indexes = true;
     }
 
     /// Returns the next block, or `None` after `to_height`. It can be cancelled, and called again
     /// after an error, without skipping or repeating a block.
     pub async fn next_block(&mut self) -> Result<Option<VerifiedBlock>, ClientError> {
+        let pending_read = self.pending_read.get_mut();
+        let read = pending_read.get_or_insert_with(|| {
+            let (state, requires_lane_indexes) = (self.state.clone(), self.requires_lane_indexes);
+            Box::pin(async move {
+                let mut state = state.lock().await;
+                if requires_lane_indexes {
+                    state.chain.require_lane_indexes();
+                }
+                state.read_block().await
+            })
+        });
+        let result = read.await;
+        *pending_read = None;
+        result
+    }
+}
+
+impl FollowState {
+    async fn read_block(&mut self) -> BlockResult {
         let height = self.chain.get_next_height();
         if self
             .config

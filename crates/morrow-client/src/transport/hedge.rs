@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 /// The time for which the first validator is asked alone.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -18,6 +18,8 @@ pub async fn run_hedged<T: Send + 'static, E: Send + 'static>(
 ) -> Option<(usize, T)> {
     let (mut unstarted, mut running) = (calls.into_iter().enumerate(), JoinSet::new());
     let mut hedges = interval_at(Instant::now() + HEDGE_DELAY, HEDGE_INTERVAL);
+    // By default, the ticks that a pause has missed come at once, and would start every call.
+    hedges.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut start_count = 1;
     loop {
         for (index, call) in unstarted.by_ref().take(start_count) {
@@ -34,5 +36,29 @@ pub async fn run_hedged<T: Send + 'static, E: Send + 'static>(
             },
             _ = hedges.tick() => running.len(),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pause_counts_as_one_hedge_interval() {
+        let start_count = Arc::new(AtomicUsize::new(0));
+        let call = async |start_count: Arc<AtomicUsize>| {
+            start_count.fetch_add(1, Ordering::Relaxed);
+            std::future::pending::<Result<(), ()>>().await
+        };
+        let calls = (0..16).map(|_| call(start_count.clone())).collect();
+        let mut hedged = std::pin::pin!(run_hedged(calls, |_, ()| {}));
+        assert!(futures::poll!(&mut hedged).is_pending());
+        tokio::time::sleep(HEDGE_DELAY + 2 * HEDGE_INTERVAL).await;
+        assert!(futures::poll!(&mut hedged).is_pending());
+        tokio::time::sleep(HEDGE_INTERVAL).await;
+        assert_eq!(start_count.load(Ordering::Relaxed), 2);
     }
 }

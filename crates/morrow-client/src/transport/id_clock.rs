@@ -42,7 +42,7 @@ impl Client {
         let max_age = Duration::from_millis(MAX_CACHE_AGE_MS.min(lifetime_ms / 4));
         let cache = &self.shared.block_time;
         let (timestamp_ms, fetched_at) = &mut *cache.latest.lock().await;
-        let min_timestamp_ms = cache.min_timestamp_ms.swap(0, Ordering::Relaxed);
+        let min_timestamp_ms = cache.min_timestamp_ms.load(Ordering::Relaxed);
         let header = if min_timestamp_ms > get_unix_ms().max(*timestamp_ms) {
             let answers = self.shared.epochs.headers.ask_validators(None);
             let mut headers = answers.filter_map(|answer| {
@@ -56,6 +56,13 @@ impl Client {
         };
         *timestamp_ms = header.map_or(0, |it| it.timestamp_ms).max(*timestamp_ms);
         *fetched_at = Some(Instant::now());
+        // The bound is cleared only now, so that a cancelled call keeps it. A newer one stays too.
+        let _ = (cache.min_timestamp_ms).compare_exchange(
+            min_timestamp_ms,
+            0,
+            Ordering::Relaxed,
+            Ordering::Relaxed,
+        );
         *timestamp_ms
     }
 }

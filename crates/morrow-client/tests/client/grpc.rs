@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use morrow_client::{
     ClientConfig, ClientError, FollowConfig, Lookup, Outcome, UnknownCause, get_unix_ms,
 };
@@ -168,6 +169,8 @@ async fn expiry_makes_new_ids_ignore_a_header_that_only_looks_recent() {
     mock.log.lock().unwrap().append_block(block_ms, &[]);
     let transfer = sign_transfer(&mock.network, created_ms, 1);
     assert_eq!(client.submit(transfer).await, Outcome::Expired);
+    // A cancelled call must not lose what the expiry has shown.
+    assert!(client.generate_id().now_or_never().is_none());
     assert_eq!(client.generate_id().await.get_created_ms(), block_ms);
 }
 
@@ -290,6 +293,30 @@ async fn follower_waits_for_a_future_block_across_cancellations() {
         .unwrap()
         .unwrap();
     assert_eq!(block.get_header().height, Height(2));
+}
+
+/// A `select!` loop with another busy branch cancels `next_block` long before any of its timeouts.
+#[tokio::test]
+async fn follower_leaves_a_faulty_validator_although_every_call_is_cancelled() {
+    for behavior in [Stalling, Frozen] {
+        let mock = start_with_first(behavior).await;
+        let transfers = sign_transfers(&mock.network, 1..4);
+        mock.log
+            .lock()
+            .unwrap()
+            .append_block(get_unix_ms(), &transfers);
+        let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+        let follow = async {
+            loop {
+                if let Ok(result) = timeout(Duration::from_millis(50), follower.next_block()).await
+                {
+                    return result.unwrap().unwrap();
+                }
+            }
+        };
+        let block = timeout(TEST_TIMEOUT, follow).await.unwrap();
+        assert_eq!(block.get_header().transfer_count, 3, "{behavior:?}");
+    }
 }
 
 #[tokio::test]
