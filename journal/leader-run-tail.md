@@ -20,15 +20,47 @@ in 1,200 views is about 3%. Under `censor-empty`, at one validator:
 So the tail is geometric. A transfer that meets k unlisted hostile leaders takes about 0.7 s + k × 0.37 s. The target of 2.0 s is passed at k = 4,
 and four in a row start at 1.1% of the views while the skip list is empty. An attacker that keeps its turns can hold that rate.
 
-## Options, none of them built
+## What makes a run cheap for the attacker
+
+My first calculation said that no scheduling rule could help, because a silent leader takes the full timeout anyway. That overlooked the attacker's budget.
+A stall costs one of 49 identities, and the coalition learns the next leader only when a view ends. If it stalls every turn, two thirds of the identities are spent
+on single stalls, which stay under 1.6 s. By calculation that attack meets the p99 target. The expensive attacks begin with turns that cost nothing: blocks that omit
+batches younger than the inclusion age. They stall only when a third hostile leader follows, so every identity lands in the tail.
+
+The free part should end when the omitted batch reaches the inclusion age, plus one round of votes. It lasted up to 0.3 s longer. The second empty block served its tick,
+so the third leader's timeout started only after the next tick, the wait for batches and a round of `Ready`.
+
+Two rules remove that. A block serves no tick after the confirmation of a batch that it omits. And `Ready` for the next view leaves with any vote after which a
+block will be due, as it already did with a nullify vote. Neither has a constant of its own. They were measured together.
+
+The table has one run of 900 s each, at n = 31 and seed 1. The term (418 views) and the cost of a packet (170 µs) were scaled, so that identities and rounds are as scarce as at n = 150.
+
+| Attack | p99 before | After | p99.9 before | After |
+|---|---|---|---|---|
+| `censor-empty` | 1,342 | 1,143 | 1,770 | 1,650 |
+| Two stale cuts, then silence | 1,298 | 1,153 | 1,811 | 1,597 |
+| `censor-stall` | 1,178 | 1,078 | 1,714 | 1,614 |
+| `deadline-cut` | 1,298 | 1,284 | 1,550 | 1,445 |
+| `deadline-cut`, then silence | 1,240 | 1,214 | 1,787 | 1,741 |
+| A late stale cut, then silence | 1,102 | 1,092 | 1,550 | 1,667 |
+
+## Options that were not built
+
+A failed view takes four message delays: the leader's lag, its proposal, the votes, and the nullify votes. Where a round of votes takes most of Δ, as on the test machines,
+only a rule that removes one of the four helps against an attacker that adapts.
 
 | Option | Verdict, by calculation |
 |---|---|
-| A block that breaks the inclusion rule serves no tick | It saves about 0.25 s for each pair of these leaders. But a leader that just stays silent takes the full timeout anyway, so the worst attack would cost the same. |
-| Refuse every censoring cut | Each then costs 0.37 s, which is the same as the pair's mean. It also brings back the long stall after a disagreement. |
+| Nullify at once after refusing a cut, or after 2Δ without a proposal | It would improve the figures of the named attacks. But a leader that sends a valid proposal to all honest voters but one takes 3Δ again. |
+| Time out 2Δ after the proposal's arrival | The leader sends it Δ later. Honest leaders would lose their slack. |
+| Refuse every censoring cut | Each then costs 0.37 s. It also brings back the long stall after a disagreement. |
 | A shorter view timeout | 3Δ is the least that an honest leader always meets. A smaller Δ scales the whole tail, and is the operators' choice. |
+| Accuse a leader for omitting a batch younger than the inclusion age | A hostile lane can make one honest voter confirm 2.4Δ before the leader, and one honest accusation is enough for the coalition to list it. |
+| A third round of statements, for an inclusion age of 2Δ | The round takes as long as it saves. |
+| After a failed view, prefer the last successful proposer | An attacker that saves its identities is successful too, and could then plan its runs. |
 | Guard a view by the age of the oldest unordered batch | A hostile rank costs 0.55 s, which is more than an ordinary view. |
-| Several proposers at once in each view | The only option that changes the ratio of the series, from 1/3 to 1/9 with two. It needs another round of votes to choose among them. |
+| Start views on a fixed clock, so that their timeouts overlap | The leaders would have to be known in advance, which the beacon forbids. |
+| Let a committee propose at once, and choose among its proposals with a later seed | Each stall would cost about 18 identities, so the series would end. But that step takes 0.5 s even when it succeeds, which is more than the stall that it replaces. It lowers the maximum and raises the p99. |
 
 ## Consequence for measurements
 
