@@ -4,14 +4,18 @@
 //! after a timeout of over 200 ms. While a control connection loses packets, each of its messages is
 //! therefore also sent on the peer's bulk connection. The receiver takes whichever arrives first,
 //! and still delivers each message once and in order. Measurements are in `journal/packet-loss.md`.
+//!
+//! Under heavy load the validators' own traffic causes the losses, and copies would add to it. So
+//! there are none while the peer's bulk connection is *loaded*.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use morrow_types::{Channel, encode};
+use morrow_types::{Channel, MAX_MEMBER_IDS, encode};
 
 use super::Wakeup;
 use crate::lock::Mutex;
@@ -95,8 +99,29 @@ impl LossDetector {
         }
     }
 
+    /// Discards the losses so far.
+    pub fn clear_losses(&mut self) {
+        self.lost_at = None;
+    }
+
     pub fn is_lossy(&self, now: Instant) -> bool {
         self.lost_at.is_some_and(|time| now < time + COPY_DURATION)
+    }
+}
+
+/// Counts the bytes of one link since its last check.
+#[derive(Default)]
+pub struct LoadMeter {
+    pub sent_bytes: usize,
+    pub received_bytes: usize,
+}
+
+impl LoadMeter {
+    /// Returns the smaller count and resets both. One busy lane raises only one direction, while a
+    /// load on the whole network raises both.
+    pub fn take_byte_count(&mut self) -> usize {
+        let counts = std::mem::take(self);
+        counts.sent_bytes.min(counts.received_bytes)
     }
 }
 
@@ -126,6 +151,8 @@ impl HeldCopies {
 /// Passes encoded [`MessageCopy`] values to the mesh of the other channel.
 pub struct CopyQueue {
     by_peer: Mutex<BTreeMap<usize, Vec<u8>>>,
+    /// By peer, whether its link in the reading mesh is loaded.
+    is_loaded: Vec<AtomicBool>,
     wakeup: Arc<Wakeup>,
 }
 
@@ -133,8 +160,19 @@ impl CopyQueue {
     pub fn new(wakeup: Arc<Wakeup>) -> Self {
         Self {
             by_peer: Mutex::default(),
+            is_loaded: (0..MAX_MEMBER_IDS)
+                .map(|_| AtomicBool::new(false))
+                .collect(),
             wakeup,
         }
+    }
+
+    pub fn set_loaded(&self, peer: usize, is_loaded: bool) {
+        self.is_loaded[peer].store(is_loaded, Ordering::Relaxed);
+    }
+
+    pub fn is_loaded(&self, peer: usize) -> bool {
+        self.is_loaded[peer].load(Ordering::Relaxed)
     }
 
     /// The limit for one peer. It also keeps a copy within the size of a control message.

@@ -1,4 +1,4 @@
-//! Frames: a little-endian `u32` length, then one Borsh message. An empty frame is a heartbeat.
+//! Frames: a little-endian `u32` length, then one message. An empty frame is a heartbeat.
 //! If the highest bit of the length is set, the frame holds copies of control messages instead.
 
 use borsh::BorshSerialize;
@@ -46,6 +46,12 @@ pub fn encode_frame(message: &Envelope) -> Bytes {
     frame.extend((length as u32).to_le_bytes());
     (message.serialize(&mut frame)).expect("a message has under 2^32 elements");
     frame.into()
+}
+
+/// Returns the frame of a message that is already encoded.
+pub fn wrap_payload(payload: &[u8]) -> Bytes {
+    let header = (payload.len() as u32).to_le_bytes();
+    [&header, payload].concat().into()
 }
 
 pub fn encode_copies_frame(copies: &[u8]) -> Bytes {

@@ -12,6 +12,10 @@ pub const MAX_TURN_BYTES: usize = MIB;
 /// The cost of handling one message, in bytes of the rate limit.
 pub const MESSAGE_COST: usize = 256;
 
+/// A bulk link that carries its share of these bytes per second in both directions takes no copies.
+/// It is about three times the data of 20,000 transfers a second.
+pub const HEAVY_LOAD_BYTE_RATE: usize = 12 * MIB;
+
 const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(20);
 /// A pause adds to each message delay, so it takes at most this fraction of Δ.
 const PAUSES_PER_DELAY_BOUND: u32 = 32;

@@ -5,6 +5,7 @@
 //! never delays a message.
 
 mod bulk;
+mod codec;
 mod connector;
 mod copies;
 mod dialer;

@@ -7,7 +7,7 @@ use morrow_core::{Input, PeerTable};
 use morrow_crypto::{Bls, Digest, SigningKey};
 use morrow_types::{
     Batch, BatchId, Channel, Configuration, Envelope, Genesis, MemberId, Message, Parameters,
-    TransferFields, TransferId, TransferList, ValidatorIndex, View, encode,
+    Report, TransferFields, TransferId, TransferList, ValidatorIndex, View, encode,
 };
 use prometheus::IntCounter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -455,9 +455,8 @@ async fn removed_link_is_deregistered() {
     assert!(!is_registered());
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn copies_replace_delayed_messages_only_after_a_loss() {
-    let network = TestNetwork::new(1);
+/// Returns the control endpoints of validators 1 and 0, with both of their links open.
+async fn connect_endpoints(network: &TestNetwork) -> (Endpoint, Endpoint) {
     let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;
     let addresses = [receiver.address.clone()];
     let mut sender = network
@@ -468,6 +467,71 @@ async fn copies_replace_delayed_messages_only_after_a_loss() {
         assert!(Instant::now() < deadline, "the bulk channel did not open");
         assert_eq!((sender.run_turn(), receiver.run_turn()), (vec![], vec![]));
     }
+    (sender, receiver)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn echoes_are_exact_after_a_full_queue_has_dropped_reports() {
+    let (mut sender, mut receiver) = connect_endpoints(&TestNetwork::new(1)).await;
+    let create_report = |number: u64| {
+        let create_ids = |number: u64| {
+            let root = BatchId::create_root(ValidatorIndex(1));
+            Vec::from_iter(
+                (number * 200..(number + 1) * 200).map(|index| BatchId { index, ..root }),
+            )
+        };
+        let report = Report {
+            number: Some(number),
+            held: create_ids(number + 1),
+            available: create_ids(number),
+        };
+        Envelope::new(0, Message::Report(Arc::new(report)))
+    };
+    let mut exchange_reports = |numbers: std::ops::Range<u64>| {
+        for number in numbers.clone() {
+            sender.mesh.send(Destination::All, &create_report(number));
+        }
+        sender.mesh.send(Destination::All, &create_ready(1));
+        let (mut inputs, deadline) = (Vec::new(), Instant::now() + TIMEOUT);
+        while (inputs.pop_if(|input| *input == (1, Some(create_ready(1))))).is_none() {
+            assert!(Instant::now() < deadline, "`Ready` did not arrive");
+            sender.run_turn();
+            inputs.extend(receiver.run_turn());
+        }
+        for (number, input) in numbers.zip(&inputs) {
+            assert!(
+                *input == (1, Some(create_report(number))),
+                "report {number} differs"
+            );
+        }
+        inputs.len()
+    };
+    assert!((100..200).contains(&exchange_reports(0..200)));
+    assert_eq!(exchange_reports(200..210), 10);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_stop_while_the_bulk_link_is_loaded_in_both_directions() {
+    let (mut sender, mut receiver) = connect_endpoints(&TestNetwork::new(1)).await;
+    (sender.mesh.get_link(0).unwrap().loss).record_count(Instant::now(), 1);
+    for (received_bytes, expects_copies) in [(0, true), (1 << 30, false)] {
+        // Each check of a link resets its counts. Three of the control link span one of the bulk link.
+        for _ in 0..3 {
+            sender.mesh.get_link(0).unwrap().load.sent_bytes = 1 << 30;
+            while sender.mesh.get_link(0).unwrap().load.sent_bytes >= 1 << 30 {
+                let load = &mut sender.other_mesh.get_link(0).unwrap().load;
+                (load.sent_bytes, load.received_bytes) = (1 << 30, received_bytes);
+                assert_eq!((sender.run_turn(), receiver.run_turn()), (vec![], vec![]));
+            }
+        }
+        let loss = &sender.mesh.get_link(0).unwrap().loss;
+        assert_eq!(loss.is_lossy(Instant::now()), expects_copies);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_replace_delayed_messages_only_after_a_loss() {
+    let (mut sender, mut receiver) = connect_endpoints(&TestNetwork::new(1)).await;
     // A link that does not write stands for a connection that waits for a retransmission.
     let mut exchange_messages = |lost_count, is_blocked, sent: &[u64], expected: &[u64]| {
         let link = sender.mesh.get_link(0).unwrap();

@@ -7,5 +7,6 @@ mod evidence;
 mod fixture;
 mod merkle;
 mod network;
+mod report_codec;
 mod tampering;
 mod transfer;
