@@ -18,6 +18,9 @@ pub(super) struct AccusationTable {
     fault_count: usize,
     /// By proposer and then by sender, the view in the sender's latest message.
     views: Vec<Vec<View>>,
+    /// The transpose of `views`. A message changes few entries, and finding those in `views` would
+    /// take a cache miss for each proposer.
+    views_by_sender: Vec<Vec<View>>,
     /// By proposer.
     effective_views: Vec<View>,
     /// The (f + 1)-th highest effective accusation, so at most f are above it.
@@ -38,6 +41,7 @@ impl AccusationTable {
         Self {
             fault_count: get_fault_count(validator_count),
             views: vec![vec![NO_VIEW; validator_count]; validator_count],
+            views_by_sender: vec![vec![NO_VIEW; validator_count]; validator_count],
             effective_views: vec![NO_VIEW; validator_count],
             cutoff: Accusation::default(),
         }
@@ -53,7 +57,7 @@ impl AccusationTable {
     }
 
     pub fn iter_sent(&self, sender: ValidatorIndex) -> impl Iterator<Item = Accusation> {
-        iter_accusations(self.views.iter().map(move |views| views[sender.as_usize()]))
+        iter_accusations(self.views_by_sender[sender.as_usize()].iter().copied())
     }
 
     pub fn get_highest_view(&self) -> View {
@@ -72,12 +76,15 @@ impl AccusationTable {
         accusations: &[Accusation],
     ) -> TableUpdate {
         let (mut update, mut remaining) = (TableUpdate::default(), accusations.iter().peekable());
-        for (views, proposer) in self.views.iter_mut().zip((0..).map(ValidatorIndex)) {
+        let sent_views = self.views_by_sender[sender.as_usize()].iter_mut();
+        for (sent_view, proposer) in sent_views.zip((0..).map(ValidatorIndex)) {
             let accusation = remaining.next_if(|accusation| accusation.proposer == proposer);
             let view = accusation.map_or(NO_VIEW, |accusation| accusation.view);
-            if std::mem::replace(&mut views[sender.as_usize()], view) == view {
+            if std::mem::replace(sent_view, view) == view {
                 continue;
             }
+            let views = &mut self.views[proposer.as_usize()];
+            views[sender.as_usize()] = view;
             let mut views = views.clone();
             let view = select_highest(&mut views, self.fault_count);
             update.supported.push(Accusation { view, proposer });

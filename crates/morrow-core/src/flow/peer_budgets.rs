@@ -26,27 +26,27 @@ pub(crate) const MAX_QUEUED_ANSWERS: usize = 64;
 const MIN_CHUNK_COST: usize = 8 << 10;
 
 #[derive(Clone, Copy, Default)]
-struct PeerBudget {
-    bucket: TokenBucket,
+struct AnswerState {
     /// The send time of the probe that follows an answer, until it is acknowledged.
     probed_at: Option<Duration>,
     /// The answers that are queued or deferred.
     answer_count: usize,
 }
 
-impl PeerBudget {
-    fn try_charge(&mut self, now: Duration, cost: usize, burst: Duration) -> bool {
-        let is_allowed = self.bucket.get_ready_time(burst) <= now;
-        if is_allowed {
-            self.bucket.charge(now, cost, PEER_RATE);
-        }
-        is_allowed
+#[inline]
+fn try_charge(bucket: &mut TokenBucket, now: Duration, cost: usize, burst: Duration) -> bool {
+    let is_allowed = bucket.get_ready_time(burst) <= now;
+    if is_allowed {
+        bucket.charge(now, cost, PEER_RATE);
     }
+    is_allowed
 }
 
 /// Indexed by member id, so that it covers joiners and departed members, and outlives epochs.
 pub(crate) struct PeerBudgets {
-    peers: Vec<PeerBudget>,
+    /// Every message reads its sender's bucket, so the buckets are packed apart from `peers`.
+    buckets: Vec<TokenBucket>,
+    peers: Vec<AnswerState>,
     answers: FairQueue<MemberOutput>,
     /// Answers that wait for their recipient's budget, by the time at which it allows one.
     deferred_answers: BTreeMap<Duration, Vec<(MemberId, usize, MemberOutput)>>,
@@ -71,7 +71,8 @@ pub(crate) fn measure_answer(output: &MemberOutput) -> Option<(MemberId, usize)>
 impl PeerBudgets {
     pub fn new(network: &Network, data_budget: u64) -> Self {
         let mut budgets = Self {
-            peers: vec![PeerBudget::default(); MAX_MEMBER_IDS],
+            buckets: vec![TokenBucket::default(); MAX_MEMBER_IDS],
+            peers: vec![AnswerState::default(); MAX_MEMBER_IDS],
             answers: FairQueue::new(MAX_MEMBER_IDS),
             deferred_answers: BTreeMap::new(),
             answer_bucket: TokenBucket::default(),
@@ -104,19 +105,18 @@ impl PeerBudgets {
     /// Charges a message to `from`, and returns whether its budget allows handling it.
     #[inline]
     pub fn charge_message(&mut self, now: Duration, from: MemberId, cost: MessageCost) -> bool {
-        let peer = &mut self.peers[from.as_usize()];
+        let bucket = &mut self.buckets[from.as_usize()];
         match cost {
             MessageCost::Request(cost) => {
-                peer.answer_count < MAX_QUEUED_ANSWERS && peer.try_charge(now, cost, REQUEST_BURST)
+                self.peers[from.as_usize()].answer_count < MAX_QUEUED_ANSWERS
+                    && try_charge(bucket, now, cost, REQUEST_BURST)
             }
-            MessageCost::Other(cost) => peer.try_charge(now, cost, MESSAGE_BURST),
+            MessageCost::Other(cost) => try_charge(bucket, now, cost, MESSAGE_BURST),
         }
     }
 
     pub fn charge_small_answer(&mut self, now: Duration, to: MemberId) {
-        self.peers[to.as_usize()]
-            .bucket
-            .charge(now, REQUEST_COST, PEER_RATE);
+        self.buckets[to.as_usize()].charge(now, REQUEST_COST, PEER_RATE);
     }
 
     fn create_probe(&self, now: Duration, to: MemberId) -> MemberOutput {
@@ -170,10 +170,10 @@ impl PeerBudgets {
         while self.get_deadline() <= now {
             let (_, answer) = self.answers.pop()?;
             let (to, byte_count) = measure_answer(&answer)?;
-            let peer = &mut self.peers[to.as_usize()];
+            let bucket = &mut self.buckets[to.as_usize()];
             // The other half stays free, so that no answer causes the loss of the next request.
-            if peer.try_charge(now, byte_count, REQUEST_BURST / 2) {
-                peer.answer_count -= 1;
+            if try_charge(bucket, now, byte_count, REQUEST_BURST / 2) {
+                self.peers[to.as_usize()].answer_count -= 1;
                 self.answer_bucket.charge(now, byte_count, self.answer_rate);
                 let is_sent_now = matches!(answer, Output::Send { .. });
                 return Some((
@@ -181,7 +181,7 @@ impl PeerBudgets {
                     is_sent_now.then(|| self.start_probe(now, to)).flatten(),
                 ));
             }
-            let ready_at = peer.bucket.get_ready_time(REQUEST_BURST / 2);
+            let ready_at = bucket.get_ready_time(REQUEST_BURST / 2);
             (self.deferred_answers.entry(ready_at).or_default()).push((to, byte_count, answer));
         }
         None
@@ -202,7 +202,7 @@ impl PeerBudgets {
         byte_count: usize,
     ) -> Option<MemberOutput> {
         let refund = MAX_CHUNK_BYTES.saturating_sub(byte_count.max(MIN_CHUNK_COST));
-        self.peers[to.as_usize()].bucket.refund(refund, PEER_RATE);
+        self.buckets[to.as_usize()].refund(refund, PEER_RATE);
         self.answer_bucket.refund(refund, self.answer_rate);
         self.start_probe(now, to)
     }

@@ -5,8 +5,15 @@ use std::time::Duration;
 /// Costs are charged after the work, so the balance can be negative.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TokenBucket {
-    /// The time at which the bucket is full again.
-    full_at: Duration,
+    /// The time at which the bucket is full again. Each peer message touches one bucket, and eight
+    /// of this size share a cache line.
+    full_at_ns: u64,
+}
+
+/// Saturates after 584 years.
+#[inline]
+pub(super) fn to_nanoseconds(time: Duration) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 /// Returns the time in which a positive `cost_per_second` pays `cost`.
@@ -22,24 +29,28 @@ impl TokenBucket {
 
     /// Takes the tokens that the bucket gains in `time`.
     pub(crate) fn charge_time(&mut self, now: Duration, time: Duration) {
-        self.full_at = self.full_at.max(now) + time;
+        let start_ns = self.full_at_ns.max(to_nanoseconds(now));
+        self.full_at_ns = start_ns.saturating_add(to_nanoseconds(time));
     }
 
     /// Returns `cost` tokens of an earlier charge.
     pub(crate) fn refund(&mut self, cost: usize, cost_per_second: usize) {
-        self.full_at = (self.full_at).saturating_sub(get_drain_time(cost, cost_per_second));
+        let refund_ns = to_nanoseconds(get_drain_time(cost, cost_per_second));
+        self.full_at_ns = self.full_at_ns.saturating_sub(refund_ns);
     }
 
     /// Lets a higher rate pay the earlier charges too. A lower one applies only to later charges.
     pub(crate) fn change_rate(&mut self, now: Duration, old_rate: usize, new_rate: usize) {
-        if new_rate > old_rate && self.full_at > now {
-            let debt_ns = (self.full_at - now).as_nanos() * old_rate as u128 / new_rate as u128;
-            self.full_at = now + Duration::from_nanos(debt_ns as u64);
+        let now_ns = to_nanoseconds(now);
+        if new_rate > old_rate && self.full_at_ns > now_ns {
+            let debt_ns =
+                u128::from(self.full_at_ns - now_ns) * old_rate as u128 / new_rate as u128;
+            self.full_at_ns = now_ns + debt_ns as u64;
         }
     }
 
     /// Returns the time from which more work is allowed, if the bucket holds `burst` of its rate.
     pub fn get_ready_time(&self, burst: Duration) -> Duration {
-        self.full_at.saturating_sub(burst)
+        Duration::from_nanos(self.full_at_ns).saturating_sub(burst)
     }
 }
