@@ -9,6 +9,9 @@ use morrow_types::{
     ValidatorIndex, ValidatorSet, hash_lane_indexes,
 };
 
+/// The limit on the attempts of one download that hold chunks, which bounds its memory.
+pub(super) const MAX_PARTIAL_COPIES: usize = 5;
+
 /// Why an attempt ended without a block.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Failure {
@@ -72,6 +75,14 @@ impl Attempt {
         counts.sum::<usize>() as u32
     }
 
+    /// Returns when the open request, if there is one, was first sent.
+    fn get_request_time(&self) -> Option<Duration> {
+        match self.phase {
+            Phase::Requested { at, .. } => Some(at),
+            _ => None,
+        }
+    }
+
     /// Returns the step that follows the latest chunk. The `verified` header bounds the size.
     fn get_next_step(&self, verified: Option<CertifiedHeader>) -> Step {
         let position = self.get_position();
@@ -123,6 +134,14 @@ impl Download {
     pub fn needs_attempt(&self) -> bool {
         let is_overdue = |attempt: &Attempt| matches!(attempt.phase, Phase::Requested { is_overdue, .. } if is_overdue);
         self.block.is_none() && self.attempts.iter().all(is_overdue)
+    }
+
+    /// Returns when the newest open request was first sent.
+    pub fn get_latest_request_time(&self) -> Option<Duration> {
+        self.attempts
+            .iter()
+            .filter_map(Attempt::get_request_time)
+            .max()
     }
 
     pub fn add_attempt(&mut self, peer: ValidatorIndex) {
@@ -203,12 +222,30 @@ impl Download {
 
     /// Returns the attempt that awaits an answer from `peer`, and the time of its request.
     fn get_requested(&mut self, peer: ValidatorIndex) -> Option<(&mut Attempt, Duration)> {
-        self.attempts
+        let attempt = self
+            .attempts
             .iter_mut()
-            .find_map(|attempt| match attempt.phase {
-                Phase::Requested { at, .. } if attempt.peer == peer => Some((attempt, at)),
-                _ => None,
-            })
+            .find(|attempt| attempt.peer == peer)?;
+        let requested_at = attempt.get_request_time()?;
+        Some((attempt, requested_at))
+    }
+
+    /// Above [`MAX_PARTIAL_COPIES`], times out the copy that has waited longest for its next chunk.
+    fn limit_partial_copies(&mut self) {
+        let has_copy = |attempt: &Attempt| !attempt.chunks.is_empty();
+        if self
+            .attempts
+            .iter()
+            .filter(|attempt| has_copy(attempt))
+            .count()
+            > MAX_PARTIAL_COPIES
+            && let Some(attempt) = (self.attempts.iter_mut())
+                .filter(|attempt| has_copy(attempt) && attempt.phase != Phase::Checking)
+                .min_by_key(|attempt| attempt.get_request_time().unwrap_or(Duration::MAX))
+        {
+            attempt.phase = Phase::Failed(Failure::TimedOut);
+            attempt.chunks.clear();
+        }
     }
 
     /// Returns the time of the request if `chunk` is accepted as its answer.
@@ -226,6 +263,7 @@ impl Download {
         }
         attempt.phase = Phase::Ready;
         attempt.chunks.push(chunk);
+        self.limit_partial_copies();
         Some(requested_at)
     }
 

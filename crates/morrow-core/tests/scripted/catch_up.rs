@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use morrow_types::*;
@@ -252,6 +253,42 @@ fn download_resumes_within_two_seconds_after_its_answers_were_lost() {
         cluster.run_for(2_000);
         assert!(cluster.get_status(0).durable_height > height, "{outage_ms}");
     }
+}
+
+/// While no answer arrives, the requests move from peer to peer, and their timeouts grow to 16 s.
+#[test]
+fn further_peer_is_asked_within_two_seconds_while_silent_peers_hold_every_attempt() {
+    let mut cluster = Cluster::start_all(31);
+    cluster.set_filter(|_, to, _| to != 0);
+    cluster.run_for(8_000);
+    let height = cluster.get_status(0).durable_height.plus(1);
+    let request = Message::GetBlock {
+        height,
+        position: 0,
+    };
+    // The adversary picks its ten members as validator 0 asks them, which is its best case.
+    let mut silent_peers = Vec::new();
+    cluster.set_filter(move |from, to, message| {
+        if *message == request && silent_peers.len() < 10 && !silent_peers.contains(&to) {
+            silent_peers.push(to);
+        }
+        !matches!(message, Message::BlockChunk(_)) || !silent_peers.contains(&from)
+    });
+    let (mut asked_peers, mut wait_ms) = (BTreeSet::new(), 0);
+    while cluster.get_status(0).durable_height < height {
+        cluster.sent.clear();
+        cluster.run_for(100);
+        wait_ms += 100;
+        for (_, to, message) in &cluster.sent {
+            let is_request =
+                matches!(message, Message::GetBlock { height: it, .. } if *it == height);
+            if is_request && asked_peers.insert(*to) {
+                wait_ms = 0;
+            }
+        }
+        assert!(wait_ms < 2_000, "no peer follows {asked_peers:?}");
+    }
+    assert!(asked_peers.len() > 10, "{asked_peers:?}");
 }
 
 #[test]
