@@ -50,7 +50,11 @@ impl FileImage {
         for (index, range, start) in split_range(offset, bytes.len()) {
             self.mark_dirty(index);
             let source = &bytes[start..start + range.len()];
-            get_bytes_mut(self.get_sector_mut(index))[range].copy_from_slice(source);
+            // The memos of a simulated flood are zeros, and every validator's disk has a copy.
+            let sector = self.get_sector_mut(index);
+            if sector.is_some() || *source != [0; SECTOR_BYTES][range.clone()] {
+                get_bytes_mut(sector)[range].copy_from_slice(source);
+            }
         }
         self.length = self.length.max(offset + bytes.len());
     }
