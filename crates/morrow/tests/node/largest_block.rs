@@ -22,8 +22,6 @@ const POOL_BYTES: usize = 128 << 20;
 /// on a slow machine too, so that a lane runs out of memory before it runs out of its 48 slots.
 /// The short interval, which heavy load turns on, is then still 30 s.
 const DELAY_BOUND_MS: u64 = 10_000;
-/// Below a peer's budget of 32 MiB/s. A request above that is dropped, and repeated only after 10Δ.
-const SOURCE_MIB_PER_SECOND: u32 = 24;
 const INTERVAL_MS: u64 = 60_000;
 const TRANSFER_BYTES: usize = 4096;
 const REQUEST_TRANSFERS: usize = 128;
@@ -91,11 +89,6 @@ async fn block_of_full_lanes_is_ordered_fetched_and_streamed() {
          --delay-bound-ms {DELAY_BOUND_MS} --base-port {port}"
     );
     assert!(network.run_client(&init).status.success());
-    for index in 0..VALIDATOR_COUNT {
-        network.edit_config(index, |config| {
-            config.limits.peer_block_mib_per_second = SOURCE_MIB_PER_SECOND.try_into().unwrap();
-        });
-    }
     network.start_validators(0..VALIDATOR_COUNT);
     // Leaders propose at multiples of the interval.
     wait_until("an interval has just begun", || {
