@@ -30,19 +30,20 @@ batches younger than the inclusion age. They stall only when a third hostile lea
 The free part should end when the omitted batch reaches the inclusion age, plus one round of votes. It lasted up to 0.3 s longer. The second empty block served its tick,
 so the third leader's timeout started only after the next tick, the wait for batches and a round of `Ready`.
 
-Two rules remove that. A block serves no tick after the confirmation of a batch that it omits. And `Ready` for the next view leaves with any vote after which a
-block will be due, as it already did with a nullify vote. Neither has a constant of its own. They were measured together.
+The *cutoff* removes that: a block serves no tick after the confirmation of a batch that it omits. It needs no constant of its own.
+I also built a second rule (841ff48), by which `Ready` for the next view leaves with a notarize vote if a block will still be due. It gained nothing, so it is gone.
+The likely reason is that a leader who sends its proposal to a minimal quorum also limits those early announcements to 52.
 
 The table has one run of 900 s each, at n = 31 and seed 1. The term (418 views) and the cost of a packet (170 µs) were scaled, so that identities and rounds are as scarce as at n = 150.
 
-| Attack | p99 before | After | p99.9 before | After |
-|---|---|---|---|---|
-| `censor-empty` | 1,342 | 1,143 | 1,770 | 1,650 |
-| Two stale cuts, then silence | 1,298 | 1,153 | 1,811 | 1,597 |
-| `censor-stall` | 1,178 | 1,078 | 1,714 | 1,614 |
-| `deadline-cut` | 1,298 | 1,284 | 1,550 | 1,445 |
-| `deadline-cut`, then silence | 1,240 | 1,214 | 1,787 | 1,741 |
-| A late stale cut, then silence | 1,102 | 1,092 | 1,550 | 1,667 |
+| Attack, p99 and p99.9 | Before | The cutoff | Both rules |
+|---|---|---|---|
+| `censor-empty` | 1,342 and 1,770 | 1,075 and 1,643 | 1,143 and 1,650 |
+| Two stale cuts, then silence | 1,298 and 1,811 | 1,128 and 1,570 | 1,153 and 1,597 |
+| `deadline-cut` | 1,298 and 1,550 | 1,283 and 1,466 | 1,284 and 1,445 |
+| `censor-stall` | 1,178 and 1,714 | | 1,078 and 1,614 |
+| `deadline-cut`, then silence | 1,240 and 1,787 | | 1,214 and 1,741 |
+| A late stale cut, then silence | 1,102 and 1,550 | | 1,092 and 1,667 |
 
 ## Options that were not built
 

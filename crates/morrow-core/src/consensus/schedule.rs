@@ -42,12 +42,6 @@ impl ProposalSchedule {
         self.due_ticks.front().copied()
     }
 
-    /// Returns the first due tick that a block with this `cutoff` would not serve.
-    pub fn find_tick_after(&self, io: &Io, cutoff: Duration) -> Option<Duration> {
-        let served_until = add_tolerance(io, cutoff);
-        (self.due_ticks.iter().copied()).find(|tick| *tick > served_until)
-    }
-
     /// Returns the next of `short_ticks` once it has passed, unless a block has served it.
     pub fn poll_tick(&mut self, io: &mut Io, short_ticks: &Ticks) -> Option<Duration> {
         if !io.poll_timer(Timer::BlockTick, self.next_tick) {
@@ -70,7 +64,11 @@ impl ProposalSchedule {
 
     /// Call when `view` is notarized. Its block has this `cutoff`, and must be final by `deadline`.
     pub fn serve_ticks(&mut self, io: &Io, view: View, cutoff: Duration, deadline: Duration) {
-        self.served_until = self.served_until.max(add_tolerance(io, cutoff));
+        // The leader's clock may be a little ahead.
+        let tolerance = io
+            .get_delay(TICK_TOLERANCE)
+            .min(io.get_block_interval() / 4);
+        self.served_until = self.served_until.max(cutoff + tolerance);
         self.due_ticks.retain(|tick| *tick > self.served_until);
         self.unfinalized = Some((view, deadline));
     }
@@ -89,9 +87,4 @@ impl ProposalSchedule {
             self.due_ticks.push_front(Duration::ZERO);
         }
     }
-}
-
-/// Extends `cutoff`, because the leader's clock may be a little ahead.
-fn add_tolerance(io: &Io, cutoff: Duration) -> Duration {
-    cutoff + (io.get_delay(TICK_TOLERANCE)).min(io.get_block_interval() / 4)
 }

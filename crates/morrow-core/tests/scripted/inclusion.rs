@@ -5,20 +5,14 @@ use morrow_types::*;
 use crate::cluster::Cluster;
 use crate::messages::create_batch;
 
-/// Sends a batch at `phase_ms`. Returns the next tick's leader, and its proposal without that batch.
-fn intercept_and_censor(cluster: &mut Cluster, phase_ms: u64) -> (usize, Proposal) {
+/// Sends a batch at `phase_ms`, and then an empty cut at the tick. Returns that cut's vote count.
+fn censor_batch(cluster: &mut Cluster, phase_ms: u64) -> usize {
     cluster.run_for(3000 + phase_ms);
     let batch = create_batch(6, 1, &[cluster.create_transfer()]);
     let id = batch.id;
     cluster.inject_to_all(6, Message::Batch(batch));
     let (leader, mut proposal) = cluster.intercept_proposal();
     assert_eq!(std::mem::take(&mut proposal.cut), [id]);
-    (leader, proposal)
-}
-
-/// Sends a batch at `phase_ms`, and then an empty cut at the tick. Returns that cut's vote count.
-fn censor_batch(cluster: &mut Cluster, phase_ms: u64) -> usize {
-    let (leader, proposal) = intercept_and_censor(cluster, phase_ms);
     cluster.count_votes_for(leader, proposal)
 }
 
@@ -40,26 +34,6 @@ fn block_that_omits_a_recent_batch_is_followed_at_once_by_one_extra_block() {
     let height = cluster.get_status(0).durable_height;
     cluster.run_to_phase(990);
     assert_eq!(cluster.get_status(0).durable_height, height);
-}
-
-#[test]
-fn timeout_starts_with_the_view_that_follows_an_old_cut() {
-    let mut cluster = Cluster::start_all(7);
-    let (leader, proposal) = intercept_and_censor(&mut cluster, 900);
-    let view = proposal.view;
-    cluster.run_to_phase(150);
-    let notarize = Subject::Notarize {
-        view,
-        proposal: proposal.compute_digest(),
-    };
-    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
-    assert_eq!(cluster.count_votes_for(leader, proposal), 6);
-    // The timeout must start from the announcements that left with those votes.
-    cluster.set_filter(|_, _, _| false);
-    cluster.inject_to_all(leader, Message::Certificate(cluster.certify(notarize)));
-    cluster.run_for(320);
-    let nullify = Subject::Nullify { view: view.plus(1) };
-    assert!(cluster.list_votes((leader + 1) % 7).contains(&nullify));
 }
 
 #[test]
