@@ -9,24 +9,22 @@ import subprocess
 import sys
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
-from threading import Event
 
 from .check import GROUPS, CheckOptions, check_records, read_samples
 from .collect import collect_reference, collect_validator
 from .epoch_change import EPOCH_CHANGES
 from .faults import DEFAULT_FAULTS, FAULT_KINDS
 from .measure import format_timeline
-from .monitor import monitor_network
 from .network import Network
+from .observe import observe_network
 from .overload import OverloadOptions, run_overload
-from .probe import probe_network
 from .records import HarnessError, Report
 from .retention import run_retention
 from .rolling_wipe import ROLLING_WIPE
 from .run import RunOptions, run_network
+from .services import Services
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +73,7 @@ def handle_overload(arguments: Namespace) -> int:
         validator_count=arguments.validators,
         validator_cores=arguments.validator_cores,
         memo_bytes=arguments.memo_bytes,
+        transfer_lifetime_ms=arguments.transfer_lifetime_ms,
         duration_seconds=arguments.duration,
     )
     report = run_overload(arguments.records, options)
@@ -86,31 +85,32 @@ def handle_overload(arguments: Namespace) -> int:
 
 def handle_observe(arguments: Namespace) -> int:
     """Wait for every honest validator, then sample and probe them until SIGTERM or SIGINT."""
-    network, records = open_network(arguments), arguments.records
-    byzantine, interval = arguments.byzantine, arguments.sample_interval
-    network.wait_until_recovered(network.list_validators(byzantine))
-    stop = Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: stop.set())
-    with ThreadPoolExecutor(2) as pool:
-        tasks = [
-            pool.submit(monitor_network, network, records, byzantine, interval, stop),
-            pool.submit(probe_network, network, records, byzantine, stop),
-        ]
-        for task in tasks:
-            task.add_done_callback(lambda _: stop.set())
-        for task in tasks:
-            task.result()
+    observe_network(
+        open_network(arguments),
+        arguments.records,
+        arguments.byzantine,
+        arguments.sample_interval,
+        arguments.services,
+        arguments.audit,
+    )
     return 0
 
 
 def handle_collect(arguments: Namespace) -> int:
     """Read the reference log, or with --validator the log and evidence of a local validator."""
-    network = open_network(arguments)
+    network, records = open_network(arguments), arguments.records
     if arguments.validator is None:
-        collect_reference(network, arguments.records, arguments.byzantine)
-    else:
-        collect_validator(network, arguments.records, arguments.validator)
+        last_height = collect_reference(network, records, arguments.byzantine)
+        if arguments.services:
+            with Services(network, records) as services:
+                services.collect_observer(last_height)
+        return 0
+    collect_validator(network, records, arguments.validator)
+    if arguments.audit:
+        from .audit import audit_validator
+
+        honest = network.list_validators(arguments.byzantine)
+        audit_validator(network.directory, records, arguments.validator, honest)
     return 0
 
 
@@ -178,7 +178,6 @@ def add_run_flags(parser: ArgumentParser) -> None:
     add("--faults", nargs="*", choices=fault_names, default=DEFAULT_FAULTS, help="in order")
     add("--fault-duration", type=float, default=4, help="seconds until a fault is undone")
     add("--gap", type=float, default=4, help="seconds from a recovery to the next fault")
-    add("--audit", action="store_true", help="verify the log again with the Python client")
     add("--seed", type=int, default=random.getrandbits(32), help="selects the faulty validators")
 
 
@@ -188,6 +187,7 @@ def add_overload_flags(parser: ArgumentParser) -> None:
     first_core = str(min(os.sched_getaffinity(0)))
     add("--validator-cores", metavar="LIST", default=first_core, help="shared by all validators")
     add("--memo-bytes", type=int, default=13)
+    add("--transfer-lifetime-ms", type=int, default=30_000, help="at most a third of --duration")
     add("--duration", type=int, default=90, help="seconds of overload")
     add("--stall-limit", type=float, default=5, help="allowed seconds with no block")
 
@@ -197,7 +197,6 @@ def add_check_flags(parser: ArgumentParser) -> None:
     add("--only", choices=GROUPS, help="run one group of checks")
     add("--stall-limit", type=float, default=5, help="allowed seconds with a quorum and no block")
     add("--allow-unacknowledged", action="store_true", help="for runs above the sustainable load")
-    add("--services", action="store_true", help="the run has two gateways and an observer")
     add("--steady-after", type=float, help="check for resource growth after this many seconds")
 
 
@@ -228,6 +227,10 @@ def create_parser() -> ArgumentParser:
         command.add_argument("--directory", type=Path, required=True, help="the network directory")
     for command in (run, observe):
         command.add_argument("--sample-interval", type=float, default=0.2, help="in seconds")
+    for command in (run, observe, collect):
+        command.add_argument("--audit", action="store_true", help="also use the Python client")
+    for command in (run, observe, collect, check):
+        command.add_argument("--services", action="store_true", help="two gateways and an observer")
     add_run_flags(run)
     add_overload_flags(overload)
     add_check_flags(run)

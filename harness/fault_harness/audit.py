@@ -1,6 +1,7 @@
 """Verifies the log and receipts again with the Python client, which shares no validator code."""
 
 import random
+from dataclasses import asdict
 from pathlib import Path
 
 from morrow_client import (
@@ -14,7 +15,7 @@ from morrow_client import (
 )
 
 from .records import Block as RecordedBlock
-from .records import Report, read_json_lines
+from .records import Report, format_json_line, read_json_lines
 
 RETRIED_TRANSFER_COUNT = 100
 
@@ -49,15 +50,45 @@ def audit_network(directory: Path, records: Path, honest: list[int], report: Rep
     }
 
 
+def audit_validator(directory: Path, records: Path, index: int, honest: list[int]) -> None:
+    """Writes `audit-I.json` for validator `index`. The `honest` ones take the heights in turn."""
+    network, report = Network.load(directory / "genesis.json"), Report()
+    nodes = [node for node in load_nodes(directory / "nodes.json") if node.index == index]
+    last_height = len((records / f"log-{index}.sha256").read_text().split())
+    heights = range(honest.index(index) + 1, last_height + 1, len(honest))
+    ordered: list[Ordered] = []
+    with Client(network, nodes, trusted=index) as client:
+        try:
+            for height in heights:
+                [block] = client.follow(height, height)
+                audit_signatures(network, block, report)
+                ordered += [
+                    (transfer, height, number) for number, transfer in block.iter_transfers()
+                ]
+        except MorrowError as error:
+            report.add_violation("invalid-proof", f"the Python client refuses the log: {error}")
+        retried = random.sample(ordered, min(len(ordered), RETRIED_TRANSFER_COUNT))
+        audit_retries(client, index, retried, report)
+    report.figures.update(
+        heights=list(heights), signature_count=len(ordered), receipt_count=len(retried)
+    )
+    (records / f"audit-{index}.json").write_text(format_json_line(asdict(report)))
+
+
+def audit_signatures(network: Network, block: Block, report: Report) -> None:
+    """The client has verified the certificate, root and link, but no transfer's signature."""
+    for sequence, transfer in block.iter_transfers():
+        if not transfer.has_valid_signature(network):
+            report.add_violation("invalid-signature", f"sequence {sequence} has {transfer.fields}")
+
+
 def audit_block(network: Network, block: Block, expected: RecordedBlock, report: Report) -> None:
-    """Verifies each signature. The client has verified the certificate, root and link."""
+    audit_signatures(network, block, report)
     header = block.header
     transfers = []
     for sequence, transfer in block.iter_transfers():
         fields = transfer.fields
         transfers.append((sequence, fields.sender.hex(), str(fields.id), fields.amount))
-        if not transfer.has_valid_signature(network):
-            report.add_violation("invalid-signature", f"sequence {sequence} has {fields}")
     if (header.view, header.timestamp_ms) != (expected["view"], expected["timestamp_ms"]) or (
         transfers != [tuple(transfer) for transfer in expected["transfers"]]
     ):

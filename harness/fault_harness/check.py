@@ -1,5 +1,6 @@
 """Runs the checks on a record directory. It needs no validator and no `morrow` binary."""
 
+import json
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -7,12 +8,27 @@ from typing import NamedTuple
 from .check_gateway import check_gateway
 from .check_history import check_history, check_loads
 from .check_liveness import check_liveness, check_readiness, merge_samples
-from .check_payments import check_expiry, check_payments, list_jump_ranges
+from .check_payments import check_expiry, check_outcomes, check_payments, list_jump_ranges
 from .check_signals import check_retained_blocks, check_signals
-from .check_validators import check_agreement, check_blame, check_leaders, check_output
+from .check_validators import (
+    check_agreement,
+    check_audits,
+    check_blame,
+    check_leaders,
+    check_output,
+)
 from .measure import check_growth, measure_rejoin
 from .network_clock import bound_network_clocks, list_block_times
-from .records import Fault, Genesis, HarnessError, Header, Report, Sample, read_json_lines
+from .records import (
+    PYTHON_HISTORY,
+    Fault,
+    Genesis,
+    HarnessError,
+    Header,
+    Report,
+    Sample,
+    read_json_lines,
+)
 from .services import OBSERVER
 
 GROUPS = ("history", "validators")
@@ -74,6 +90,8 @@ def check_clients(
     probe_results = [result for path in paths for result in read_json_lines(path)]
     check_payments(probe_results, faults, report)
     check_expiry(probe_results, faults, genesis, report)
+    if (records / PYTHON_HISTORY).exists():
+        check_outcomes(list(read_json_lines(records / PYTHON_HISTORY)), report)
     if options.has_services:
         exchanges = list(read_json_lines(records / "exchanges.jsonl"))
         check_gateway(exchanges, read_json_lines(records / "blocks.jsonl"), report)
@@ -86,6 +104,9 @@ def check_validators(
     tolerated_count = genesis.max_faulty - len(options.byzantine)
     observers = [OBSERVER] if options.has_services else []
     check_agreement(records, headers, [*samples, *observers], report)
+    if any(records.glob("audit-*.json")):
+        audits = [Report(**json.loads((records / f"audit-{i}.json").read_text())) for i in samples]
+        check_audits(audits, len(headers), report)
     check_leaders(samples, report)
     # `--accept-lost-votes` may contradict a forgotten vote.
     forgetful = {

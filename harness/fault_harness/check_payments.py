@@ -1,5 +1,7 @@
 """Checks that payments continue or resume around each fault, and that no id expires early."""
 
+from collections import Counter, defaultdict
+
 from .records import (
     FRESH_AMOUNTS,
     RESUMPTION_LIMIT_SECONDS,
@@ -47,6 +49,17 @@ def check_payments(results: list[Result], faults: list[Fault], report: Report) -
         else:
             resumptions.append({"fault": fault["name"], "seconds": round(seconds, 2)})
     report.figures["payment_resumptions"] = resumptions
+
+
+def check_outcomes(results: list[Result], report: Report) -> None:
+    """Reports each transfer of the Python client whose every outcome was unknown."""
+    statuses = defaultdict(set)
+    for result in results:
+        statuses[result["id"], result["amount"]].add(result["status"])
+    for transfer, transfer_statuses in statuses.items():
+        if transfer_statuses == {"unknown"}:
+            report.add_violation("unacknowledged", f"the Python client has no outcome: {transfer}")
+    report.figures["python_results"] = dict(Counter(result["status"] for result in results))
 
 
 def get_restart_offset(faults: list[Fault], time: float) -> int:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from itertools import zip_longest
 from pathlib import Path
+from typing import Any
 
 from .records import Header, Report, Sample, read_json_lines
 
@@ -20,6 +21,18 @@ def check_agreement(
                 report.add_violation("divergence", detail)
                 break
     report.figures["compared_logs"] = {"count": len(honest), "height": len(headers)}
+
+
+def check_audits(audits: list[Report], last_height: int, report: Report) -> None:
+    """Merges the reports of `collect --audit`, which together must cover every height."""
+    figures: list[dict[str, Any]] = [audit.figures for audit in audits]
+    for audit in audits:
+        report.merge_violations(audit)
+    if missing := set(range(1, last_height + 1)).difference(*(f["heights"] for f in figures)):
+        report.add_violation("incomplete-record", f"no audit has height {min(missing)}")
+    report.figures["audit"] = {
+        name: sum(f[name] for f in figures) for name in ("signature_count", "receipt_count")
+    }
 
 
 def check_leaders(samples: dict[int, list[Sample]], report: Report) -> None:

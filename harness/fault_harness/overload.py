@@ -16,7 +16,7 @@ from .measure import MAX_MEMORY_GROWTH, MIB
 from .monitor import monitor_network
 from .network import Network
 from .processes import Processes, create_network
-from .records import Report, Sample
+from .records import HarnessError, Report, Sample
 from .run import collect_logs
 
 logger = logging.getLogger(__name__)
@@ -32,8 +32,8 @@ SATURATED_FRACTION = 0.7
 MIN_PACE_FRACTION = 0.8
 # Of a validator's median memory in the first third of the steady state.
 MAX_MEMORY_PEAK = 1.5
-# Short, so that the duplicate window is full by the end of the warm-up.
-TRANSFER_LIFETIME_MS = 30_000
+# The first third of a flood is its warm-up, which must fill the duplicate window.
+MIN_LIFETIME_COUNT = 3
 SAMPLE_INTERVAL_SECONDS = 0.5
 
 
@@ -43,6 +43,7 @@ class OverloadOptions:
     validator_count: int
     validator_cores: str
     memo_bytes: int
+    transfer_lifetime_ms: int
     duration_seconds: int
 
 
@@ -59,9 +60,14 @@ class Flood:
 
 def run_overload(records: Path, options: OverloadOptions) -> Report:
     """Fills `records` for the other checks, and returns the violations of the overload rules."""
+    if 1000 * options.duration_seconds < MIN_LIFETIME_COUNT * options.transfer_lifetime_ms:
+        raise HarnessError(
+            f"--duration {options.duration_seconds} is under {MIN_LIFETIME_COUNT} times "
+            f"--transfer-lifetime-ms {options.transfer_lifetime_ms}"
+        )
     (records / "faults.jsonl").touch()
     prefix, stop = ["taskset", "--cpu-list", options.validator_cores], Event()
-    init_flags = ("--transfer-lifetime-ms", str(TRANSFER_LIFETIME_MS))
+    init_flags = ("--transfer-lifetime-ms", str(options.transfer_lifetime_ms))
     with (
         create_network(options.binary, records, options.validator_count, *init_flags) as network,
         Processes(network, records, prefix) as processes,

@@ -17,6 +17,7 @@ FRESH_AMOUNTS = (1, 2)
 STEPPED_AMOUNT = 6
 # The hub pays reference R with an amount from this many times R, so that the log shows R.
 AMOUNTS_PER_REFERENCE = 2
+PYTHON_HISTORY = "history-python.jsonl"
 
 # Whether payments are also promised during a fault, or only after it.
 PaymentPromise = Literal["continue", "resume"]

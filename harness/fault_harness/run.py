@@ -107,16 +107,16 @@ def run_workload(
 ) -> None:
     network = processes.network
     faults_finished, load_finished = Event(), Event()
-    with ThreadPoolExecutor(5) as pool:
+    with ThreadPoolExecutor(6) as pool:
         byzantine, interval = options.byzantine, options.sample_interval_seconds
         monitor = pool.submit(monitor_network, network, records, byzantine, interval, load_finished)
         probe = pool.submit(probe_network, network, records, byzantine, load_finished)
         tasks = [pool.submit(run_load, network, records, options, faults_finished, load_finished)]
         if services:
-            tasks += [
-                pool.submit(services.kill_repeatedly, random.Random(options.seed), faults_finished),
-                pool.submit(run_hub, services, records, faults_finished, load_finished),
-            ]
+            rng = random.Random(options.seed)
+            tasks += start_service_tasks(
+                pool, services, options.has_audit, rng, faults_finished, load_finished
+            )
         try:
             inject_faults(processes, services, records, options)
             faults_finished.set()
@@ -127,6 +127,27 @@ def run_workload(
             load_finished.set()
         monitor.result()
         probe.result()
+
+
+def start_service_tasks(
+    pool: ThreadPoolExecutor,
+    services: Services,
+    has_python_client: bool,
+    rng: random.Random,
+    stop: Event,
+    abort: Event,
+) -> list[Future[None]]:
+    """The tasks start no payment after `stop`. The hub waits for its answers until `abort`."""
+    tasks = [
+        pool.submit(services.kill_repeatedly, rng, stop),
+        pool.submit(run_hub, services, services.records, stop, abort),
+    ]
+    if has_python_client:
+        from .python_probe import run_python_probe
+
+        directory = services.network.directory
+        tasks.append(pool.submit(run_python_probe, directory, services.records, stop))
+    return tasks
 
 
 def run_load(

@@ -1,4 +1,4 @@
-"""Two gateways with one account key, and an observer, beside the validators of a local run."""
+"""Two gateways with one account key, and an observer, on the client's machine."""
 
 import json
 import random
@@ -24,8 +24,8 @@ MAX_KILL_INTERVAL_SECONDS = 12
 
 class Services:
     def __init__(self, network: Network, records: Path) -> None:
-        self._network = network
-        self._records = records
+        self.network = network
+        self.records = records
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self._lock = Lock()
         last_port = network.create_http_connection(network.genesis.validator_count - 1).port
@@ -37,10 +37,12 @@ class Services:
         (directory / "token").touch(mode=0o600)
         (directory / "token").write_text(self.token)
         key = directory / f"{GATEWAYS[0]}.key"
-        command = [str(network.binary), "keygen", "--output", str(key), "--json"]
-        self.account: str = json.loads(subprocess.check_output(command))["public_key"]
-        for path in list(directory.glob(f"{key.name}*")):
-            shutil.copy(path, directory / path.name.replace(*GATEWAYS))
+        # `collect` restarts the services that `observe` has created.
+        if not key.exists():
+            subprocess.check_output([str(network.binary), "keygen", "--output", str(key)])
+            for path in list(directory.glob(f"{key.name}*")):
+                shutil.copy(path, directory / path.name.replace(*GATEWAYS))
+        self.account: str = json.loads(key.read_text())["public_key"]
 
     def __enter__(self) -> Self:
         for name in SERVICES:
@@ -53,15 +55,15 @@ class Services:
             process.wait()
 
     def _start_service(self, name: str) -> None:
-        directory = self._network.directory
+        directory = self.network.directory
         role = ["gateway", f"--key={directory / name}.key", f"--token-file={directory / 'token'}"]
         if name == OBSERVER:
             role = ["observe", f"--data-directory={directory / name}"]
         command = [
-            *(str(self._network.binary), *role, "--directory", str(directory)),
+            *(str(self.network.binary), *role, "--directory", str(directory)),
             *("--listen", f"127.0.0.1:{self.ports[name]}"),
         ]
-        with (self._records / f"{name}.log").open("ab") as log:
+        with (self.records / f"{name}.log").open("ab") as log:
             # `nohup` keeps a SIGHUP from ending a process that has yet to install its handler.
             self._running[name] = subprocess.Popen(["nohup", *command], stdout=log, stderr=log)
 
@@ -88,6 +90,6 @@ class Services:
     def collect_observer(self, last_height: int) -> None:
         flags = [
             *("--node", f"http://127.0.0.1:{self.ports[OBSERVER]}"),
-            *("--genesis", str(self._network.directory / "genesis.json")),
+            *("--genesis", str(self.network.directory / "genesis.json")),
         ]
-        write_digests(self._network, flags, last_height, self._records / f"log-{OBSERVER}.sha256")
+        write_digests(self.network, flags, last_height, self.records / f"log-{OBSERVER}.sha256")

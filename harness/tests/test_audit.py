@@ -6,9 +6,22 @@ from dataclasses import replace
 from pathlib import Path
 from unittest.mock import Mock
 
-from morrow_client import Acknowledged, Block, Expired, Network, Outcome, Receipt, Transfer
+from morrow_client import (
+    Acknowledged,
+    Block,
+    Expired,
+    Network,
+    Outcome,
+    Receipt,
+    Transfer,
+    Unknown,
+    UnknownCause,
+)
 
 from fault_harness.audit import audit_block, audit_retries
+from fault_harness.check_payments import check_outcomes
+from fault_harness.check_validators import check_audits
+from fault_harness.python_probe import convert_outcome
 from fault_harness.records import Block as RecordedBlock
 from fault_harness.records import Report
 
@@ -51,3 +64,20 @@ class AuditTest(unittest.TestCase):
         self.assertEqual(list_retry_violations(Acknowledged(RECEIPT), sequence), [])
         self.assertEqual(list_retry_violations(Acknowledged(RECEIPT), sequence + 1), ["moved"])
         self.assertEqual(list_retry_violations(Expired(), sequence), ["retry-failed"])
+
+    def test_merged_audits_keep_violations_and_cover_every_height(self) -> None:
+        counts = {"signature_count": 1, "receipt_count": 1}
+        audits = [Report(figures={**counts, "heights": heights}) for heights in ([1, 3], [2])]
+        audits[1].add_violation("moved", "planted")
+        for last_height, expected in ((3, ["moved"]), (4, ["moved", "incomplete-record"])):
+            report = Report()
+            check_audits(audits, last_height, report)
+            self.assertEqual(list(report.violations), expected)
+
+    def test_detects_transfer_whose_every_outcome_is_unknown(self) -> None:
+        unknown = convert_outcome(RECEIPT.transfer, Unknown(UnknownCause.BUSY, ""))
+        acknowledged = convert_outcome(RECEIPT.transfer, Acknowledged(RECEIPT))
+        for results, expected in (([unknown, acknowledged], []), ([unknown], ["unacknowledged"])):
+            report = Report()
+            check_outcomes(results, report)
+            self.assertEqual(list(report.violations), expected)
