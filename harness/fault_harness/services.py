@@ -28,7 +28,7 @@ class Services:
         self.records = records
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self._lock = Lock()
-        last_port = network.create_http_connection(network.genesis.validator_count - 1).port
+        last_port = network.create_http_connection(network.list_validators()[-1]).port
         self.ports = {
             name: port for port, name in enumerate(SERVICES, last_port + JOINER_PORT_COUNT + 1)
         }
