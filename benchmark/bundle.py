@@ -70,7 +70,7 @@ class Bundle:
         binary = self.get_binary_path(run.binary)
         with tempfile.TemporaryDirectory() as directory:
             hosts_file, network = Path(directory, "hosts.txt"), Path(directory, "network")
-            if flags := self.plan.get_attack_flags(run):
+            if flags := self.plan.prepare_attack(run, Path(directory)):
                 # A bad behavior or strategy gives exit code 2, before the absent config gives 1.
                 try:
                     run_command(

@@ -1,6 +1,7 @@
 """The plan: a TOML file whose `[[runs]]` tables expand to a numbered list of runs."""
 
 import itertools
+import json
 import tomllib
 from dataclasses import dataclass, fields
 from pathlib import Path
@@ -53,13 +54,24 @@ class Plan:
     runs: list[Run]
     binaries_without_timeline: list[str]
 
-    def get_attack_flags(self, run: Run) -> list[str]:
-        """Returns the flags of `morrow attack`, or none if the run has no hostile process."""
+    def prepare_attack(self, run: Run, directory: Path) -> list[str]:
+        """Returns the flags of `morrow attack`, or none if the run has no hostile process.
+
+        A combination of behaviors gets a strategy file in `directory`.
+        """
         if run.faults in ("", CRASHED):
             return []
         if run.faults.endswith(".toml"):
             return ["--strategy", str((self.path.parent / run.faults).resolve(strict=True))]
-        return ["--behavior", run.faults]
+        leader, *others = run.faults.split("+")
+        if not others:
+            return ["--behavior", leader]
+        path = directory / "strategy.toml"
+        path.write_text(
+            "[strategy]\nformat_version = 1\n[[strategy.phases]]\nview_count = 32\n"
+            f"leaders = {json.dumps([leader])}\nlanes = {json.dumps(others)}\n"
+        )
+        return ["--strategy", str(path)]
 
 
 def read_plan(path: Path) -> Plan:

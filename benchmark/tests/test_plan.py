@@ -1,5 +1,6 @@
 """Host lists, plans and schedules."""
 
+import tomllib
 from collections import Counter
 from pathlib import Path
 
@@ -58,6 +59,14 @@ def test_binaries_alternate_and_runs_can_be_selected() -> None:
     assert select_runs(plan, "2-4,1") == [2, 3, 4, 1]
     with pytest.raises(BenchmarkError, match="--runs"):
         select_runs(plan, "0-2")
+
+
+def test_combined_behaviors_get_a_strategy_file(tmp_path: Path) -> None:
+    plan = read_plan(PLAN_DIRECTORY / "attacks.toml")
+    run = Run("a", rate=1, duration_seconds=1, faults="censor+flood-votes")
+    flag, path = plan.prepare_attack(run, tmp_path)
+    [phase] = tomllib.loads(Path(path).read_text())["strategy"]["phases"]
+    assert (flag, phase["leaders"], phase["lanes"]) == ("--strategy", ["censor"], ["flood-votes"])
 
 
 @pytest.mark.parametrize("path", sorted(PLAN_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
