@@ -25,7 +25,7 @@ pub struct NodeList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
-    /// The validator's index in genesis.
+    /// The validator's member id. A founder's is its index in genesis.
     pub index: ValidatorIndex,
     /// `http://HOST:PORT` on loopback, or `https://HOST:PORT` with `tls`.
     pub url: String,

@@ -5,8 +5,10 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_types::read_text_file;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,19 +30,24 @@ pub fn load_json<T: DeserializeOwned, U>(
 
 /// Reads at most `max_bytes` of a regular file. A link or a pipe could disclose a file or block.
 pub fn read_untrusted_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
-    ensure!(
-        fs::symlink_metadata(path)?.is_file(),
-        "it is not a regular file"
-    );
-    read_prefix(path, max_bytes)
+    // The type is checked on the open file, because the path can be replaced at any time.
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = match rustix::fs::open(path, flags, Mode::empty()) {
+        Err(Errno::LOOP) => bail!("it is a symbolic link"),
+        descriptor => File::from(descriptor?),
+    };
+    ensure!(file.metadata()?.is_file(), "it is not a regular file");
+    read_prefix(file, max_bytes)
 }
 
-pub fn read_prefix(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
+pub fn read_prefix(file: File, max_bytes: usize) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    File::open(path)?
-        .take(max_bytes as u64)
-        .read_to_end(&mut bytes)?;
+    file.take(max_bytes as u64).read_to_end(&mut bytes)?;
     Ok(bytes)
+}
+
+pub fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
 }
 
 pub fn sync_parent(path: &Path) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::{CertificateVerifier, Digest};
-use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover};
+use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Resharing, ResharingCard, ResharingError};
@@ -39,6 +39,17 @@ impl ProposedChange {
     /// Computes the package's `cards_digest`.
     pub fn compute_cards_digest(&self) -> Digest {
         (self.resharing.as_ref()).map_or(Digest::ZERO, Resharing::compute_cards_digest)
+    }
+
+    /// Iterates over the next members that have a card.
+    pub fn iter_cards(&self) -> impl Iterator<Item = (MemberId, &ResharingCard)> {
+        (self.resharing.iter().flat_map(Resharing::iter_cards))
+            .filter_map(|(member, card)| Some((member.id, card?)))
+    }
+
+    /// Returns the card in the name of `member`.
+    pub fn find_card(&self, member: MemberId) -> Option<&ResharingCard> {
+        (self.iter_cards()).find_map(|(id, card)| (id == member).then_some(card))
     }
 
     /// Returns the next members that need a new share and have no fresh card.

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{Configuration, MemberId};
+use morrow_types::Configuration;
 
-use crate::{ProposedChange, Resharing};
+use crate::ProposedChange;
 
 /// A reason why a current member does not deal its share.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,12 +72,6 @@ pub enum ShareStatus {
 }
 
 impl ProposedChange {
-    /// Returns whether the change has a card in the name of `member`.
-    pub fn has_card(&self, member: MemberId) -> bool {
-        let mut cards = self.resharing.iter().flat_map(Resharing::iter_cards);
-        cards.any(|(entry, card)| entry.id == member && card.is_some())
-    }
-
     /// Checks that a member may deal for this change. `approved_digest` comes from its operator.
     ///
     /// Up to f honest validators can miss a cancellation. That is less than a quorum, but it can be

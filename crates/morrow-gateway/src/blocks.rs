@@ -60,7 +60,7 @@ async fn send_blocks(
             return Ok(());
         };
         let epoch = block.get_header().view.get_epoch();
-        server.get_gateway().check_token_member(epoch).await?;
+        server.get_gateway().check_token_member(Some(epoch)).await?;
         config.from_height = block.get_header().height.plus(1);
         let sender = sender.clone();
         spawn_blocking(move || block.write_json(|part| sender.blocking_send(part.to_vec())))

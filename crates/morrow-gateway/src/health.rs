@@ -69,8 +69,13 @@ async fn monitor_nodes(gateway: &Gateway) {
     NodeSurvey::monitor_nodes(
         &connectors,
         (client.get_network(), client.get_verifier()),
-        || gateway.get_followed_epoch(),
-        |survey| gateway.metrics.record_survey(&survey),
+        || gateway.get_followed_epoch().unwrap_or(0),
+        |survey| {
+            if let Some(problem) = survey.describe_missing_quorum(client.get_network()) {
+                tracing::warn!("{problem}; lookups of unpaid references get 503 until you update it and send SIGHUP");
+            }
+            gateway.metrics.record_survey(&survey);
+        },
     )
     .await;
 }

@@ -1,19 +1,22 @@
 //! Ends the access of a hub whose member has left, although the gateway's own access continues.
 
+use anyhow::Context;
+
 use crate::error::ErrorCode;
 use crate::{ApiError, Gateway};
 
 impl Gateway {
-    /// Returns the epoch of the block that the state file has reached, or 0 while it catches up.
-    pub fn get_followed_epoch(&self) -> u64 {
-        (self.payer.get_followed_header()).map_or(0, |header| header.view.get_epoch())
+    /// Returns the epoch of the block that the state file has reached, if that block is recent.
+    pub fn get_followed_epoch(&self) -> Option<u64> {
+        (self.payer.get_followed_header()).map(|header| header.view.get_epoch())
     }
 
-    /// Fails if the token belongs to a member that has left by `epoch`.
-    pub async fn check_token_member(&self, epoch: u64) -> Result<(), ApiError> {
+    /// Fails if the token belongs to a member that has left by `epoch`, or if `epoch` is unknown.
+    pub async fn check_token_member(&self, epoch: Option<u64>) -> Result<(), ApiError> {
         let Some(member) = self.credentials.token_member else {
             return Ok(());
         };
+        let epoch = epoch.context("no recent block shows that the token's member has not left")?;
         match self.client.has_departed(member, epoch).await {
             Ok(false) => Ok(()),
             Ok(true) => Err(ErrorCode::Unauthorized.with_message(format_args!(

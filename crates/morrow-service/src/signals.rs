@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
 
 /// Returns a future for SIGINT or SIGTERM. Neither kills the process from this call on.
 pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
@@ -39,15 +39,21 @@ impl ReloadSignal {
         Ok(Self(hangups))
     }
 
-    /// Runs `reload` on a blocking thread after each SIGHUP, and logs its result. It must change
+    /// Runs `reload` on a thread of its own after each SIGHUP, and logs its result. It must change
     /// nothing if it fails.
     pub async fn handle_reloads(mut self, reload: impl Fn() -> Result<()> + Send + Sync + 'static) {
         let reload = Arc::new(reload);
         while self.0.recv().await.is_some() {
             tracing::info!("received SIGHUP");
             let reload = reload.clone();
-            let result = spawn_blocking(move || reload()).await;
-            match result.context("the reload has stopped").flatten() {
+            let ((sender, result), runtime) = (oneshot::channel(), Handle::current());
+            // Dropping a runtime waits for its blocking pool, so there a read that hangs would keep
+            // the service from stopping.
+            std::thread::spawn(move || {
+                let _runtime_guard = runtime.enter();
+                sender.send(reload())
+            });
+            match result.await.context("the reload has stopped").flatten() {
                 Ok(()) => tracing::info!("configuration reloaded"),
                 Err(error) => tracing::error!(
                     error = format!("{error:#}"),

@@ -84,12 +84,8 @@ pub fn update_addresses(
 /// Returns the addresses by member id. A member without a card has an empty one.
 fn list_card_addresses(proposed: &ProposedChange) -> Vec<String> {
     let mut addresses = vec![String::new(); usize::from(proposed.change.next_member_id.0)];
-    for (member, card) in proposed
-        .resharing
-        .iter()
-        .flat_map(|resharing| resharing.iter_cards())
-    {
-        addresses[usize::from(member.id.0)].extend(card.map(|card| card.keys.address.as_str()));
+    for (member, card) in proposed.iter_cards() {
+        addresses[member.as_usize()].clone_from(&card.keys.address);
     }
     addresses
 }

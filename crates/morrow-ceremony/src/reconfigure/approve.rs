@@ -45,11 +45,7 @@ pub fn approve_change(
 
 /// Fails if the change counts on a card of `member` that can no longer yield a share.
 fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId) -> Result<()> {
-    let mut cards = proposed
-        .resharing
-        .iter()
-        .flat_map(|resharing| resharing.iter_cards());
-    if let Some((_, Some(card))) = cards.find(|(entry, _)| entry.id == member)
+    if let Some(card) = proposed.find_card(member)
         && card.sharing == compute_sharing_digest(&proposed.current)
         && store.find_usable_card(proposed)?.is_none()
     {

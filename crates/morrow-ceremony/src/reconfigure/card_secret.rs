@@ -117,19 +117,15 @@ impl KeyStore {
 
     /// Returns this member's card in `proposed`, whatever else that card has served.
     pub(super) fn find_card(&self, proposed: &ProposedChange) -> Result<Option<OwnCard>> {
-        let Some(resharing) = &proposed.resharing else {
-            return Ok(None);
-        };
         Ok(self.iter_card_secrets()?.find_map(|(file, secret)| {
             let keys = (
                 secret.identity.public_key(),
                 &secret.decryption.derive_encryption_keys(),
             );
-            let (member, _) = resharing.iter_cards().find(|(_, card)| {
-                card.is_some_and(|card| (card.keys.identity, &card.keys.encryption_keys) == keys)
-            })?;
+            let (member, _) = (proposed.iter_cards())
+                .find(|(_, card)| (card.keys.identity, &card.keys.encryption_keys) == keys)?;
             Some(OwnCard {
-                member: member.id,
+                member,
                 secret,
                 file,
             })

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::GroupVerifier;
 use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, ResharingError, Roster};
-use morrow_types::{Configuration, Genesis, PROTOCOL_VERSIONS};
+use morrow_types::{Configuration, Genesis, MAX_TEXT_FILE_BYTES, PROTOCOL_VERSIONS};
 
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
 use crate::Report;
 use crate::channel::Channel;
-use crate::files::load_json;
+use crate::files::{read_untrusted_file, strip_byte_order_mark};
 
 pub const CHANGE_FILE_NAME: &str = "change.json";
 pub const INCOMPLETE_MESSAGE: &str =
@@ -24,11 +24,18 @@ pub fn load_change(
     genesis: &Genesis,
     verifier: &GroupVerifier,
 ) -> Result<ProposedChange> {
-    load_json(
-        &channel.join(CHANGE_FILE_NAME),
-        "change in",
-        |file: ChangeFile| Ok(file.verify(genesis, verifier)?),
-    )
+    let (path, max_bytes) = (channel.join(CHANGE_FILE_NAME), MAX_TEXT_FILE_BYTES as usize);
+    let bytes = read_untrusted_file(&path, max_bytes + 1)
+        .with_context(|| format!("cannot load {}", path.display()))?;
+    let parse = || {
+        ensure!(
+            bytes.len() <= max_bytes,
+            "it is larger than the limit of {max_bytes} bytes"
+        );
+        let file: ChangeFile = serde_json::from_slice(strip_byte_order_mark(&bytes))?;
+        Ok(file.verify(genesis, verifier)?)
+    };
+    parse().with_context(|| format!("invalid change in {}", path.display()))
 }
 
 /// Like [`load_change`], and fails unless the change follows the network's latest configuration.

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Digest, GroupVerifier};
 use morrow_dkg::ProposedChange;
-use morrow_node::{Config, MemberKeys, StoredIdentity, get_share_label, list_card_files};
+use morrow_node::{
+    Config, MemberKeys, StoredIdentity, get_key_directory, get_share_label, list_card_files,
+};
 use morrow_storage::{FileDisk, open_reader, read_epochs};
 use morrow_types::{ClockState, Configuration, EpochRecord, Genesis};
 use serde::{Deserialize, Serialize};
@@ -63,7 +65,7 @@ impl KeyStore {
     /// Loads the files that the validator's configuration at `config_path` names.
     pub fn open(config_path: &Path) -> Result<Self> {
         let config = Config::load(config_path)?;
-        let directory = std::path::absolute(&config.key_file)?.with_file_name("");
+        let directory = get_key_directory(&config)?;
         check_owner(&directory)?;
         check_owner(&config.data_directory)?;
         let (genesis, verifier) = Genesis::load(&config.genesis)?;

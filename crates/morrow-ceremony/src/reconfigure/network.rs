@@ -29,10 +29,7 @@ impl RunningNetwork {
         let (genesis, verifier) = Genesis::load(genesis_path)?;
         let list = NodeList::read_file(nodes_path)
             .with_context(|| format!("cannot load {}", nodes_path.display()))?;
-        let connectors = list
-            .nodes
-            .iter()
-            .map(|node| Connector::new(&node.url, node.tls.as_ref()));
+        let connectors = list.nodes.iter().map(Connector::from_node);
         Ok(Self {
             genesis,
             verifier,

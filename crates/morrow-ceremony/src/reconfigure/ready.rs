@@ -46,13 +46,10 @@ impl<'a> Readiness<'a> {
         })
     }
 
-    /// Fails if the validator would refuse an API client only because its member is unknown.
-    pub fn check_api_clients(&self) -> Result<()> {
-        (self.store.config.api).check_client_members(&self.next.change, self.member)
-    }
-
-    /// Signs that this member is ready.
+    /// Signs that this member is ready. Fails if the change would cut off an API client only because
+    /// its member is unknown, since that client may carry this bank's own payments.
     pub fn sign_readiness(&self, signer: &AdminSigner) -> Result<SigningOutcome> {
+        (self.store.config.api).check_client_members(&self.next.change, self.member)?;
         SignatureSet::for_readiness(self.channel, &self.next).add_signature(
             self.member,
             signer,

@@ -1,5 +1,6 @@
 //! Approvals, readiness and skip lists in the channel: one detached Ed25519 signature per file.
 
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +10,7 @@ use morrow_types::{AdminSignature, Change, Configuration, EpochMember, MemberId,
 
 use super::description::{format_member, format_members};
 use super::{AdminSigner, KeyStore, SigningOutcome};
-use crate::files::{read_prefix, read_untrusted_file, replace_file};
+use crate::files::{read_prefix, read_untrusted_file, replace_file, strip_byte_order_mark};
 
 const MAX_SIGNATURE_FILE_BYTES: usize = 1024;
 
@@ -149,12 +150,11 @@ impl<'a> SignatureSet<'a> {
 
 /// Reads 64 bytes, or their 128 hexadecimal digits.
 pub fn read_signature_file(path: &Path) -> Result<Signature> {
-    parse_signature(read_prefix(path, MAX_SIGNATURE_FILE_BYTES)?)
+    parse_signature(read_prefix(File::open(path)?, MAX_SIGNATURE_FILE_BYTES)?)
 }
 
 fn parse_signature(bytes: Vec<u8>) -> Result<Signature> {
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-    let signature = hex::decode(text.trim_ascii())
+    let signature = hex::decode(strip_byte_order_mark(&bytes).trim_ascii())
         .unwrap_or(bytes)
         .try_into()
         .ok();

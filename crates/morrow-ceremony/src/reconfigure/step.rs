@@ -98,8 +98,8 @@ pub fn step_resharing(
     });
     let (mut dealing_kind, mut refusal) = (None, None);
     if let Some(dealing) = dealing.transpose()?.flatten() {
-        let has_foreign_card =
-            recipient.is_none() && share.is_some_and(|share| proposed.has_card(share.member));
+        let has_foreign_card = recipient.is_none()
+            && share.is_some_and(|share| proposed.find_card(share.member).is_some());
         refusal = find_refusal(store, &change, request, approved_digest, has_foreign_card)?;
         if refusal.is_none() {
             dealing_kind = Some(dealing.get_kind());

@@ -91,7 +91,7 @@ impl Client {
             if node.index.as_usize() >= MAX_MEMBER_IDS {
                 return Err(ClientError::UnknownValidator(node.index));
             }
-            connectors.insert(node.index, Connector::new(&node.url, node.tls.as_ref())?);
+            connectors.insert(node.index, Connector::from_node(node)?);
         }
         let preferred = config.preferred.unwrap_or(nodes.nodes[0].index);
         if !connectors.contains_key(&preferred) {

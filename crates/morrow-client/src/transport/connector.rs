@@ -8,8 +8,8 @@ use std::time::Duration;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use morrow_api::proto::validator_client::ValidatorClient;
-use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, proto};
-use morrow_types::read_text_file;
+use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
+use morrow_types::{MemberId, read_text_file};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
 use super::hedge::run_hedged;
@@ -34,6 +34,8 @@ pub struct Connector {
     url: String,
     endpoint: Endpoint,
     resolver: Resolver,
+    /// The member that a node list names for this address.
+    pub(super) listed_member: Option<MemberId>,
 }
 
 impl Connector {
@@ -74,6 +76,15 @@ impl Connector {
             url: url.to_owned(),
             endpoint,
             resolver: Resolver::default(),
+            listed_member: None,
+        })
+    }
+
+    /// Like [`Self::new`], for an entry of a node list.
+    pub fn from_node(node: &Node) -> Result<Self, ClientError> {
+        Ok(Self {
+            listed_member: Some(MemberId(node.index.0)),
+            ..Self::new(&node.url, node.tls.as_ref())?
         })
     }
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use morrow_api::OBSERVER_INDEX;
 use morrow_api::proto::GetStatusResponse;
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Configuration, Network};
+use morrow_types::{Configuration, Network, get_quorum};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Connector;
@@ -28,8 +28,10 @@ pub struct NodeSurvey {
     pub current: Vec<(String, GetStatusResponse)>,
     /// The URLs of the validators that are not members of the latest epoch.
     pub departed_urls: Vec<String>,
-    /// The number of nodes that gave no status of this network.
+    /// The number of other nodes that gave no status of this network.
     pub unavailable_count: usize,
+    /// The listed current members, without those whose address answers as another node.
+    listed_member_count: usize,
 }
 
 /// Returns whether `status` is that of an observer, or of a member of the epoch that it reports.
@@ -48,24 +50,22 @@ impl NodeSurvey {
         genesis: Option<(&Network, &dyn CertificateVerifier)>,
     ) -> Self {
         let queries = connectors.iter().map(|connector| async move {
-            let answer = timeout(NODE_TIMEOUT, query_node(connector, genesis)).await;
-            Some((connector.get_url().to_owned(), answer.ok()??))
+            (timeout(NODE_TIMEOUT, query_node(connector, genesis)).await).ok()?
         });
-        let answers: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-        let configuration = (answers.iter())
-            .filter_map(|(_, (_, configuration))| configuration.clone())
+        let answers = join_all(queries).await;
+        let configuration = (answers.iter().flatten())
+            .filter_map(|(_, configuration)| configuration.clone())
             .max_by_key(|configuration| configuration.change.epoch);
         let mut survey = Self {
             configuration,
             current: Vec::new(),
             departed_urls: Vec::new(),
-            unavailable_count: connectors.len() - answers.len(),
+            unavailable_count: 0,
+            listed_member_count: 0,
         };
-        for (url, (status, _)) in answers {
-            match survey.is_current(&status) {
-                true => survey.current.push((url, status)),
-                false => survey.departed_urls.push(url),
-            }
+        let founder_count = genesis.map_or(0, |(network, _)| network.get_founder_count());
+        for (connector, answer) in connectors.iter().zip(answers) {
+            survey.add_node(connector, answer.map(|(status, _)| status), founder_count);
         }
         survey
     }
@@ -98,8 +98,7 @@ impl NodeSurvey {
         }
     }
 
-    /// Describes a list that names a departed validator, or of which most nodes do not answer. A
-    /// departed validator is usually shut down, and then looks like a failed one.
+    /// Describes a list that names a departed validator, or of which most nodes do not answer.
     pub fn describe_problem(&self) -> Option<String> {
         let (current_count, departed_count) = (self.current.len(), self.departed_urls.len());
         (departed_count > 0 || self.unavailable_count > current_count).then(|| {
@@ -109,6 +108,50 @@ impl NodeSurvey {
                 self.unavailable_count, self.departed_urls
             )
         })
+    }
+
+    /// Describes a list that names fewer than a quorum of the current members of `genesis`'s network.
+    pub fn describe_missing_quorum(&self, genesis: &Network) -> Option<String> {
+        let member_count = (self.configuration.as_ref())
+            .map_or(genesis.get_founder_count(), |latest| {
+                latest.change.members.len()
+            });
+        let (count, quorum) = (self.listed_member_count, get_quorum(member_count));
+        (count < quorum).then(|| {
+            format!(
+                "the node list has {count} of {member_count} members under their own index, expected at least {quorum}"
+            )
+        })
+    }
+
+    /// A departed validator is usually shut down, and may lie, so its listed id counts before its
+    /// status. An observer is listed under any id.
+    fn add_node(
+        &mut self,
+        connector: &Connector,
+        status: Option<GetStatusResponse>,
+        founder_count: usize,
+    ) {
+        let (url, change) = (
+            connector.get_url().to_owned(),
+            self.configuration.as_ref().map(|latest| &latest.change),
+        );
+        let claimed_index = status.as_ref().map(|status| status.validator_index);
+        if let Some(member) = connector.listed_member
+            && claimed_index != Some(OBSERVER_INDEX)
+        {
+            if change.is_some_and(|change| change.has_departed(member)) {
+                return self.departed_urls.push(url);
+            }
+            let id_count = change.map_or(founder_count, |change| change.next_member_id.as_usize());
+            let has_own_index = claimed_index.is_none_or(|index| index == u32::from(member.0));
+            self.listed_member_count += usize::from(member.as_usize() < id_count && has_own_index);
+        }
+        match status {
+            Some(status) if self.is_current(&status) => self.current.push((url, status)),
+            Some(_) => self.departed_urls.push(url),
+            None => self.unavailable_count += 1,
+        }
     }
 
     fn get_epoch(&self) -> u64 {

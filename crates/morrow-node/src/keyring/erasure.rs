@@ -16,13 +16,15 @@ use super::cards::{get_card_directory, list_unfinished_cards};
 use super::shares::{
     KEY_FILE_NAME, get_epochs_directory, list_share_directories, read_configuration,
 };
-use super::{MemberKeys, StoredIdentity, list_directory, process_all};
-use crate::Config;
+use super::{MemberKeys, StoredIdentity, get_key_directory, list_directory, process_all};
+use crate::{Config, read_secret_file};
 
 /// Marks a share's directory whose erasure has begun.
 const RETIRED_EXTENSION: &str = "retired";
 /// A command that is killed while it writes a file leaves one with this prefix.
 const TEMPORARY_FILE_PREFIX: &[u8] = b".tmp";
+/// A sealed file and a retained identity key both start with this.
+const SECRET_PREFIX: &[u8] = b"morrow-";
 /// A running command may still be writing a file that was modified more recently.
 const MAX_WRITE_DURATION: Duration = Duration::from_secs(60);
 
@@ -39,7 +41,7 @@ pub fn check_write_access(config: &Config) -> Result<()> {
     );
     directories.extend(link_targets.iter().map(|path| path.with_file_name("")));
     directories.extend([
-        std::path::absolute(&config.key_file)?.with_file_name(""),
+        get_key_directory(config)?,
         get_epochs_directory(config),
         get_card_directory(config),
     ]);
@@ -118,12 +120,16 @@ pub fn finish_erasures(config: &Config) -> Result<()> {
 
 fn erase_temporary_files(config: &Config) -> Result<()> {
     let mut directories = list_share_directories(config)?;
-    directories.push(get_card_directory(config));
+    let key_directory = get_key_directory(config)?;
+    directories.extend([get_card_directory(config), key_directory.clone()]);
     process_all(directories, |directory| {
         let mut paths = list_directory(&directory)?;
         paths.retain(|path| {
             let name = path.file_name().unwrap_or_default();
-            name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX) && is_abandoned(path)
+            name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX)
+                && is_abandoned(path)
+                // Other programs may also use the directory of `key_file`.
+                && (directory != key_directory || has_secret_prefix(path))
         });
         process_all(paths, |path| delete_secret(&path))
     })
@@ -149,6 +155,10 @@ fn erase_later_shares(config: &Config, current: &Configuration, status: ShareSta
             false => Ok(()),
         }
     })
+}
+
+fn has_secret_prefix(path: &Path) -> bool {
+    path.is_file() && read_secret_file(path).is_ok_and(|bytes| bytes.starts_with(SECRET_PREFIX))
 }
 
 fn is_abandoned(path: &Path) -> bool {
@@ -213,6 +223,26 @@ mod tests {
             });
         erase_temporary_files(&config).unwrap();
         assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    }
+
+    #[test]
+    fn only_own_temporary_files_are_erased_beside_the_key_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = [
+            (".tmpOwn", "morrow-sealed-1 share-0"),
+            (".tmpOther", "text"),
+        ]
+        .map(|(name, text)| {
+            let path = directory.path().join(name);
+            crate::create_secret_file(&path, text).unwrap();
+            File::open(&path)
+                .unwrap()
+                .set_modified(std::time::UNIX_EPOCH)
+                .unwrap();
+            path
+        });
+        erase_temporary_files(&create_config(directory.path())).unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [false, true]);
     }
 
     #[test]

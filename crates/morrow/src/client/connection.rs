@@ -74,7 +74,7 @@ impl NodeArguments {
             let nodes = self.read_node_list()?.nodes;
             return nodes
                 .iter()
-                .map(|node| Ok(Connector::new(&node.url, node.tls.as_ref())?))
+                .map(|node| Ok(Connector::from_node(node)?))
                 .collect();
         }
         let credentials = self.get_credentials();

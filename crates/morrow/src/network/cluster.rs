@@ -53,7 +53,7 @@ impl Cluster {
     pub async fn wait_until_ready(&mut self, id_limit: usize) -> Result<()> {
         let nodes = NodeList::read_file(&self.directory.join(NODES_FILE_NAME))?.nodes;
         for node in nodes.iter().filter(|node| node.index.as_usize() < id_limit) {
-            let connector = Connector::new(&node.url, node.tls.as_ref())?;
+            let connector = Connector::from_node(node)?;
             while self.inputs.contains_key(&node.index.as_usize()) {
                 tokio::select! {
                     biased;

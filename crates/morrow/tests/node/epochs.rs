@@ -225,6 +225,8 @@ async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() 
     }
     network.wait_for_metric(0, "morrow_member", 0.0);
     network.wait_for_metric(0, "morrow_connected_peers", 0.0);
+    let status = operators.connect(0).get_status().await.unwrap();
+    assert_eq!((status.leader, &*status.participation), (None, "departed"));
     network.wait_until_safe_to_stop(JOINER);
     operators.check_log(JOINER);
 

@@ -108,7 +108,7 @@ async fn flood_network(arguments: &Arguments, records: mpsc::Sender<Record>) -> 
     let signer = Arc::new(Signer::new(network, rand::random(), get_unix_ms()));
     let (start, mut tasks) = (Instant::now(), Vec::new());
     for node in &list.nodes {
-        let connector = Connector::new(&node.url, node.tls.as_ref())?;
+        let connector = Connector::from_node(node)?;
         let mut flooder = Flooder {
             validator: node.index,
             rate: f64::from(arguments.rate) / list.nodes.len() as f64,

@@ -30,7 +30,6 @@ pub fn run(
 ) -> Result<()> {
     let store = KeyStore::open(&config)?;
     let readiness = Readiness::verify(&store, &channel)?;
-    readiness.check_api_clients()?;
     print_line(describe_change(&readiness.proposed))?;
     signer.report_outcome(readiness.sign_readiness(&signer.load_signer()?)?)
 }

@@ -49,3 +49,43 @@ fn services_warn_of_departed_validators_and_reload_their_node_lists() {
     let height = receipt["header"]["height"].as_u64().unwrap();
     network.wait_until_observer_is_whole(height);
 }
+
+#[test]
+fn services_warn_of_a_stopped_departed_validator_and_of_a_list_below_the_quorum() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    write_node_list(&network, &[0, 1, 2, 3]);
+    let gateway = GatewayProcess::start(&network, &account, "--nodes listed.json");
+    network.start_observer("--nodes listed.json");
+    gateway.client.wait_for_metric("nodes{state=\"current\"} 4");
+    assert!(!gateway.read_log().contains("the node list"));
+
+    network.read_output("reconfigure rehearse --directory . --add 2 --remove 0 --no-submit");
+    network.stop_validator(0, Signal::KILL);
+    for id in [4, 5] {
+        network.spawn(id, network.create_validator_command(id));
+    }
+    network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
+    network.wait_for_log(OBSERVER, WARNING);
+    let wait_for_log = |expected| wait_until(expected, || gateway.read_log().contains(expected));
+    wait_for_log(WARNING);
+    wait_for_log("has 3 of 5 members under their own index, expected at least 4");
+
+    write_node_list(&network, &[1, 2, 3, 4]);
+    network.run_script(r#"sed -i 's/"index":4/"index":5/; s/"index":3/"index":4/' listed.json"#);
+    gateway.reload_config();
+    wait_for_log("has 2 of 5 members");
+}
+
+#[test]
+fn reload_that_blocks_does_not_prevent_a_stop() {
+    let mut network = TestNetwork::start(&[]);
+    network.start_observer("");
+    for (index, path) in [(OBSERVER, "nodes.json"), (0, "validator-0/config.toml")] {
+        network.run_script(&format!("rm {path} && mkfifo {path}"));
+        network.signal_validator(index, Signal::HUP);
+        // This returns once the service has opened the pipe, whose read then blocks.
+        let _writer = File::create(network.directory.path().join(path)).unwrap();
+        assert!(network.stop_validator(index, Signal::TERM).success());
+    }
+}

@@ -9,6 +9,7 @@ fn hub_of_a_removed_member_reads_no_later_block() {
     let mut network = TestNetwork::start(&[]);
     let accounts = ["remaining", "removed"].map(|name| Account::generate(&network, name));
     let remaining = GatewayProcess::spawn(&network, &accounts[0], 1, "--token-member 2");
+    remaining.client.wait_for_status("GET /readyz", 200);
     let mut removed = GatewayProcess::start(&network, &accounts[1], "--token-member 3");
     let [mut remaining_blocks, removed_blocks] =
         [&remaining, &removed].map(|gateway| gateway.client.stream_blocks("from_height=1"));

@@ -205,3 +205,19 @@ fn faulty_sealing_command_leaves_the_key_file_intact() {
         assert_refusal(&network, seal, 1, expected);
     }
 }
+
+#[test]
+fn pipe_or_link_in_place_of_the_change_file_is_refused() {
+    let network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir pipe link && mkfifo pipe/change.json && ln -s ../validator-0/validator.key link/change.json");
+    network.assert_member_failure(0, "step --channel pipe", "not a regular file");
+    network.assert_member_failure(0, "step --channel link", "symbolic link");
+}
+
+#[test]
+fn growth_that_may_leave_no_correct_holder_of_a_block_is_refused() {
+    let network = TestNetwork::start(&[]);
+    let output =
+        network.run_client("reconfigure rehearse --directory . --add 4 --remove 0 --no-submit");
+    assert_failure(&output, 1, "certain to store a block");
+}

@@ -114,7 +114,7 @@ impl Member {
                 .check_dealing(
                     self.local_epoch,
                     self.approved_digest,
-                    card_index.is_none() && proposed.has_card(self.id),
+                    card_index.is_none() && proposed.find_card(self.id).is_some(),
                 )
                 .is_ok()
                 || self.weakenings.deals_for_any_change)
@@ -197,8 +197,7 @@ impl Member {
     }
 
     fn find_card(&self, proposed: &ProposedChange) -> Option<usize> {
-        let mut cards = proposed.resharing.as_ref()?.iter_cards();
-        let card = cards.find(|(member, _)| member.id == self.id)?.1?;
+        let card = proposed.find_card(self.id)?;
         self.cards.iter().position(|stored| stored.card == *card)
     }
 
