@@ -47,6 +47,8 @@ pub struct FlowStatus {
     pub upload_bytes_per_second: usize,
     /// What recent blocks have used of it.
     pub data_usage_bytes_per_second: usize,
+    /// The bytes of durable blocks' batches that it keeps for peers, in the free part of the pool.
+    pub retained_bytes: usize,
     /// Whether the validator leaves a part of the signature checks and shards to its peers.
     pub is_work_divided: bool,
     /// Whether final blocks take so long to become durable that the load exceeds the capacity.

@@ -15,9 +15,6 @@ use super::limits::LaneLimits;
 use crate::io::{Io, TokenBucket, get_drain_time};
 use crate::policy::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST, WINDOW_PERIOD};
 
-/// The memory of a validator that is downloading blocks, and so needs its time for those.
-const LAGGING_POOL_BYTES: usize = 32 << 20;
-
 #[derive(Clone, Default)]
 struct LaneBudget {
     guaranteed_rate: usize,
@@ -37,6 +34,8 @@ struct LaneBudget {
     /// Batches that were stored and never ordered, each with the view in which its charge ends.
     wasted_costs: Vec<(View, usize)>,
     held_bytes: usize,
+    /// The bytes that the latest durable block has freed.
+    released_bytes: usize,
 }
 
 pub(crate) struct LaneBudgets {
@@ -267,6 +266,17 @@ impl LaneBudgets {
         self.held_bytes = self.held_bytes + next.byte_count - previous.byte_count;
     }
 
+    /// Call for each durable block, before its reservations are released.
+    pub fn start_release(&mut self) {
+        (self.lanes.iter_mut()).for_each(|lane| lane.released_bytes = 0);
+    }
+
+    /// Ends the `reservation` of a batch that the latest durable block has passed.
+    pub fn release_reservation(&mut self, lane: ValidatorIndex, reservation: Charge) {
+        self.update_reservation(lane, reservation, Charge::default());
+        self.lanes[lane.as_usize()].released_bytes += reservation.byte_count;
+    }
+
     /// Call once for each verified batch that is proposable.
     pub fn record_delivery(&mut self, io: &Io, lane: ValidatorIndex, charge: Charge) {
         if self.get_byte_rate(io) == 0 {
@@ -300,27 +310,27 @@ impl LaneBudgets {
         self.limits.pool_bytes / 4 * 5
     }
 
-    /// Returns whether the memory pool is used up, so that only the next block's batches are fetched.
-    pub fn is_pool_full(&self) -> bool {
-        self.held_bytes >= self.get_receiver_pool_bytes()
+    /// Returns the part of the memory pool that no lane uses.
+    pub fn get_free_bytes(&self) -> usize {
+        (self.get_receiver_pool_bytes()).saturating_sub(self.held_bytes)
     }
 
     /// Returns whether `lane` may add a batch to the memory pool. Its share follows its rate, and
     /// while half of the pool is free it may hold more.
+    ///
+    /// An owner also counts the latest durable block, which its receivers may not have freed yet.
+    /// A fixed margin could not replace that, because one block can fill half of the pool.
     pub fn has_memory(&self, io: &Io, lane: ValidatorIndex) -> bool {
         let budget = &self.lanes[lane.as_usize()];
-        let pool_bytes = match lane == io.index {
-            true => self.limits.pool_bytes,
-            false => self.get_receiver_pool_bytes(),
-        };
+        let (mut lane_bytes, mut total_bytes) = (budget.held_bytes, self.held_bytes);
+        let mut pool_bytes = self.get_receiver_pool_bytes();
+        if lane == io.index {
+            lane_bytes += budget.released_bytes;
+            total_bytes += (self.lanes.iter().map(|lane| lane.released_bytes)).sum::<usize>();
+            pool_bytes = self.limits.pool_bytes;
+        }
         // The usage covers the batches that were sent just before a loan was reduced.
         let share = pool_bytes * budget.rate.max(budget.usage) / self.total_rate;
-        budget.held_bytes < (self.limits.get_guaranteed_memory)(share)
-            || self.held_bytes < pool_bytes / 2
-    }
-
-    /// Like [`Self::has_memory`], for a validator that counts as faulty and owes no lane a share.
-    pub fn has_memory_while_behind(&self) -> bool {
-        self.held_bytes < LAGGING_POOL_BYTES
+        lane_bytes < (self.limits.get_guaranteed_memory)(share) || total_bytes < pool_bytes / 2
     }
 }

@@ -1,14 +1,19 @@
 //! Submitted transfers that wait for the own lane's budget.
 //!
-//! The validator's own bank is served first, and other clients take turns. When the queue is too
-//! long, the client with the most bytes loses its newest transfers, so a flood displaces only itself.
+//! The validator's own bank is served first, and other clients take turns of equal size in bytes.
+//! When the queue is too long, the client with the most bytes loses its newest transfers, so a flood
+//! displaces only itself.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use morrow_types::Transfer;
+use morrow_types::{MAX_TRANSFER_BYTES, Transfer};
 
 use crate::io::Ticket;
+
+/// The bytes of one client's turn. If a turn were one transfer, a flood of the largest ones would get
+/// 25 times the share of a bank.
+const TURN_BYTES: usize = MAX_TRANSFER_BYTES;
 
 struct Submission {
     ticket: Ticket,
@@ -28,6 +33,8 @@ struct ClientQueue {
     is_own_bank: bool,
     submissions: VecDeque<Submission>,
     byte_count: usize,
+    /// The used part of its current or next turn.
+    served_bytes: usize,
 }
 
 #[derive(Default)]
@@ -70,6 +77,7 @@ impl SubmissionQueue {
                 is_own_bank,
                 submissions: VecDeque::new(),
                 byte_count: 0,
+                served_bytes: 0,
             };
             self.clients.insert(position, queue);
             position
@@ -88,9 +96,11 @@ impl SubmissionQueue {
     pub fn pop(&mut self, max_bytes: usize) -> Option<(Ticket, Transfer)> {
         let queue = self.clients.front_mut()?;
         let submission = (queue.submissions).pop_front_if(|next| next.get_length() <= max_bytes)?;
-        let has_more = !queue.submissions.is_empty();
+        queue.served_bytes += submission.get_length();
+        let needs_new_turn = queue.served_bytes >= TURN_BYTES && !queue.submissions.is_empty();
+        queue.served_bytes %= TURN_BYTES;
         self.record_removal(0, &submission);
-        if has_more && let Some(queue) = self.clients.pop_front() {
+        if needs_new_turn && let Some(queue) = self.clients.pop_front() {
             (self.clients).insert(self.find_last_turn(queue.is_own_bank), queue);
         }
         Some((submission.ticket, submission.transfer))
@@ -135,7 +145,7 @@ impl SubmissionQueue {
 
 #[cfg(test)]
 mod tests {
-    use morrow_types::{MAX_MEMO_BYTES, MAX_TRANSFER_BYTES, TransferId};
+    use morrow_types::{MAX_MEMO_BYTES, TransferId};
 
     use super::*;
 
@@ -143,16 +153,16 @@ mod tests {
     const OTHER_BANK: Ticket = Ticket(1 << Ticket::CLIENT_SHIFT);
     const OWN_BANK: Ticket = Ticket(2 << Ticket::CLIENT_SHIFT | Ticket::OWN_BANK);
 
-    fn create_transfer() -> Transfer {
+    fn create_transfer(memo_bytes: usize) -> Transfer {
         // An id, zero keys and amount, a currency, the memo's length, the memo and a signature.
         let id = TransferId::new(0, &[0; 10]);
-        let memo_length = (MAX_MEMO_BYTES as u16).to_le_bytes();
+        let memo_length = (memo_bytes as u16).to_le_bytes();
         let parts: [&[u8]; 5] = [
             id.as_bytes(),
             &[0; 72],
             b"EUR",
             &memo_length,
-            &[0; MAX_MEMO_BYTES + 64],
+            &vec![0; memo_bytes + 64],
         ];
         Transfer::decode(parts.concat().into()).unwrap()
     }
@@ -160,7 +170,11 @@ mod tests {
     fn create_queue(tickets: &[Ticket]) -> SubmissionQueue {
         let mut queue = SubmissionQueue::default();
         for (second, ticket) in (0..).zip(tickets) {
-            queue.push(Duration::from_secs(second), *ticket, create_transfer());
+            queue.push(
+                Duration::from_secs(second),
+                *ticket,
+                create_transfer(MAX_MEMO_BYTES),
+            );
         }
         queue
     }
@@ -178,6 +192,16 @@ mod tests {
             drain_queue(queue),
             [OWN_BANK, OWN_BANK, FLOODER, OTHER_BANK, FLOODER, FLOODER]
         );
+    }
+
+    #[test]
+    fn small_transfers_get_as_many_bytes_as_large_ones() {
+        let (mut queue, small) = (create_queue(&[FLOODER; 20]), create_transfer(0));
+        (0..1000).for_each(|_| queue.push(Duration::ZERO, OTHER_BANK, small.clone()));
+        let tickets = drain_queue(queue);
+        let last_index = tickets.iter().rposition(|it| *it == FLOODER).unwrap();
+        let served_bytes = (last_index - 19) * small.to_ref().as_bytes().len();
+        assert_eq!(served_bytes / MAX_TRANSFER_BYTES, 19);
     }
 
     #[test]

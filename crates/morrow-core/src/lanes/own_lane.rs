@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Batch, BatchId, HashedBatch, Transfer, ValidatorIndex, View, get_first_index};
+use morrow_types::{
+    Batch, BatchId, DurableBlock, HashedBatch, Transfer, TransferRef, ValidatorIndex, View,
+    get_first_index,
+};
 
 use super::dispersal::send_batch;
 use super::outcome::AdmissionOutcome;
@@ -168,19 +171,25 @@ impl OwnLane {
         needs_probe
     }
 
-    /// Answers the tickets of own batches up to `ordered_index`. A transfer is retried if it was too
-    /// early, or if `placements` lacks its batch: the batch expired, or the block was downloaded. In
-    /// the last case it comes back as a duplicate.
+    /// Answers the tickets of the own batches that `block` has passed. A transfer is retried if it was
+    /// too early or its batch expired. A downloaded block has no `placements`, so storage answers.
     pub fn resolve_tickets(
         &mut self,
         io: &mut Io,
-        ordered_index: u64,
+        block: &DurableBlock,
         placements: &[(BatchId, Vec<Placement>)],
     ) -> Resolutions {
+        let ordered_index = (block.lane_indexes.get(io.index.as_usize())).map_or(0, |index| *index);
+        let expired_index = io.network.get_expired_index(block.certified.header.view);
         let mut resolutions = Resolutions::default();
         for (_, SentBatch { batch, tickets, .. }) in
             self.sent.extract_if(..=ordered_index, |_, _| true)
         {
+            if block.finality.is_none() && batch.id.index > expired_index {
+                let transfers = batch.transfers.iter().map(TransferRef::to_transfer);
+                (resolutions.lookups).extend(tickets.into_iter().zip(transfers));
+                continue;
+            }
             let placed = placements.iter().find(|(id, _)| *id == batch.id);
             if placed.is_none() {
                 let stage = BatchStage::Requeued;

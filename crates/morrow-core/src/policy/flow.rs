@@ -14,6 +14,9 @@ pub const MAX_FORCED_DEBT: DeltaPercent = DeltaPercent(2000);
 pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
 /// The submission queue holds what the lane can send in this time. Further transfers get `busy`.
 pub const MAX_QUEUE_DELAY: DeltaPercent = DeltaPercent(500);
+/// How long a validator still serves the batches of a durable block, while the pool has room for
+/// them. A peer that lags by more than this downloads whole blocks anyway.
+pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);
 /// The size of the token bucket for bulk answers.
 pub const ANSWER_BURST: DeltaPercent = DeltaPercent(50);
 /// A peer gets no bulk answer while an earlier one has been on its way for this long.

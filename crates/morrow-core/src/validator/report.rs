@@ -83,6 +83,7 @@ impl Validator {
             flow: FlowStatus {
                 upload_bytes_per_second: budgets.get_total_rate(),
                 data_usage_bytes_per_second: budgets.get_total_usage(),
+                retained_bytes: self.lanes.get_retained_bytes(),
                 is_work_divided: self.lanes.is_work_divided(),
                 is_too_slow: self.policy.is_too_slow(io),
             },

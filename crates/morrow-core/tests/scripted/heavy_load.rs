@@ -200,3 +200,38 @@ fn each_batch_of_a_first_burst_fits_the_window_of_an_idle_lane() {
     let window_bytes = morrow_core::LaneLimits::new(&cluster.network).base_window_bytes / 2 * 3;
     assert!(shard_bytes < window_bytes, "shard_bytes={shard_bytes}");
 }
+
+#[test]
+fn batch_of_a_recent_durable_block_is_fetched_without_a_download() {
+    let parameters = Parameters {
+        block_interval_ms: 250,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(7, parameters);
+    (0..7).for_each(|index| cluster.start(index));
+    cluster.run_for(2050);
+    cluster.set_filter(|_, to, message| {
+        to != 6 || !matches!(message, Message::Batch(_) | Message::FetchedBatch(_))
+    });
+    order_large_transfers(&mut cluster, 10_000, 1);
+    cluster.run_for(600);
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.read_log(6).len() == 1);
+    let is_download = |message: &Message| matches!(message, Message::GetBlock { .. });
+    assert!(!cluster.iter_sent(6).any(is_download));
+    cluster.run_for(2000);
+    assert_eq!(cluster.get_status(0).flow.retained_bytes, 0);
+}
+
+#[test]
+fn downloaded_block_answers_own_clients_without_another_batch() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2050);
+    cluster.set_filter(|_, to, _| to != 0);
+    let ticket = submit_large_transfers(&mut cluster, 10_000, 1);
+    cluster.run_for(6000);
+    cluster.heal();
+    cluster.wait_for_receipt(ticket);
+    let batches = cluster.list_batches(0);
+    assert!(batches.iter().all(|batch| batch.id == batches[0].id));
+}

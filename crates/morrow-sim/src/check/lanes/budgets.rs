@@ -69,7 +69,8 @@ impl BudgetChecker {
             .peers
             .iter()
             .map(|peer| peer.lane_pending_bytes)
-            .sum();
+            .sum::<usize>()
+            + status.flow.retained_bytes;
         if held_bytes > MAX_HELD_BYTES {
             report_cause(format!(
                 "holds {held_bytes} bytes of batches, expected at most {MAX_HELD_BYTES}"
