@@ -40,7 +40,8 @@ class Lanes:
             sends = [(p, now) for now in times if (p := self.submit_transfer(now)) is not None]
             for position, sent_at in sorted(sends, key=lambda send: send[0] in lagging):
                 now = second + 1 + 0.25 * (position in lagging)
-                self.router.record_receipt(now, position, sent_at)
+                self.router.record_receipt(now, position, sent_at, second)
+                self.router.record_outcome()
                 self.router.record_delivery(now, position, sent_at, second)
                 counts[position] += 1
         return counts
@@ -70,6 +71,26 @@ def test_lasting_overload_keeps_the_lanes_full_and_has_an_excess() -> None:
     assert lanes.run_load(range(2, 8), 6000).total() > 0.95 * 6 * 4000
     assert lanes.busy_count < 8 * 6000 / 20
     assert lanes.router.is_excess(8, 7.7)
+
+
+def test_shrinking_backlog_has_no_excess() -> None:
+    router = Router(4, 0.1, 1.8)
+    for _ in range(10):
+        router.record_submission()
+    for second in range(1, 10):
+        router.record_saturation(second)
+        router.record_receipt(second, PREFERRED, 0, height=second)
+        router.record_outcome()
+        assert not router.is_excess(second, 0)
+
+
+def test_withheld_receipts_do_not_make_a_stall_an_overload() -> None:
+    router = Router(4, 0.1, 1.8)
+    for second in range(1, 10):
+        router.record_submission()
+        router.record_saturation(second)
+        router.record_receipt(second, PREFERRED, 0, height=1)
+        assert not router.is_excess(second, 0)
 
 
 def test_stall_allows_few_resends() -> None:

@@ -102,9 +102,7 @@ class Dispatcher(Generic[Result]):
                 if not started and not self._pending:
                     return [self._results[index] for index in range(len(self._results))]
                 for index, request in started:
-                    pending = Pending(index, request, time.monotonic() + self._timeout_s)
-                    self._pending[index] = pending
-                    self._advance_request(pending)
+                    self._start_request(Pending(index, request, time.monotonic() + self._timeout_s))
                 self._handle_completed_calls(0 if started else _TICK_S)
                 if time.monotonic() >= next_tick:
                     for pending in list(self._pending.values()):
@@ -114,6 +112,10 @@ class Dispatcher(Generic[Result]):
             for pending in self._pending.values():
                 for call in pending.calls.values():
                     call.future.cancel()
+
+    def _start_request(self, pending: Pending[Result]) -> None:
+        self._pending[pending.index] = pending
+        self._advance_request(pending)
 
     def _handle_completed_calls(self, wait_s: float) -> None:
         """Handles only what is queued now, so that fast refusals cannot starve the timers."""

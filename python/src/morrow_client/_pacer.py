@@ -12,6 +12,11 @@ _LOAD_PERIOD = 5
 _REFUSAL_MEMORY = 100
 # Below this fraction of the refused load, the validator's queue drains and stays empty.
 _TARGET_UTILIZATION = 0.5
+# If a validator refuses nothing for this many round trips, the limit doubles with each further one.
+_PROBING_ROUND_TRIPS = 5
+# The load that a validator gets after an outage. Without this limit, the first one to recover would
+# be sent the whole backlog, only to refuse it.
+_RESTART_LOAD = 512
 # The load that a validator gets after a pause, even if it had accepted nothing.
 _MIN_LOAD = 2.0
 _MAX_PAUSE_EXPONENT = 5
@@ -25,6 +30,10 @@ class QueueState(Enum):
     FULL = auto()
 
 
+def _compute_power(doubling_count: float) -> int:
+    return 1 << int(min(max(0, doubling_count), 64))
+
+
 class Pacer:
     def __init__(self, delay_bound_s: float) -> None:
         self._delay_bound_s = delay_bound_s
@@ -33,20 +42,27 @@ class Pacer:
         self._load_at = -math.inf
         self._refused_load = 0.0
         self._refused_at = self._paused_until = -math.inf
+        # The time that the quickest of the latest refusals took, and at least Δ.
+        self._round_trip_s = delay_bound_s
+        self._restarted_at = -math.inf
         # The number of consecutive pauses without a recent receipt.
         self.pause_count = 0
 
     def get_queue_state(self, now: float) -> QueueState:
-        age = (now - self._paused_until) / self._delay_bound_s
-        if age < 0:
+        elapsed_s = now - self._paused_until
+        if elapsed_s < 0:
             return QueueState.FULL
-        if age >= _REFUSAL_MEMORY:
-            return QueueState.EMPTY
+        if elapsed_s >= _REFUSAL_MEMORY * self._delay_bound_s:
+            limit = _RESTART_LOAD * _compute_power((now - self._restarted_at) / self._round_trip_s)
+            return QueueState.FULL if self._load >= limit else QueueState.EMPTY
         load = self._load * self._get_weight(now, self._load_at)
         if load < _TARGET_UTILIZATION * self._refused_load:
             return QueueState.EMPTY
-        # The limit rises slowly for one load period, and then doubles every Δ.
-        growth = (1 + age / _LOAD_PERIOD) * 2 ** max(0, int(age) - _LOAD_PERIOD)
+        # As in CUBIC, the limit first stays near the refused load. It grows by round trips, or late
+        # refusals would let it overshoot many times.
+        round_trip_count = elapsed_s / self._round_trip_s
+        growth = 1 + (round_trip_count / _PROBING_ROUND_TRIPS) ** 3
+        growth *= _compute_power(round_trip_count - _PROBING_ROUND_TRIPS)
         is_full = load + 1 > max(self._refused_load, _MIN_LOAD) * growth
         return QueueState.FULL if is_full else QueueState.FILLING
 
@@ -56,20 +72,23 @@ class Pacer:
     def record_refusal(self, now: float, sent_at: float, *, is_delivering: bool) -> None:
         """All transfers that were sent before a pause share that pause."""
         self._add_load(now, -self._get_weight(now, sent_at))
+        round_trip_s = max(now - sent_at, self._delay_bound_s)
         if sent_at < self._paused_until:
+            self._round_trip_s = min(self._round_trip_s, round_trip_s)
             # A late answer can only lower the estimate. The load now has unanswered transfers.
             weight = self._get_weight(self._refused_at, sent_at)
             self._refused_load = max(0, self._refused_load - weight)
         else:
             self._refused_load, self._refused_at = self._load, now
+            self._round_trip_s = round_trip_s
             exponent = min(self.pause_count, _MAX_PAUSE_EXPONENT)
             self._paused_until = now + self._delay_bound_s * 2**exponent
             self.pause_count += not is_delivering
 
-    def forget_outage(self) -> None:
+    def forget_outage(self, now: float) -> None:
         """Forgets a refusal that showed an outage and no rate."""
         if self.pause_count > 1 and self._refused_load < _MIN_LOAD:
-            self._paused_until = -math.inf
+            self._paused_until, self._restarted_at = -math.inf, now
         self.pause_count = 0
 
     def _add_load(self, now: float, amount: float) -> None:

@@ -32,8 +32,9 @@ _RECEIPT_SPREAD = 3
 _MAX_TOKENS = 128.0
 _TOKENS_PER_S = 5
 _SUBMISSIONS_PER_TOKEN = 200
-# In attempt timeouts, how long every validator must be full for an overload to be lasting.
-_OVERLOAD_FACTOR = 2
+# An overload lasts once the backlog has grown in this many consecutive periods, each of at least
+# half an attempt timeout.
+_MIN_GROWTH_PERIODS = 4
 # In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 _MAX_OVERLOAD_WAIT = 2
 
@@ -74,9 +75,22 @@ class Router:
         self._tokens = _MAX_TOKENS
         self._submissions_since_probe = 0
         self._updated_at = self._progress_at = self._on_time_sent_at = -math.inf
-        self._saturated_since = self._saturated_at = -math.inf
+        self._saturated_at = self._period_started_at = -math.inf
+        self._known_height = -1
+        # Submissions less outcomes in the current period. A shed transfer does not count as an
+        # outcome, or shedding would end the overload.
+        self._backlog_growth = 0
+        self._growth_period_count = 0
+
+    def record_outcome(self) -> None:
+        self._backlog_growth -= 1
+
+    def record_shedding(self) -> None:
+        """Call before the transfer's `record_outcome`."""
+        self._backlog_growth += 1
 
     def record_submission(self) -> None:
+        self._backlog_growth += 1
         self._submissions_since_probe += 1
         self._tokens += 1 / _SUBMISSIONS_PER_TOKEN
 
@@ -138,14 +152,18 @@ class Router:
         link.pacer.record_refusal(now, sent_at, is_delivering=is_delivering)
 
     def record_progress(self, now: float, position: int) -> None:
-        """A receipt or a confirmed expiry ends a stall."""
+        """A new block or a confirmed expiry ends a stall."""
         for link in self._links if self._is_stalled(now) else [self._links[position]]:
-            link.pacer.forget_outage()
+            link.pacer.forget_outage(now)
         self._progress_at = now
 
-    def record_receipt(self, now: float, position: int, sent_at: float) -> None:
-        """Records any receipt, even one that the validator may have relayed."""
-        self.record_progress(now, position)
+    def record_receipt(self, now: float, position: int, sent_at: float, height: int) -> None:
+        """Records any receipt, even one that the validator may have relayed or withheld."""
+        self._links[position].pacer.forget_outage(now)
+        if height > self._known_height:
+            self._known_height = height
+            self._update_backlog(now)
+            self.record_progress(now, position)
         if now <= sent_at + self.attempt_timeout_s:
             self._recent_receipts.append((now, sent_at))
 
@@ -172,8 +190,6 @@ class Router:
 
     def record_saturation(self, now: float) -> None:
         """Records that no validator can take a new transfer."""
-        if now >= self._saturated_at + self.attempt_timeout_s / 2 or self._is_stalled(now):
-            self._saturated_since = now
         self._saturated_at = now
 
     def is_saturated(self, now: float) -> bool:
@@ -185,8 +201,19 @@ class Router:
         max_wait_s = _MAX_OVERLOAD_WAIT * self._delay_bound_s
         return (
             submitted_at + max_wait_s <= now < self._saturated_at + max_wait_s
-            and now >= self._saturated_since + _OVERLOAD_FACTOR * self.attempt_timeout_s
+            and self._growth_period_count >= _MIN_GROWTH_PERIODS
+            and not self._is_stalled(now)
         )
+
+    def _update_backlog(self, now: float) -> None:
+        """Only the first receipt of a block ends a period, so none ends during a stall."""
+        period_s = self.attempt_timeout_s / 2
+        if now < self._period_started_at + period_s:
+            return
+        was_saturated = now < self._saturated_at + period_s
+        has_grown = self._backlog_growth > 0 and was_saturated and not self._is_stalled(now)
+        self._growth_period_count = self._growth_period_count + 1 if has_grown else 0
+        self._period_started_at, self._backlog_growth = now, 0
 
     def _iter_open(self, now: float) -> Iterator[int]:
         """Starts after the latest recipient, so that load spreads evenly over equal validators."""

@@ -24,6 +24,16 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         self._router = router
         self._sheds_overload = sheds_overload
 
+    def _start_request(self, pending: Pending[Outcome]) -> None:
+        with self._router.lock:
+            self._router.record_submission()
+        super()._start_request(pending)
+
+    def _finish_request(self, pending: Pending[Outcome], result: Outcome, now: float) -> None:
+        with self._router.lock:
+            self._router.record_outcome()
+        super()._finish_request(pending, result, now)
+
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
         sent_at = pending.calls[connection].overdue_at - self._attempt_timeout_s
         super()._handle_call(pending, connection)
@@ -33,7 +43,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         with router.lock:
             match pending.request.result or pending.request.last_failure:
                 case Acknowledged(receipt) | Conflict(receipt):
-                    router.record_receipt(now, position, sent_at)
+                    router.record_receipt(now, position, sent_at, receipt.height)
                     if not pending.calls:
                         router.record_delivery(now, position, sent_at, receipt.height)
                 case Expired():
@@ -61,6 +71,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         router, held_since = self._router, pending.held_since
         if held_since is None:
             if self._sheds_overload and router.is_excess(now, pending.deadline - self._timeout_s):
+                router.record_shedding()
                 pending.request.result = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
                 return
         elif router.is_overtaken(now, held_since):
@@ -110,8 +121,6 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             self._send_transfer(pending, PREFERRED, now)
 
     def _send_transfer(self, pending: Pending[Outcome], position: int, now: float) -> None:
-        if not (pending.calls or pending.retry_at or pending.excluded):
-            self._router.record_submission()
         if position != PREFERRED:
             pending.failover_times.append(now)
         pending.held_since = now

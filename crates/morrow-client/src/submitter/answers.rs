@@ -58,7 +58,8 @@ impl<C> Submitter<C> {
         let is_awaited = pending
             .in_flight
             .is_some_and(|attempt| attempt.validator == from);
-        if is_awaited || !is_receipt {
+        // A validator that refuses a second attempt still holds the first.
+        if is_awaited == is_receipt {
             pending.other_holders.retain(|holder| *holder != from);
         }
         if from == pending.preferred {
@@ -127,7 +128,7 @@ impl<C> Submitter<C> {
         let claim_count = pending.expired_by.len();
         let missing_count = self.expiry_rule.count_missing_claims(&pending.expired_by);
         if missing_count == 0 {
-            self.record_progress(now, from);
+            self.record_progress(now);
             return self.finish(tag, Outcome::Expired);
         }
         if claim_count == self.config.validators.len() {
@@ -152,7 +153,6 @@ impl<C> Submitter<C> {
 
     fn handle_busy(&mut self, now: Duration, from: ValidatorIndex, tag: u64, reason: BusyReason) {
         self.statistics.busy_count += 1;
-        self.deficit.refusal_count += u64::from(reason == BusyReason::Overloaded);
         // A refusal takes one round trip. A late one, with no receipts beside it, is censorship.
         if let Some(attempt) = self.pending[&tag].in_flight
             && now > attempt.sent_at + REFUSAL_TIMEOUT * self.get_delay_bound()
@@ -171,15 +171,15 @@ impl<C> Submitter<C> {
         }
     }
 
-    /// A receipt or a confirmed expiry ends a stall. After a long one, a whole backlog can be expired.
-    pub(super) fn record_progress(&mut self, now: Duration, from: ValidatorIndex) {
+    /// A new block ends a stall. So does a confirmed expiry, because after a long stall the whole
+    /// backlog can be expired. A receipt of a known block does not: it may have been withheld.
+    pub(super) fn record_progress(&mut self, now: Duration) {
         if self.is_stalled(now) {
             self.links
                 .iter_mut()
                 .for_each(|link| link.pacer.forget_outage());
         }
         self.progress_at = now;
-        self.links[from.as_usize()].pacer.forget_outage();
     }
 
     fn record_refusal(&mut self, now: Duration, from: ValidatorIndex, sent_at: Duration) {

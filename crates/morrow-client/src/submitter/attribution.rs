@@ -27,7 +27,11 @@ impl<C> Submitter<C> {
         tag: u64,
         height: Height,
     ) {
-        self.known_height = self.known_height.max(height);
+        if height > self.known_height {
+            self.known_height = height;
+            self.update_backlog(now);
+            self.record_progress(now);
+        }
         let awaited = self.end_attempt(tag).filter(|it| it.validator == from);
         let timeout = self.config.attempt_timeout;
         if now >= self.pending[&tag].submitted_at + STALE_FACTOR * timeout
@@ -37,7 +41,7 @@ impl<C> Submitter<C> {
         }
         let pending = self.pending.get_mut(&tag);
         let other_holders = pending.map_or(Vec::new(), |it| std::mem::take(&mut it.other_holders));
-        self.record_progress(now, from);
+        self.links[from.as_usize()].pacer.forget_outage();
         match awaited {
             None => self.record_needless_resend(now, from),
             // The resend was only a lookup, of a receipt that its first validator has withheld. Two
@@ -86,7 +90,7 @@ impl<C> Submitter<C> {
     }
 
     /// Credits the contested receipts that arrived by `cutoff` and had no duplicate.
-    pub(super) fn settle_contested_receipts(&mut self, cutoff: Duration) {
+    pub(super) fn confirm_contested_receipts(&mut self, cutoff: Duration) {
         while let Some((_, tag)) = self
             .contested_order
             .pop_front_if(|(time, _)| *time <= cutoff)
@@ -95,7 +99,7 @@ impl<C> Submitter<C> {
                 && self.credit_attempt(receipt.received_at, receipt.attempt)
             {
                 self.frontier
-                    .settle_delivery(receipt.received_at, receipt.attempt.sent_at);
+                    .confirm_delivery(receipt.received_at, receipt.attempt.sent_at);
             }
         }
     }

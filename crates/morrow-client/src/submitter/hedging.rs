@@ -18,7 +18,7 @@ impl<C> Submitter<C> {
     /// Adds copies to the attempt of `tag` that went to `to`, which is not its preferred validator.
     pub(super) fn hedge_attempt(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
         let pending = &self.pending[&tag];
-        if self.is_overloaded(now) || now < self.congested_until {
+        if self.is_saturated(now) || now < self.congested_until {
             return;
         }
         let is_delayed = pending.failover_duration >= FAN_OUT_DELAY * self.get_delay_bound();
@@ -55,7 +55,7 @@ impl<C> Submitter<C> {
             {
                 let link = &self.links[to.as_usize()];
                 let is_open = self.is_usable(now, link) && link.is_ready && link.has_capacity(now);
-                if !is_open || self.is_overloaded(now) || !self.budgets.bulk.take_token() {
+                if !is_open || self.is_saturated(now) || !self.budgets.bulk.take_token() {
                     return;
                 }
                 self.send_copy(now, tag, to);
@@ -88,7 +88,7 @@ impl<C> Submitter<C> {
         if to == pending.preferred {
             pending.can_return_to_preferred = false;
         } else {
-            self.cursor = self.links[to.as_usize()].position + 1;
+            (self.cursor, self.group) = (self.links[to.as_usize()].position + 1, None);
         }
         self.links[to.as_usize()].pacer.record_send(now);
         pending.tried.insert(to);

@@ -39,7 +39,7 @@ pub struct Link {
     /// Its position in the order of failover.
     pub position: usize,
     /// The time of the latest message, or `None` while disconnected.
-    pub heard_at: Option<Duration>,
+    pub last_received_at: Option<Duration>,
     pub is_ready: bool,
     /// Attempts in the order sent, including obsolete ones.
     pub attempts: VecDeque<Attempt>,
@@ -77,7 +77,7 @@ impl Link {
     pub fn new(now: Duration, delay_bound: Duration) -> Self {
         Self {
             position: 0,
-            heard_at: None,
+            last_received_at: None,
             is_ready: true,
             attempts: VecDeque::new(),
             in_flight_count: 0,
@@ -102,8 +102,8 @@ impl Link {
     }
 
     pub fn is_responsive(&self, now: Duration, silence_timeout: Duration) -> bool {
-        self.heard_at
-            .is_some_and(|heard_at| now.saturating_sub(heard_at) <= silence_timeout)
+        self.last_received_at
+            .is_some_and(|last_received_at| now.saturating_sub(last_received_at) <= silence_timeout)
     }
 
     /// Returns whether it has a suspension that still awaits a successful probe.

@@ -31,7 +31,8 @@ use morrow_types::{
     CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
     ValidatorSet,
 };
-use overload::{ReceiptDeficit, Saturation};
+use overload::Backlog;
+use routing::SendGroup;
 use timers::{Frontier, LatenessCounts};
 
 use crate::expiry::ExpiryRule;
@@ -164,12 +165,14 @@ pub struct Submitter<C> {
     outputs: VecDeque<Output<C>>,
     /// The round-robin position in `config.validators`.
     cursor: usize,
+    group: Option<SendGroup>,
+    max_group_size: usize,
     /// The number of healthy, proven validators at the latest tick.
     proven_count: usize,
     /// The lag that counts as none, at the latest tick.
     lag_tolerance: Duration,
     block_history: BlockHistory,
-    /// The time of the latest receipt, or of the submission that ended an idle period.
+    /// When `known_height` last rose, an expiry was confirmed, or a submission ended an idle period.
     progress_at: Duration,
     /// The first tag that may probe a validator other than its preferred one.
     next_probe_tag: u64,
@@ -177,12 +180,14 @@ pub struct Submitter<C> {
     contested: BTreeMap<u64, ContestedReceipt>,
     /// The times and tags of `contested`, oldest first.
     contested_order: VecDeque<(Duration, u64)>,
+    /// The highest block of any receipt.
     known_height: Height,
     frontier: Frontier,
     budgets: RetryBudgets,
     lateness: LatenessCounts,
-    saturation: Saturation,
-    deficit: ReceiptDeficit,
+    backlog: Backlog,
+    /// No validator could take a transfer, and the search waits for the next tick or connection.
+    is_blocked: bool,
     /// Most receipts were late recently, and some were stale. Copies would only add load.
     congested_until: Duration,
     ticked_at: Duration,
@@ -221,7 +226,7 @@ impl<C> Submitter<C> {
                 &mut sibling.links[index.as_usize()],
                 &self.links[index.as_usize()],
             );
-            (link.heard_at, link.is_ready) = (source.heard_at, source.is_ready);
+            (link.last_received_at, link.is_ready) = (source.last_received_at, source.is_ready);
         }
         sibling
     }
@@ -248,7 +253,7 @@ impl<C> Submitter<C> {
         for (position, index) in config.validators.iter().enumerate() {
             // It counts as connected, so that the first transfers wait for their own validator.
             let link = &mut links[index.as_usize()];
-            (link.position, link.heard_at) = (position, Some(now));
+            (link.position, link.last_received_at) = (position, Some(now));
         }
         Self {
             expiry_rule: ExpiryRule::new(&network, config.trusted),
@@ -263,6 +268,8 @@ impl<C> Submitter<C> {
             delayed: BTreeSet::new(),
             outputs: VecDeque::new(),
             cursor: 0,
+            group: None,
+            max_group_size: 0,
             proven_count: 0,
             next_probe_tag: 0,
             contested: BTreeMap::new(),
@@ -271,8 +278,8 @@ impl<C> Submitter<C> {
             frontier: Frontier::default(),
             budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
-            saturation: None,
-            deficit: ReceiptDeficit::default(),
+            backlog: Backlog::default(),
+            is_blocked: false,
             lag_tolerance: Duration::ZERO,
             block_history: BlockHistory::default(),
             progress_at: now,
@@ -317,8 +324,6 @@ impl<C> Submitter<C> {
         self.pending.insert(self.next_tag, Box::new(pending));
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
-        self.deficit.submission_count += 1;
-        self.deficit.last_submitted_at = now;
         self.budgets.add_submission();
     }
 
@@ -335,14 +340,15 @@ impl<C> Submitter<C> {
                 if is_ready && !link.is_ready {
                     link.pacer.forget_outage();
                 }
-                (link.heard_at, link.is_ready) = (Some(now), is_ready);
+                self.is_blocked &= link.last_received_at.is_some();
+                (link.last_received_at, link.is_ready) = (Some(now), is_ready);
             }
             Input::Disconnected(validator) => {
-                self.links[validator.as_usize()].heard_at = None;
+                self.links[validator.as_usize()].last_received_at = None;
                 self.retry_all(now, validator);
             }
             Input::Answer { from, tag, answer } => {
-                self.links[from.as_usize()].heard_at = Some(now);
+                self.links[from.as_usize()].last_received_at = Some(now);
                 self.handle_answer(now, from, tag, answer);
             }
             Input::Receipts {
@@ -350,16 +356,13 @@ impl<C> Submitter<C> {
                 certified,
                 inclusions,
             } => {
-                self.links[from.as_usize()].heard_at = Some(now);
+                self.links[from.as_usize()].last_received_at = Some(now);
                 for (tag, inclusion) in inclusions {
                     self.handle_inclusion(now, from, tag, certified, inclusion);
                 }
             }
             Input::Epoch(configuration) => self.expiry_rule.enter_epoch(&configuration),
-            Input::Tick => {
-                self.deficit.update_period(now, self.config.attempt_timeout);
-                self.handle_tick(now);
-            }
+            Input::Tick => self.handle_tick(now),
         }
     }
 
@@ -406,9 +409,6 @@ impl<C> Submitter<C> {
         self.end_attempt(tag);
         self.waiting.remove(&tag);
         if let Some(pending) = self.pending.remove(&tag) {
-            self.deficit.receipt_count += u64::from(!matches!(outcome, Outcome::Unknown(_)));
-            self.deficit.refusal_count +=
-                u64::from(matches!(outcome, Outcome::Unknown(UnknownCause::Busy(_))));
             let context = pending.context;
             self.outputs.push_back(Output::Done { context, outcome });
         }

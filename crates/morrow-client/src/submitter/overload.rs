@@ -1,68 +1,42 @@
 //! Tells a lasting overload from a burst or a stall, and then gives up the excess.
 //!
-//! The backlog of a burst or a stall drains by itself. That of an overload only grows, until every
-//! transfer waits for the whole timeout.
+//! The *backlog* is the transfers that have no outcome. An overload is a backlog that keeps growing
+//! while every validator is full and the network makes blocks. The backlog of a burst shrinks, and
+//! that of a stall grows only while there are no blocks, so both are kept.
+//!
+//! Hostile validators cannot feign an overload. What they refuse goes to an honest validator that is
+//! not full, and only the receipt of a higher block shows that the network makes blocks.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::Submitter;
 
-/// In attempt timeouts. An overload lasts once transfers have found every validator full for this
-/// long. No copies are sent for as long afterwards.
-const OVERLOAD_FACTOR: u32 = 2;
+/// The backlog is compared with its previous size at most this many times per attempt timeout.
+const PERIODS_PER_TIMEOUT: u32 = 2;
+/// An overload lasts once the backlog has grown in this many consecutive periods. A step of the load
+/// can cause two while the lane's window grows, and so can the last blocks before a stall.
+const MIN_GROWTH_PERIODS: u32 = 4;
+/// In attempt timeouts, how long after a backlog the client still sends no copies.
+const SATURATION_MEMORY: u32 = 2;
 /// In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 const MAX_OVERLOAD_WAIT: u32 = 2;
 
-/// The latest period in which transfers waited because every healthy validator was full.
-pub type Saturation = Option<Range<Duration>>;
-
-/// The number of consecutive periods with a deficit that make an overload. A load that starts, or a
-/// stall that ends, can cause two.
-const MIN_DEFICIT_PERIODS: u32 = 3;
-
-/// Compares receipts with submissions, in periods of one attempt timeout. Among many validators, one
-/// is nearly always due for another try, so an overload need not find all of them full at once.
 #[derive(Default)]
-pub struct ReceiptDeficit {
-    started_at: Duration,
-    pub last_submitted_at: Duration,
-    pub submission_count: u64,
-    pub receipt_count: u64,
-    pub refusal_count: u64,
-    period_count: u32,
-}
-
-impl ReceiptDeficit {
-    /// Starts another period if the current one has ended.
-    pub fn update_period(&mut self, now: Duration, period: Duration) {
-        if now < self.started_at + period {
-            return;
-        }
-        let has_deficit = now < self.started_at + 2 * period
-            && (1..self.submission_count * 9 / 10).contains(&self.receipt_count)
-            && self.refusal_count > self.submission_count / 10;
-        *self = Self {
-            started_at: now,
-            period_count: if has_deficit {
-                self.period_count + 1
-            } else {
-                0
-            },
-            ..Self::default()
-        };
-    }
-
-    fn is_lasting(&self) -> bool {
-        self.period_count >= MIN_DEFICIT_PERIODS
-    }
+pub struct Backlog {
+    /// When a transfer last had to wait because every validator was full.
+    blocked_at: Option<Duration>,
+    period_started_at: Duration,
+    /// The size of the backlog at that time.
+    initial_count: usize,
+    /// The transfers given up since then. They count as growth, or shedding would end the overload.
+    pub shed_count: usize,
+    growth_period_count: u32,
 }
 
 impl<C> Submitter<C> {
-    pub(super) fn is_overloaded(&self, now: Duration) -> bool {
-        let period = OVERLOAD_FACTOR * self.config.attempt_timeout;
-        self.deficit.is_lasting()
-            || (self.saturation.as_ref()).is_some_and(|saturation| now < saturation.end + period)
+    /// Returns whether every validator was full recently, so that copies would only add load.
+    pub(super) fn is_saturated(&self, now: Duration) -> bool {
+        self.was_blocked_within(now, SATURATION_MEMORY * self.config.attempt_timeout)
     }
 
     /// Returns whether no receipt has arrived for an attempt timeout.
@@ -70,64 +44,58 @@ impl<C> Submitter<C> {
         now > self.progress_at + self.config.attempt_timeout
     }
 
+    fn was_blocked_within(&self, now: Duration, period: Duration) -> bool {
+        (self.backlog.blocked_at).is_some_and(|time| now < time + period)
+    }
+
     /// Records that no validator can take the waiting transfer `tag`.
-    pub(super) fn record_saturation(&mut self, now: Duration, tag: u64) {
-        if now <= self.pending[&tag].submitted_at + self.get_tick_interval()
-            || !self.links.iter().any(|link| self.is_healthy(now, link))
+    pub(super) fn record_blocked_transfer(&mut self, now: Duration, tag: u64) {
+        if now > self.pending[&tag].submitted_at + self.get_tick_interval()
+            && self
+                .links
+                .iter()
+                .any(|link| link.is_ready && self.is_usable(now, link))
         {
+            self.backlog.blocked_at = Some(now);
+        }
+    }
+
+    /// Call with the first receipt of a block, before it counts as progress. Only such a receipt ends
+    /// a period, so none ends during a stall.
+    pub(super) fn update_backlog(&mut self, now: Duration) {
+        let period = self.config.attempt_timeout / PERIODS_PER_TIMEOUT;
+        let backlog = &self.backlog;
+        if now < backlog.period_started_at + period {
             return;
         }
-        let max_gap = self.config.attempt_timeout / 2;
-        let continued = (self.saturation.take())
-            .filter(|saturation| now < saturation.end + max_gap && !self.is_stalled(now));
-        self.saturation = Some(continued.map_or(now, |saturation| saturation.start)..now);
-    }
-
-    /// Returns whether the waiting transfer `tag` is the excess of a lasting overload.
-    pub(super) fn is_excess(&self, now: Duration, tag: u64) -> bool {
-        let period = OVERLOAD_FACTOR * self.config.attempt_timeout;
-        let max_wait = MAX_OVERLOAD_WAIT * self.get_delay_bound();
-        let is_lasting = |saturation: &Range<Duration>| {
-            now < saturation.end + max_wait && now >= saturation.start + period
+        let has_grown = self.pending.len() + backlog.shed_count > backlog.initial_count
+            && self.was_blocked_within(now, period)
+            && !self.is_stalled(now);
+        self.backlog = Backlog {
+            blocked_at: backlog.blocked_at,
+            period_started_at: now,
+            initial_count: self.pending.len(),
+            shed_count: 0,
+            growth_period_count: match has_grown {
+                true => backlog.growth_period_count.saturating_add(1),
+                false => 0,
+            },
         };
-        // Without new submissions, any backlog drains.
+    }
+
+    /// Returns whether the waiting transfer `tag` is the excess of a lasting overload. Validators
+    /// must still be full, or late refusals alone could keep the client shedding. A transfer that a
+    /// validator holds is kept, because it may still be ordered.
+    pub(super) fn is_excess(&self, now: Duration, tag: u64) -> bool {
+        let (pending, max_wait) = (
+            &self.pending[&tag],
+            MAX_OVERLOAD_WAIT * self.get_delay_bound(),
+        );
         self.config.sheds_overload
-            && now < self.deficit.last_submitted_at + self.config.attempt_timeout
-            && (self.deficit.is_lasting() || self.saturation.as_ref().is_some_and(is_lasting))
-            && now >= self.pending[&tag].submitted_at + max_wait
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Each period has 1,000 submissions, and the given receipts and refusals.
-    fn is_lasting_after(periods: &[(u64, u64)]) -> bool {
-        let (mut deficit, period) = (ReceiptDeficit::default(), Duration::from_millis(1800));
-        for (number, counts) in (1..).zip(periods) {
-            deficit.submission_count = 1000;
-            (deficit.receipt_count, deficit.refusal_count) = *counts;
-            deficit.update_period(number * period, period);
-        }
-        deficit.is_lasting()
-    }
-
-    #[test]
-    fn three_periods_of_missing_receipts_and_refusals_are_an_overload() {
-        assert!(!is_lasting_after(&[(700, 300); 2]));
-        assert!(is_lasting_after(&[(700, 300); 3]));
-    }
-
-    #[test]
-    fn stalls_draining_backlogs_and_delays_without_refusals_end_an_overload() {
-        for last in [(0, 900), (2500, 900), (700, 0)] {
-            assert!(!is_lasting_after(&[
-                (700, 300),
-                (700, 300),
-                (700, 300),
-                last
-            ]));
-        }
+            && self.backlog.growth_period_count >= MIN_GROWTH_PERIODS
+            && self.was_blocked_within(now, max_wait)
+            && !self.is_stalled(now)
+            && now >= pending.submitted_at + max_wait
+            && pending.other_holders.is_empty()
     }
 }

@@ -28,6 +28,16 @@ const PREFERRED_QUEUE_COST: u32 = 1;
 const UNPROVEN_COST: u32 = 2;
 const QUEUE_COST: u32 = 3;
 
+/// The consecutive transfers that have gone to the validator at the cursor. A group shares
+/// one search and, in the driver, one packet. If every transfer needed its own, a busy client would
+/// fall seconds behind in reading its answers.
+#[derive(Clone, Copy)]
+pub struct SendGroup {
+    size: usize,
+    /// The validator's cost when the search chose it.
+    cost: Duration,
+}
+
 impl<C> Submitter<C> {
     /// Counts the proven validators, and derives the tolerance from their median lag, which a
     /// hostile minority cannot raise above that of an honest validator.
@@ -81,7 +91,11 @@ impl<C> Submitter<C> {
         while let Some(&tag) = self.waiting.first() {
             if self.is_excess(now, tag) {
                 let cause = UnknownCause::Busy(BusyReason::Overloaded);
+                self.backlog.shed_count += 1;
                 return self.finish(tag, Outcome::Unknown(cause));
+            }
+            if self.is_blocked {
+                return;
             }
             let pending = &self.pending[&tag];
             if let Some(validator) = self.choose_validator(now, tag, pending) {
@@ -92,7 +106,8 @@ impl<C> Submitter<C> {
                 .find_validator(now, pending.preferred, &ValidatorSet::default())
                 .is_none()
             {
-                return self.record_saturation(now, tag);
+                self.is_blocked = true;
+                return self.record_blocked_transfer(now, tag);
             }
             // Only this transfer is blocked: every available validator has said that it expired.
             self.waiting.pop_first();
@@ -173,6 +188,7 @@ impl<C> Submitter<C> {
 
     /// Returns the healthy validator with the lowest cost, `preferred` first among equals. Suspended and
     /// unready ones serve only if no other is healthy, not when the healthy ones are merely full.
+    /// The exception is a suspended majority, because all of the rest may then be hostile.
     fn find_validator(
         &self,
         now: Duration,
@@ -189,8 +205,9 @@ impl<C> Submitter<C> {
             best = Some(preferred);
             best_cost = PREFERRED_QUEUE_COST * u32::from(is_filling) * self.get_delay_bound();
         }
+        let min_cost = self.group.map_or(Duration::ZERO, |group| group.cost);
         for (index, link) in self.iter_round_robin() {
-            if best_cost.is_zero() {
+            if best_cost <= min_cost {
                 break;
             }
             if self.is_healthy(now, link) && is_open(index, link) {
@@ -203,9 +220,11 @@ impl<C> Submitter<C> {
         if best.is_some() {
             return best;
         }
-        if self
-            .find_next(|index, link| !excluded.contains(index) && self.is_healthy(now, link))
-            .is_some()
+        let suspended_count = self.links.iter().filter(|it| it.is_suspended()).count();
+        if 2 * suspended_count <= self.config.validators.len()
+            && self
+                .find_next(|index, link| !excluded.contains(index) && self.is_healthy(now, link))
+                .is_some()
         {
             return None;
         }
@@ -240,7 +259,6 @@ impl<C> Submitter<C> {
         if is_preferred {
             pending.can_return_to_preferred = false;
         } else {
-            self.cursor = self.links[to.as_usize()].position + 1;
             if is_stall_probe {
                 self.budgets.stall_probes.take_token();
             }
@@ -283,8 +301,32 @@ impl<C> Submitter<C> {
             transfer: pending.transfer.clone(),
         });
         if !is_preferred {
+            self.advance_cursor(now, tag, to);
             self.hedge_attempt(now, tag, to);
         }
+    }
+
+    /// Moves the cursor past `to`, unless further transfers may join `tag` there. Probes and the
+    /// resends of overdue transfers form no group, because they must reach different validators.
+    fn advance_cursor(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
+        let link = &self.links[to.as_usize()];
+        let mut group =
+            (self.group.filter(|_| self.cursor == link.position)).unwrap_or(SendGroup {
+                size: 0,
+                cost: self.estimate_cost(now, link),
+            });
+        group.size += 1;
+        let is_open = group.size < self.max_group_size
+            && self.pending[&tag].other_holders.is_empty()
+            && (link.is_proven || link.has_delivered_within(now, self.config.attempt_timeout));
+        self.cursor = link.position + usize::from(!is_open);
+        self.group = is_open.then_some(group);
+    }
+
+    /// A group holds what the average validator accepts in Δ, so it adds little to any queue.
+    pub(super) fn update_group_size(&mut self, now: Duration) {
+        let total_rate: f64 = self.links.iter().map(|link| link.pacer.get_rate(now)).sum();
+        self.max_group_size = total_rate as usize / self.config.validators.len().max(1);
     }
 
     /// Abandons the attempt in flight and schedules the next. A late receipt still counts.
@@ -335,7 +377,7 @@ impl<C> Submitter<C> {
     /// Retries everything in flight to `validator`, and suspends it if there was anything.
     pub(super) fn retry_all(&mut self, now: Duration, validator: ValidatorIndex) {
         let link = &mut self.links[validator.as_usize()];
-        let cause = if link.heard_at.is_some() {
+        let cause = if link.last_received_at.is_some() {
             UnknownCause::NoAnswer
         } else {
             UnknownCause::Unreachable

@@ -44,8 +44,8 @@ enum RetryAction {
 pub struct Frontier {
     /// `(received_at, sent_at)` of recent advances, ascending in both.
     recent: VecDeque<(Duration, Duration)>,
-    settled_sent_at: Duration,
-    settled_received_at: Duration,
+    confirmed_sent_at: Duration,
+    confirmed_received_at: Duration,
 }
 
 impl Frontier {
@@ -58,18 +58,18 @@ impl Frontier {
     }
 
     /// Counts the receipts that arrived by `cutoff`.
-    fn settle(&mut self, cutoff: Duration) {
+    fn confirm_receipts(&mut self, cutoff: Duration) {
         while let Some((received_at, sent_at)) = self
             .recent
             .pop_front_if(|(received_at, _)| *received_at <= cutoff)
         {
-            self.settle_delivery(received_at, sent_at);
+            self.confirm_delivery(received_at, sent_at);
         }
     }
 
-    pub fn settle_delivery(&mut self, received_at: Duration, sent_at: Duration) {
-        if sent_at > self.settled_sent_at {
-            (self.settled_sent_at, self.settled_received_at) = (sent_at, received_at);
+    pub fn confirm_delivery(&mut self, received_at: Duration, sent_at: Duration) {
+        if sent_at > self.confirmed_sent_at {
+            (self.confirmed_sent_at, self.confirmed_received_at) = (sent_at, received_at);
         }
     }
 }
@@ -117,22 +117,23 @@ impl<C> Submitter<C> {
 
     pub(super) fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.ticked_at);
-        self.ticked_at = now;
+        (self.ticked_at, self.is_blocked) = (now, false);
+        self.update_group_size(now);
         self.budgets.add_time(elapsed);
         self.lateness.decay(elapsed, self.config.attempt_timeout);
         if elapsed > HEARTBEAT_INTERVAL && !self.pending.is_empty() {
             // The client itself was stalled, so silence in that time says nothing about validators.
-            for heard_at in self
+            for last_received_at in self
                 .links
                 .iter_mut()
-                .filter_map(|link| link.heard_at.as_mut())
+                .filter_map(|link| link.last_received_at.as_mut())
             {
-                *heard_at = now.min(*heard_at + elapsed);
+                *last_received_at = now.min(*last_received_at + elapsed);
             }
         }
         let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound());
-        self.frontier.settle(cutoff);
-        self.settle_contested_receipts(cutoff);
+        self.frontier.confirm_receipts(cutoff);
+        self.confirm_contested_receipts(cutoff);
         self.compare_validators(now);
         self.finish_timed_out(now);
         let has_healthy = self.links.iter().any(|link| self.is_healthy(now, link));
@@ -206,7 +207,7 @@ impl<C> Submitter<C> {
         let timeout = self.config.attempt_timeout;
         // A validator with a backlog has receipts in every block in which others have them.
         let spread = RECEIPT_SPREAD * self.get_delay_bound();
-        let since_latest_block = now.saturating_sub(self.frontier.settled_received_at) + spread;
+        let since_latest_block = now.saturating_sub(self.frontier.confirmed_received_at) + spread;
         let is_backlog = self.links[validator.as_usize()].has_backlog(
             now,
             sent_at,
@@ -215,12 +216,12 @@ impl<C> Submitter<C> {
         // Waiting out the timeout could cost the resend one more block.
         let is_omitted = !is_backlog
             && self.lateness.has_spare_capacity()
-            && self.frontier.settled_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
-        if (now < sent_at + timeout && !is_omitted) || (is_backlog && self.is_overloaded(now)) {
+            && self.frontier.confirmed_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
+        if (now < sent_at + timeout && !is_omitted) || (is_backlog && self.is_saturated(now)) {
             return RetryAction::Wait;
         }
         let margin = if is_backlog { BACKLOG_MARGIN } else { 1 };
-        if self.frontier.settled_sent_at > sent_at + margin * self.get_delay_bound() {
+        if self.frontier.confirmed_sent_at > sent_at + margin * self.get_delay_bound() {
             self.suspend(now, validator, sent_at, false);
             let is_faster =
                 |link: &Link| link.on_time_sent_at > sent_at && self.is_healthy(now, link);

@@ -143,7 +143,7 @@ impl Driver {
         mut commands: mpsc::UnboundedReceiver<Command>,
         mut events: mpsc::Receiver<StreamEvent>,
     ) {
-        let mut command_batch = Vec::new();
+        let (mut command_batch, mut event_batch) = (Vec::new(), Vec::new());
         let mut is_open = true;
         while is_open || self.submitters.get_pending_count() > 0 {
             let deadline = self.submitters.get_deadline();
@@ -156,7 +156,9 @@ impl Driver {
                         self.handle_command(now, unix_ms, command);
                     }
                 }
-                Some(event) = events.recv() => self.handle_event(event),
+                1.. = events.recv_many(&mut event_batch, MAX_QUEUED_EVENTS) => {
+                    event_batch.drain(..).for_each(|event| self.handle_event(event));
+                }
                 () = sleep_until(wake_at), if deadline.is_some() => {
                     // Heartbeats that have arrived must count before silence is judged.
                     for _ in 0..events.len() {

@@ -77,7 +77,8 @@ fn recovered_validator_is_used_for_failover_again() {
     model.send_counts.fill(0);
     model.run_load(3, 2000, |_| 0);
     assert_eq!(model.finish().suspension_count, 1);
-    assert_eq!(model.send_counts[1], 1000);
+    // Validators take turns by groups, each a seventh of the 200 transfers of one Δ.
+    assert!(model.send_counts[1].abs_diff(1000) <= 200 / 7);
 }
 
 #[test]

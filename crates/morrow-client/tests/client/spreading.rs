@@ -127,3 +127,94 @@ fn single_burst_drains_however_long_that_takes() {
     assert!(model.refusals_ms.is_empty());
     assert!(model.get_latency_ms(0, 1.0) > 5000);
 }
+
+#[test]
+fn overload_of_many_lanes_is_shed_despite_late_refusals() {
+    for refusal_delay_ms in [250, 1000] {
+        let mut model = create_model(150);
+        model.refusal_delay_ms = refusal_delay_ms;
+        model.run_load(12, 150 * LANE_RATE * 3 / 2, |_| 0);
+        assert!(model.finish().resend_count < model.submitted_count);
+        let acknowledged = (model.latencies_ms.iter()).filter(|(at_ms, _)| *at_ms >= 8000);
+        assert!(acknowledged.count() as u64 >= 4 * 150 * LANE_RATE * 9 / 10);
+        assert!(model.get_latency_ms(8, 0.99) <= 2000);
+    }
+}
+
+#[test]
+fn small_lasting_excess_is_shed() {
+    let mut model = create_model(16);
+    model.run_load(60, 1700, |_| 0);
+    model.finish();
+    assert!(model.get_latency_ms(30, 0.99) <= 2500);
+    assert!(model.refusals_ms.len() <= 60 * 100);
+}
+
+/// The load rises to 90% of the honest lanes' capacity, so receipts always trail submissions.
+#[test]
+fn hostile_validators_cannot_make_a_bank_shed() {
+    for behavior in [
+        Behavior::AlwaysBusy,
+        Behavior::SlowBusy,
+        Behavior::LateBusy,
+        Behavior::PartlyBusy,
+        Behavior::Censor,
+        Behavior::Delaying,
+        Behavior::Flapping,
+    ] {
+        let mut model = create_model(31);
+        model.behaviors[..10].fill(behavior);
+        (1..20).for_each(|step| model.run_load_ms(500, step * LANE_RATE, |_| 0));
+        model.finish();
+        assert!(model.refusals_ms.is_empty(), "{behavior:?}");
+    }
+}
+
+#[test]
+fn hostile_validators_cannot_prolong_an_overload() {
+    for behavior in [Behavior::SlowBusy, Behavior::PartlyBusy] {
+        let mut model = create_model(16);
+        model.run_load(8, 24 * LANE_RATE, |_| 0);
+        model.behaviors[..5].fill(behavior);
+        model.run_load(12, 5 * LANE_RATE, |_| 0);
+        model.finish();
+        let last_refused_ms = model.refusals_ms.iter().max().unwrap().0;
+        assert!(last_refused_ms < 9000, "{behavior:?}: {last_refused_ms}");
+    }
+}
+
+#[test]
+fn withheld_receipts_do_not_make_a_stall_an_overload() {
+    let mut model = create_model(16);
+    model.behaviors[..5].fill(Behavior::DelayingReceipts);
+    model.run_load(3, 5 * LANE_RATE, |_| 0);
+    model.behaviors.fill(Behavior::AlwaysBusy);
+    model.run_load(12, 5 * LANE_RATE, |_| 0);
+    model.behaviors.fill(Behavior::Honest);
+    model.run_load(10, 5 * LANE_RATE, |_| 0);
+    model.finish();
+    assert!(model.refusals_ms.is_empty());
+}
+
+/// The first validator to recover must not be sent the whole backlog.
+#[test]
+fn backlog_of_an_outage_causes_few_refusals() {
+    let mut model = create_model(150);
+    model.lane_rate = 1500;
+    model.run_load(3, 4000, |_| 0);
+    model.behaviors.fill(Behavior::AlwaysBusy);
+    model.run_load(12, 4000, |_| 0);
+    model.behaviors.fill(Behavior::Honest);
+    model.run_load(5, 4000, |_| 0);
+    assert!(model.finish().busy_count < 12 * 4000 / 4);
+    assert!(model.get_latency_ms(0, 1.0) <= 12_000 + 3000);
+}
+
+#[test]
+fn spread_transfers_share_messages() {
+    let mut model = create_model(150);
+    model.lane_rate = 1500;
+    model.run_load(10, 20_000, |_| 0);
+    model.finish();
+    assert!(model.message_count < model.submitted_count / 5);
+}

@@ -9,7 +9,7 @@ use morrow_client::{
     UnknownCause,
 };
 use morrow_crypto::Signature;
-use morrow_types::{Parameters, Transfer, ValidatorIndex};
+use morrow_types::{Parameters, Transfer, ValidatorIndex, ValidatorSet};
 
 use super::{START_UNIX_MS, TestLog, create_fields};
 
@@ -45,6 +45,10 @@ pub enum Behavior {
     LateBusy,
     /// It says `busy` after 350 ms, just too soon to be suspended for it.
     SlowBusy,
+    /// It does that to every other submission, and orders the rest to stay proven.
+    PartlyBusy,
+    /// It orders every submission, and spreads the receipts over the next 12 s.
+    DelayingReceipts,
     /// It orders nothing. When another lane orders a transfer that it holds, its receipt is first.
     Relaying,
     /// It is honest, and the leaders leave its lane out.
@@ -97,6 +101,8 @@ pub struct Model {
     pub duplicate_count: usize,
     /// Transmissions by validator.
     pub send_counts: Vec<usize>,
+    /// The messages that a driver needs: one for each validator that gets transfers in a step.
+    pub message_count: u64,
     sheds_overload: bool,
     submitter: Submitter<u64>,
     /// The time from which a submission can be ordered, its tag and its transfer.
@@ -140,6 +146,7 @@ impl Model {
             log,
             latencies_ms: Vec::new(),
             submitted_count: 0,
+            message_count: 0,
             send_counts: vec![0; validator_count],
             lanes: vec![VecDeque::new(); validator_count],
             inputs: BTreeMap::new(),
@@ -181,10 +188,11 @@ impl Model {
         let behavior = self.behaviors[0];
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| self.get_latency_ms(0, quantile));
         println!(
-            "{behavior:?}: {} transfers, p50 {p50} p99 {p99} max {max} ms, {} duplicates, {} refused, {statistics:?}",
+            "{behavior:?}: {} transfers, p50 {p50} p99 {p99} max {max} ms, {} duplicates, {} refused, {} messages, {statistics:?}",
             self.submitted_count,
             self.duplicate_count,
-            self.refusals_ms.len()
+            self.refusals_ms.len(),
+            self.message_count
         );
         statistics
     }
@@ -236,9 +244,13 @@ impl Model {
         {
             self.submitter.handle(now, Input::Tick);
         }
+        let mut recipients = ValidatorSet::default();
         while let Some(output) = self.submitter.poll_output(now) {
             match output {
-                Output::Send { to, tag, transfer } => self.receive(to, tag, transfer),
+                Output::Send { to, tag, transfer } => {
+                    self.message_count += u64::from(recipients.insert(to));
+                    self.receive(to, tag, transfer)
+                }
                 Output::Done {
                     context,
                     outcome: Outcome::Acknowledged(_),
@@ -293,7 +305,10 @@ impl Model {
                 due_ms += 1500;
                 Answer::Busy(BusyReason::Overloaded)
             }
-            Behavior::SlowBusy => {
+            Behavior::PartlyBusy if self.send_counts[from.as_usize()].is_multiple_of(2) => {
+                return lane.push_back((self.now_ms, tag, transfer));
+            }
+            Behavior::SlowBusy | Behavior::PartlyBusy => {
                 due_ms += 350;
                 Answer::Busy(BusyReason::Overloaded)
             }
@@ -312,7 +327,9 @@ impl Model {
             Behavior::SelectiveCensor if self.send_counts[from.as_usize()].is_multiple_of(10) => {
                 return;
             }
-            Behavior::IntermittentCensor | Behavior::SelectiveCensor => {
+            Behavior::IntermittentCensor
+            | Behavior::SelectiveCensor
+            | Behavior::DelayingReceipts => {
                 return lane.push_back((self.now_ms, tag, transfer));
             }
             Behavior::Honest if has_capacity => {
@@ -360,7 +377,10 @@ impl Model {
                     .find_receipt(transfer.to_ref().compute_key())
                     .unwrap(),
             );
-            let due_ms = self.now_ms + self.commit_ms;
+            let mut due_ms = self.now_ms + self.commit_ms;
+            if self.behaviors[from.as_usize()] == Behavior::DelayingReceipts {
+                due_ms += tag % 120 * 100;
+            }
             self.inputs
                 .entry(due_ms)
                 .or_default()
