@@ -139,8 +139,9 @@ fn validator_says_that_it_is_too_slow_while_blocks_wait_for_storage() {
     cluster.run_until(|cluster| !cluster.get_status(0).flow.is_too_slow);
 }
 
+/// Each live batch that it dropped would force it to download one more block.
 #[test]
-fn validator_that_is_catching_up_holds_little_live_data() {
+fn validator_that_is_catching_up_keeps_live_data_within_the_pool() {
     let mut cluster = Cluster::new(31, Parameters::default());
     cluster.start(0);
     let subject = Subject::Stored {
@@ -150,15 +151,16 @@ fn validator_that_is_catching_up_holds_little_live_data() {
     let certificate = cluster.certify(subject);
     cluster.inject(1, 0, Message::Certificate(certificate));
     let transfers = vec![cluster.create_large_transfer(); 123];
-    for lane in 1..31 {
-        let mut parent = BatchId::create_root(to_index(lane));
-        for index in 1..=4 {
-            let batch = create_child(parent, index, &transfers);
-            parent = batch.id;
+    let mut parents = Vec::from_iter((0..31).map(|lane| BatchId::create_root(to_index(lane))));
+    for index in 1..=14 {
+        for (lane, parent) in parents.iter_mut().enumerate().skip(1) {
+            let batch = create_child(*parent, index, &transfers);
+            *parent = batch.id;
             cluster.inject(lane, 0, Message::Batch(batch));
         }
     }
     let peers = cluster.get_status(0).peers;
     let held_bytes: usize = peers.iter().map(|peer| peer.lane_pending_bytes).sum();
-    assert_eq!(held_bytes >> 20, 32);
+    // A lane's share of 160 MiB ends in its eleventh batch.
+    assert_eq!(held_bytes, 30 * 11 * 123 * MAX_TRANSFER_BYTES);
 }
