@@ -34,11 +34,11 @@ struct HistoryLine<'a> {
 /// Reads one shard of the log, and compares it with a history if it was given one.
 #[derive(Serialize)]
 pub struct Checker {
-    /// Of the acknowledged transfers.
+    /// The fingerprint of the acknowledged transfers.
     pub history: Fingerprint,
-    /// Of this shard's blocks.
+    /// The fingerprint of this shard's blocks.
     pub log: Fingerprint,
-    /// The same by height.
+    /// The fingerprint of each of those blocks, by height.
     pub blocks: BTreeMap<u64, Fingerprint>,
     /// The highest height in the history.
     pub last_receipt_height: u64,

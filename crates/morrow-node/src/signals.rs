@@ -155,7 +155,8 @@ impl Snapshot {
         current_reason.or_else(|| changes.find_map(|change| self.get_next_epoch_reason(change)))
     }
 
-    /// A member's claim to be prepared outlasts its connection, so a closed one counts against it.
+    /// Returns why the epoch of `change` could not spare a validator, if it could not. A member's
+    /// claim to be prepared outlasts its connection, so a disconnected member counts as absent.
     fn get_next_epoch_reason(&self, change: &PackageStatus) -> Option<String> {
         let is_lost = |id: MemberId| match self.status.members.contains(&id) {
             true => !self.is_in_service(id),

@@ -115,6 +115,11 @@ impl ValidatorSet {
         Self { words, count }
     }
 
+    /// Returns the members that are also in `other`.
+    pub fn intersect(self, other: Self) -> Self {
+        self.subtract(self.subtract(other))
+    }
+
     /// Returns whether `index` is in the set.
     #[inline]
     pub fn contains(&self, index: ValidatorIndex) -> bool {

@@ -17,7 +17,7 @@ const RATE_PER_CLIENT: u64 = 25_000;
 /// Each client has its own connection to every validator.
 const MAX_CLIENT_COUNT: u64 = 8;
 /// A bank moves to the next client after this many sends in one period. So up to 5,000 transfers a
-/// second it stays on one, and all its transfers profit from what it learns.
+/// second it stays on one, and all its transfers benefit from what that client learns about faulty validators.
 const SENDS_PER_TURN: usize = 500;
 const TURN_PERIOD_US: u64 = 100_000;
 /// Once a quorum is ready, how long to wait for validators that are reachable and not ready.

@@ -16,9 +16,9 @@ pub(super) struct Exchange {
     /// The number of requests in the previous round.
     round_size: usize,
     asked_at: BTreeMap<Sender, Duration>,
-    /// The peers whose next answer is verified.
+    /// The peers with an open request. Other peers' answers are dropped unverified, which bounds the work.
     pub asked: BTreeSet<Sender>,
-    /// By peer and message kind.
+    /// The earliest time of another answer, by peer and message kind.
     pub next_answer_at: BTreeMap<(MemberId, &'static str), Duration>,
     pub announced: Option<Arc<EpochStatus>>,
     pub announced_at: Duration,

@@ -1,5 +1,6 @@
 //! Runs one machine per epoch, and replaces it at each handover. See `docs/epochs.md`.
 //!
+//! - `answers` charges each message to its sender's budget, before anything else handles it.
 //! - `routing` authorizes each peer by its identity, and translates between ids and indexes.
 //! - `exchange` distributes packages and handovers, and `packages` decides when to support one.
 //! - `preparation` loads the next keys, claims to be prepared, and erases the retired keys.

@@ -11,7 +11,7 @@ use crate::io::{Io, Timer};
 use crate::policy::delays::{FETCH_DELAY, MAX_FETCH_TIMEOUT};
 
 struct Request {
-    /// `None` asks any peer.
+    /// The peers that claim to hold the data. With `None`, any peer may be asked.
     holders: Option<ValidatorSet>,
     /// When each peer was last asked. A late answer still counts.
     asked: BTreeMap<ValidatorIndex, Duration>,

@@ -46,7 +46,7 @@ impl BlockSink {
         Ok(sink)
     }
 
-    /// Waits for room and queues `block`, whose certificate the caller has verified.
+    /// Waits for capacity and queues `block`, whose certificate the caller has verified.
     pub async fn push_block(&self, block: DurableBlock) {
         let byte_count = block.certified.header.transfer_bytes + BLOCK_OVERHEAD_BYTES;
         self.push_record(DataRecord::Block(Arc::new(block)), byte_count)

@@ -15,7 +15,7 @@ use crate::threads::{Supervisor, ThreadClass};
 const MAX_QUEUED_RECORDS: usize = 8_192;
 
 pub struct Recorder {
-    /// That of the latest own batch. It can change with the epoch.
+    /// The lane of this validator's latest batch. A validator's lane can change with the epoch.
     own_lane: Option<ValidatorIndex>,
     records: Sender<Record>,
     dropped_records: IntCounter,
