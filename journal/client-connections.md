@@ -43,3 +43,19 @@ A follower keeps the turns of the validators that a faster one overtook. Otherwi
 stalls could be chosen for ever.
 
 grpcio's resolver was not tested with a name that hangs.
+
+## Cancelled calls
+
+Reading the client beside tokio's documentation of cancellation and timers found three more faults.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| `Follower::next_block` kept its timeouts in the call's own future | A caller that cancelled it every 50 ms, as a `select!` loop does, got no block in 120 s while the first validator stalled | The follower keeps the unfinished read, and the next call resumes it |
+| `generate_id` cleared the bound on block time that an expiry had shown before it fetched a header | After a cancellation, the next id was an hour too old and would have expired again | The bound is cleared after the fetch |
+| An `Interval` delivers all missed ticks at once by default | After a pause, each missed tick doubled the number of hedged calls, up to all validators | A pause counts as one tick |
+
+The existing test of cancellation used only honest validators, so it showed that no block was skipped, and not that one would arrive.
+Morrow's own commands never resume a cancelled follower, so only programs that use the library could meet the first fault.
+
+Two other fixes for it were rejected. Moving each timeout into the follower's fields would also need the half-open streams there, and
+any later `await` could bring the fault back. Reading in a spawned task would move verification onto the runtime's worker, which `morrow follow` avoids.
