@@ -115,10 +115,14 @@ impl<'a> Run<'a> {
         let (orders, mut conflicts) = (self.orders.clone(), Vec::new());
         let returns_receipts = !self.receipts.is_empty();
         let decide_all = self.log.record.execute(move |tables| {
-            let decide = if pass == Pass::Send {
-                start_attempt
-            } else {
-                decide_order
+            // The follower reports an obstacle only after the commit that has moved the cursor.
+            let obstacle = match pass {
+                Pass::Send => tables.find_obstacle()?,
+                Pass::Offline | Pass::Check => None,
+            };
+            let decide = match (pass, &obstacle) {
+                (Pass::Send, None) => start_attempt,
+                _ => decide_order,
             };
             let (mut decisions, mut receipts) = (Vec::with_capacity(indexes.len()), Vec::new());
             for index in indexes {
@@ -131,9 +135,9 @@ impl<'a> Run<'a> {
                 }
                 decisions.push((index, decision));
             }
-            Ok((decisions, receipts))
+            Ok((decisions, receipts, obstacle))
         });
-        let (decisions, receipts) = decide_all.await?;
+        let (decisions, receipts, obstacle) = decide_all.await?;
         for (index, receipt) in receipts {
             self.receipts[index] = Some(receipt);
         }
@@ -155,6 +159,9 @@ impl<'a> Run<'a> {
                     None
                 }
             };
+        }
+        if let Some(obstacle) = obstacle {
+            self.finish_open_orders(&obstacle.to_string());
         }
         Ok(conflicts)
     }

@@ -1,7 +1,6 @@
 //! The document that defines a network.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -120,19 +119,10 @@ pub struct Genesis {
     /// `None` selects the defaults. Use [`Genesis::with_lanes`] to set it.
     #[borsh(
         serialize_with = "crate::serialize_extension",
-        deserialize_with = "deserialize_lanes"
+        deserialize_with = "crate::deserialize_extension"
     )]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lanes: Option<LaneSettings>,
-}
-
-/// No other value contains a genesis, so the rest of the input belongs to its last field.
-fn deserialize_lanes(reader: &mut impl io::Read) -> io::Result<Option<LaneSettings>> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    (!bytes.is_empty())
-        .then(|| borsh::from_slice(&bytes))
-        .transpose()
 }
 
 /// A reason to refuse a genesis.

@@ -25,7 +25,7 @@ const MAX_BLOCKS_PER_COMMIT: u64 = 256;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "no validator provides block {0}, in which another copy of the state file may have paid. If it is pruned, run `morrow reconcile` with --archive, or, if this file was not restored and no other copy was used, with --skip-pruned"
+    "no validator provides block {0}, which may hold a payment that the state file lacks. If it is pruned, run `morrow reconcile` with --archive, or, if this file was never restored from a backup and no other copy was used, with --skip-pruned"
 )]
 struct BlockUnavailable(Height);
 
@@ -81,12 +81,15 @@ impl LogFollower {
                         .downcast_ref()
                         .is_some_and(|it: &TransactionError| it.is_damage);
                 let message = format!("{error:#}").into();
-                (self.progress).send_modify(|it| {
-                    it.failure = Some(Failure {
+                // Only a committed page shows that the user has acted, so an outage must not
+                // replace a failure that blocks payments and lookups.
+                if needs_user || !self.progress.borrow().needs_user() {
+                    let failure = Some(Failure {
                         message,
                         needs_user,
-                    })
-                });
+                    });
+                    self.progress.send_modify(|it| it.failure = failure);
+                }
                 sleep(if needs_user {
                     USER_RETRY_DELAY
                 } else {
@@ -143,7 +146,10 @@ impl LogFollower {
         while let Ok(result) = timeout_at(deadline, blocks.next_block()).await {
             let block = match result {
                 Ok(block) => block.context("the block stream ended")?,
-                Err(error) => return self.skip_migrated_blocks(height, error.into()).await,
+                Err(error) if height <= self.fetch_latest_header().await?.height => {
+                    return Err(error).context(BlockUnavailable(height));
+                }
+                Err(error) => return Err(error.into()),
             };
             let (header, receipts) = (
                 *block.get_header(),
@@ -162,27 +168,6 @@ impl LogFollower {
             }
         }
         Ok(())
-    }
-
-    /// Handles the failure to download the block at `height`.
-    async fn skip_migrated_blocks(&mut self, height: Height, error: anyhow::Error) -> Result<()> {
-        let latest = self.fetch_latest_header().await?;
-        if height > latest.height {
-            return Err(error);
-        }
-        let migrated_height = self
-            .record
-            .execute(|tables| Ok(tables.get_cursor().migrated_height));
-        let migrated_height = migrated_height.await?;
-        if migrated_height <= height {
-            return Err(error.context(BlockUnavailable(height)));
-        }
-        let next_height = migrated_height.min(find_first_height(&self.client, latest.height).await);
-        self.next = None;
-        (self
-            .record
-            .execute(move |tables| tables.advance_cursor(Height(1), next_height, 0)))
-        .await
     }
 
     async fn commit_page(&mut self, page: Page) -> Result<()> {

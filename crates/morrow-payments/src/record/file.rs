@@ -115,9 +115,17 @@ impl RecordFile {
             lock,
         };
         enable_write_ahead_log(&file.connection)?;
-        let migrated_paths = file.run_transaction(account, |tables| match is_alone {
-            true => migration::copy_pending_files(path, tables),
-            false => Ok(Vec::new()),
+        let migrated_paths = file.run_transaction(account, |tables| {
+            if let Some(marker) = &mut tables.summary.network_marker {
+                marker.update_path(path)?;
+            }
+            if is_adopted {
+                tables.adopt_network()?;
+            }
+            match is_alone {
+                true => migration::copy_pending_files(path, tables),
+                false => Ok(Vec::new()),
+            }
         })?;
         migrated_paths.iter().try_for_each(fs::remove_file)?;
         file.checkpointer = Some(Checkpointer::spawn(connect(&real_path)?)?);

@@ -1,7 +1,6 @@
 //! Applies what the log shows to the entries and the cursor.
 
 use anyhow::Result;
-use morrow_crypto::Digest;
 use morrow_types::{Height, Receipt, TransferId};
 
 use super::{Entry, KeyPrefix, Settlement, Tables};
@@ -9,30 +8,7 @@ use crate::Payment;
 use crate::id::get_tag;
 use crate::similarity::UNNAMED_KEY;
 
-/// Why the state file cannot tell whether a reference is unpaid, although it has read the log.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum Obstacle {
-    #[error(
-        "the state file was last used on network {0}, and may lack payments that were made there. Run `morrow reconcile` for that network, from its validators or with --archive, and then for this one with --switch-network"
-    )]
-    OtherNetwork(Digest),
-    #[error(
-        "the log has transfers of this key that the state file cannot account for, such as id {0}. If release 0.1.0 paid references with them, use the latest state file that it wrote. If they paid no reference that you could submit again, run `morrow reconcile --ignore-unknown-ids`"
-    )]
-    UnknownId(TransferId),
-}
-
 impl Tables<'_> {
-    pub fn find_obstacle(&self) -> Result<Option<Obstacle>> {
-        if let Some(number) = (self.summary.current_network).filter(|it| *it != self.network_number)
-        {
-            return Ok(Some(Obstacle::OtherNetwork(self.get_network(number).id)));
-        }
-        let unknown_id = self.get_network(self.network_number).unknown_id;
-        let unknown_id = unknown_id.filter(|_| self.summary.may_lack_random_ids);
-        Ok((unknown_id.map(TransferId::from_bytes).transpose()?).map(Obstacle::UnknownId))
-    }
-
     /// Records that every transfer from `first_height` up to `next_height` is settled. The cursor
     /// advances only if that leaves no gap. `timestamp_ms` is that of a lower block than
     /// `next_height`, or 0.
@@ -42,8 +18,7 @@ impl Tables<'_> {
         next_height: Height,
         timestamp_ms: u64,
     ) -> Result<()> {
-        let (schedule, network_number) = (self.account.schedule, self.network_number);
-        self.summary.current_network.get_or_insert(network_number);
+        let schedule = self.account.schedule;
         let cursor = self.get_cursor();
         if first_height > cursor.next_height {
             return Ok(());

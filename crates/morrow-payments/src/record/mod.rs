@@ -7,6 +7,8 @@ mod file;
 mod index;
 mod log_updates;
 mod migration;
+mod network_marker;
+mod obstacle;
 mod receipts;
 mod summary;
 mod tables;
@@ -17,13 +19,14 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 pub(crate) use damage::TransactionError;
 pub use entry::Settlement;
 pub(crate) use entry::{Entry, KeyPrefix};
 use file::RecordFile;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Network, Receipt};
+use network_marker::NetworkMarker;
 use summary::Summary;
 pub(crate) use tables::Tables;
 use tokio::sync::oneshot;
@@ -58,16 +61,22 @@ impl Drop for JoinOnDrop {
 }
 
 impl Record {
-    /// Creates the record of a key that was generated just now. Fails if `path` exists.
+    /// Creates the record of a key that was generated just now, and beside it a file with the
+    /// extension `network` that will name the network of its first use. Fails if `path` exists.
     pub fn create(path: &Path, sender: &PublicKey) -> Result<()> {
-        file::create_database(path, &Summary::new(*sender))
-            .with_context(|| format!("cannot create state file {}", path.display()))
+        let create = || {
+            ensure!(!path.try_exists()?, "it exists");
+            let mut summary = Summary::new(*sender);
+            summary.network_marker = Some(NetworkMarker::create(path, *sender)?);
+            file::create_database(path, &summary)
+        };
+        create().with_context(|| format!("cannot create state file {}", path.display()))
     }
 
     /// Opens the record of `key` for payments on `network`, and migrates an older format.
     ///
-    /// With `is_adopted`, the user accepts a missing file, or a copy in an older format. Both may
-    /// lack payments that the log cannot supply.
+    /// With `is_adopted`, the user accepts a missing file, a copy of an unused one, or a copy in an
+    /// older format. Each may lack payments that the log cannot supply.
     pub fn open(
         path: &Path,
         key: &SigningKey,
@@ -111,8 +120,8 @@ impl Record {
     /// the networks that it used before.
     pub async fn switch_network(&self) -> Result<()> {
         self.execute(|tables| {
-            tables.summary.current_network = Some(tables.network_number);
-            Ok(())
+            tables.adopt_network()?;
+            tables.set_current_network(tables.account.network.id)
         })
         .await
     }

@@ -13,6 +13,7 @@ use rusqlite::Connection;
 
 use super::damage::create_damage_error;
 use super::index::IndexRoot;
+use super::network_marker::NetworkMarker;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -31,6 +32,12 @@ pub struct Summary {
     pub may_lack_random_ids: bool,
     /// Migrated `.pending` files: the ids of single payments without a reference, by their contents.
     pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
+    /// Present from `Record::create` until the file has a network.
+    #[borsh(
+        serialize_with = "morrow_types::serialize_extension",
+        deserialize_with = "morrow_types::deserialize_extension"
+    )]
+    pub(super) network_marker: Option<NetworkMarker>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -40,8 +47,8 @@ pub struct NetworkState {
     pub next_height: Height,
     /// The timestamp of one of those blocks, normally the last, or 0.
     pub timestamp_ms: u64,
-    /// Where the cursor of format 3 was. It stands in only for blocks that no validator provides.
-    pub migrated_height: Height,
+    /// Part of the stored layout, without a meaning.
+    pub(super) reserved: u64,
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
 }
@@ -57,6 +64,7 @@ impl Summary {
             current_network: None,
             may_lack_random_ids: false,
             interrupted_payments: BTreeMap::new(),
+            network_marker: None,
         }
     }
 

@@ -71,7 +71,7 @@ impl<'a> Tables<'a> {
                 id,
                 next_height: Height(1),
                 timestamp_ms: 0,
-                migrated_height: Height(0),
+                reserved: 0,
                 unknown_id: None,
             });
             self.paid_count_changes.push(0);

@@ -18,7 +18,8 @@ pub struct AccountArguments {
     /// The key's record of its payments, from `morrow keygen` [default: KEY.state]
     #[arg(long, value_name = "FILE")]
     pub state: Option<PathBuf>,
-    /// Rebuild a missing state file from the log, or migrate a copied one of an older format
+    /// Accept a missing state file, or a copy of an unused or older one. You confirm that the key
+    /// pays on no other network
     #[arg(long)]
     adopt_state: bool,
 }

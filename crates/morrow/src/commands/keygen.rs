@@ -12,7 +12,8 @@ use crate::output::{print_json, print_line};
 
 /// Create an account's Ed25519 key and print its public key
 ///
-/// It also creates FILE.state, in which `morrow submit` records the references that the key has paid.
+/// It also creates FILE.state, in which `morrow submit` records the references that the key has
+/// paid, and FILE.network, which will name the network on which the key is first used.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key file to create, with mode 0600. An existing file is never overwritten

@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use morrow_crypto::{Digest, PublicKey};
-use morrow_types::Height;
 use rusqlite::Connection;
 
 use super::replace_file;
@@ -53,13 +52,12 @@ fn check_integrity(old: &Connection) -> Result<()> {
 fn copy_networks(old: &Connection, tables: &mut Tables) -> Result<(BTreeMap<u32, u32>, Vec<u32>)> {
     let (mut numbers, mut used_numbers) = (BTreeMap::new(), Vec::new());
     let mut query = old.prepare(
-        "SELECT number, id, coalesce(next_height, 0), read_ms NOT NULL OR paid_count > 0
+        "SELECT number, id, read_ms NOT NULL OR paid_count > 0
          FROM networks ORDER BY number",
     )?;
     for row in query.query_map((), |row| row.try_into())? {
-        let (old_number, id, next_height, is_used) = row?;
+        let (old_number, id, is_used) = row?;
         let number = tables.add_network(Digest(id))?;
-        tables.summary.networks[number as usize].migrated_height = Height(next_height);
         numbers.insert(old_number, number);
         used_numbers.extend(bool::then_some(is_used, number));
     }

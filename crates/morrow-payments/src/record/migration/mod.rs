@@ -28,10 +28,9 @@ fn replace_file(
         let mut tables = Tables::open(connection, account, &mut index)?;
         let opened_number = tables.network_number;
         let used_numbers = copy(&mut tables)?;
-        tables.summary.current_network = match used_numbers.contains(&opened_number) {
-            true => Some(opened_number),
-            false => used_numbers.last().copied(),
-        };
+        // Earlier releases moved a file to another network without the user's confirmation.
+        let other_number = used_numbers.iter().rfind(|it| **it != opened_number);
+        tables.summary.current_network = other_number.or(used_numbers.last()).copied();
         tables.write_changes()
     })?;
     database.persist(path).map_err(|cause| cause.error)?;

@@ -86,3 +86,34 @@ fn damaged_receipt_is_fetched_again() {
         expected
     );
 }
+
+#[test]
+fn outage_does_not_lift_the_refusal_of_another_networks_state_file() {
+    let [other, mut network] = [(); 2].map(|()| TestNetwork::start(&[]));
+    let account = Account::generate(&network, "bank");
+    let directory_flag = format!("--directory {}", other.directory.path().display());
+    let command = account.format_command("reconcile", "");
+    network.run_json(&command.replace("--directory .", &directory_flag));
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
+    let assert_refused = || {
+        let (line, body) = ("PUT /v1/payments/r1", format_payment(1));
+        gateway
+            .client
+            .assert_error(line, &body, 504, "--switch-network");
+    };
+    wait_until("the refusal is logged", || {
+        gateway.read_log().contains("--switch-network")
+    });
+    for index in 0..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    // The gateway's next read of the log fails within this time.
+    let end_ms = morrow_client::get_unix_ms() + 10_000;
+    wait_until("the read of the log has failed", || {
+        assert_refused();
+        morrow_client::get_unix_ms() > end_ms
+    });
+    network.start_validators(0..4);
+    assert_refused();
+    account.assert_paid(&network, []);
+}

@@ -152,7 +152,11 @@ fn payment_of_an_earlier_release_stays_paid_without_its_state_file() {
         .unwrap();
     let (backup, command) = (account.read_state(), account.format_single("aB3x", 1));
     let directory_flag = format!("--directory {}", other.directory.path().display());
-    let id = network.run_json(&command.replace("--directory .", &directory_flag))[0]["id"].take();
+    let run_on_other =
+        |line: &str| network.run_json(&line.replace("--directory .", &directory_flag));
+    network.run_json(&account.format_command("reconcile", ""));
+    run_on_other(&account.format_command("reconcile", "--switch-network"));
+    let id = run_on_other(&command)[0]["id"].take();
     account.restore_state(&backup);
     network.run_json(&command.replace(
         "--reference aB3x",

@@ -2,6 +2,7 @@
 
 mod damage;
 mod files;
+mod first_use;
 mod getting_started;
 mod log_checks;
 mod outputs;

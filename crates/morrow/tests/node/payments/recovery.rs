@@ -25,6 +25,20 @@ impl Account {
         self.restore_state(format!("{header}\n{entry}\n").as_bytes());
         id
     }
+
+    /// Writes an empty state file of release 0.2.0, and then runs the SQL `statements` on it.
+    pub fn write_format_3_state(&self, statements: &str) {
+        self.restore_state(include_bytes!(
+            "../../../../morrow-payments/tests/fixtures/version-3/bank.key.state"
+        ));
+        let statements = format!(
+            "DELETE FROM payments; DELETE FROM receipts; DELETE FROM networks;
+             UPDATE account SET sender = x'{}'; {statements}",
+            self.key
+        );
+        let connection = rusqlite::Connection::open(&self.state_path).unwrap();
+        connection.execute_batch(&statements).unwrap();
+    }
 }
 
 #[test]
@@ -122,6 +136,16 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
             .run_json(&account.format_command("reconcile", flags))
             .remove(0)
     };
+    // `reconcile --skip-unread` of release 0.2.0 moved the cursor of a restored file past r1.
+    restored.write_format_3_state(&format!(
+        "INSERT INTO networks (id, next_height, read_ms) VALUES (x'{}', {}, {})",
+        network.get_network().id,
+        network.run_json("status --directory .")[0]["durable_height"],
+        get_unix_ms()
+    ));
+    let output = network.run_client(&restored.write_rows(&network, [1]));
+    assert_failure(&output, 1, "--skip-pruned");
+    restored.restore_state(&empty_backup);
     for account in [&paid, &unsent, &restored] {
         assert_failure(
             &network.run_client(&format_submit(account)),
