@@ -99,17 +99,14 @@ impl SequenceTask {
             // Its ancestors have version 1 too, so `clock` is the default and adds no id rule.
             ProposalVersion::V1 => proposal.timestamp_ms.max(previous_ms.saturating_add(1)),
             ProposalVersion::V2 | ProposalVersion::V3 => {
-                // The first block measures a step of the clocks from its own witnessed time.
-                let previous_ms = match previous_ms {
-                    0 if proposal.version == ProposalVersion::V3 => {
-                        proposal.witnessed_ms.saturating_sub(1)
-                    }
-                    _ => previous_ms,
-                };
                 let count_keys = |created_ms| self.window.count_keys(created_ms);
-                let timestamp_ms =
-                    clock.advance(network, previous_ms, proposal.timestamp_ms, count_keys);
-                clock.reach_witnessed_time(network, timestamp_ms, proposal.witnessed_ms)
+                clock.advance(
+                    network,
+                    previous_ms,
+                    proposal.timestamp_ms,
+                    proposal.witnessed_ms,
+                    count_keys,
+                )
             }
         };
 

@@ -183,7 +183,7 @@ impl Chain {
         while self.now_ms < proposal_ms {
             proposal_ms += 1000;
             self.now_ms =
-                (self.clock).advance(&self.network, self.now_ms, proposal_ms, |_| usize::MAX);
+                (self.clock).advance(&self.network, self.now_ms, proposal_ms, 0, |_| usize::MAX);
         }
     }
 
@@ -196,7 +196,7 @@ impl Chain {
         let last_created_ms = body.iter().map(|t| t.get_id().get_created_ms()).max();
         let (network, clock) = (&self.network, &mut self.clock);
         // Block time is given, so this only expires ranges.
-        clock.advance(network, self.now_ms - 1, self.now_ms, |_| 0);
+        clock.advance(network, self.now_ms - 1, self.now_ms, 0, |_| 0);
         clock.early_ranges.record_block(
             network,
             Height(height),

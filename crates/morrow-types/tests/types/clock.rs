@@ -45,7 +45,7 @@ impl Log {
         let proposal_ms = self.now_ms.saturating_add_signed(error_ms);
         self.block_ms = self
             .clock
-            .advance(network, previous_ms, proposal_ms, |range| {
+            .advance(network, previous_ms, proposal_ms, 0, |range| {
                 let counts = self.key_counts.range(range.start() / 1000..);
                 counts
                     .take_while(|(second, _)| **second <= range.end() / 1000)
@@ -169,10 +169,9 @@ fn witnessed_time_ends_any_lag_at_once_and_ages_no_block() {
     let mut log = Log::new();
     log.now_ms += 3 * DAY_MS as u64;
     log.add_blocks(400, 0, 1);
-    let lagging_ms = log.block_ms;
-    log.block_ms = log
-        .clock
-        .reach_witnessed_time(&log.network, lagging_ms, log.now_ms);
+    // Without a witnessed time, the next block would advance by the minimum of 1 ms.
+    let lagging_ms = log.block_ms + 1;
+    log.block_ms = (log.clock).advance(&log.network, log.block_ms, log.now_ms, log.now_ms, |_| 0);
     assert_eq!((log.get_error_ms(), log.clock.lag_ms), (0, 0));
     assert_eq!(
         log.clock.get_retention_time_ms(log.block_ms, DAY_MS as u64),
@@ -261,5 +260,18 @@ proptest! {
             prop_assert!(early_ids.iter().all(|(height, _)| is_covered(&log, *height)));
             prop_assert!(!pruned.iter().any(|height| is_covered(&log, *height)));
         }
+    }
+}
+
+#[test]
+fn first_block_follows_only_the_clock_that_its_leader_has_witnessed() {
+    let (network, ahead_ms) = (Fixture::new().network, CREATED_MS + DAY_MS as u64);
+    for (witnessed_ms, expected) in [
+        (CREATED_MS, CREATED_MS),
+        (ahead_ms, ahead_ms),
+        (0, ahead_ms),
+    ] {
+        let actual = ClockState::default().advance(&network, 0, ahead_ms, witnessed_ms, |_| 0);
+        assert_eq!(actual, expected, "witnessed_ms={witnessed_ms}");
     }
 }
