@@ -5,6 +5,11 @@ mod common;
 use common::{generate, has_failed_check, run_without_violation, sweep_without_violation};
 use morrow_sim::{Check, Scenario, run};
 
+const CLOCKS_AHEAD: &str =
+    r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
+/// Validators believe only the clock with which they start, and a fault begins after their start.
+const RESTART: &str = r#"kind = "crash", at_ms = 1, duration_ms = 1"#;
+
 /// Returns a scenario in which all four validators have the fault with the keys `fault`.
 fn parse_scenario(views: u64, fault: &str) -> Scenario {
     let text = format!(
@@ -28,21 +33,29 @@ fn clock_steps_keep_every_promise_while_retention_prunes() {
 
 #[test]
 fn start_of_f_validators_with_clocks_ahead_excuses_no_early_expiry() {
-    let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000"#;
-    let mut scenario = parse_scenario(20, fault);
-    scenario.faults[0].validators = vec![0];
+    let mut scenario = parse_scenario(20, CLOCKS_AHEAD);
+    scenario.faults.extend(parse_scenario(20, RESTART).faults);
+    for fault in &mut scenario.faults {
+        fault.validators = vec![0];
+    }
     run_without_violation(&scenario);
     scenario.weaken = Some(morrow_sim::Weakening::EagerExpiry);
     assert!(has_failed_check(&run(&scenario).unwrap(), "early-expiry"));
 }
 
 #[test]
+fn step_before_the_first_block_expires_no_id_of_the_local_clock() {
+    let mut scenario = parse_scenario(400, CLOCKS_AHEAD);
+    run_without_violation(&scenario);
+    scenario.weaken = Some(morrow_sim::Weakening::LocalIdClock);
+    run_without_violation(&scenario);
+}
+
+#[test]
 fn payments_resume_in_a_log_whose_first_block_is_hours_ahead() {
-    // Validators believe only the clock with which they start, so they restart after the step.
-    let fault = r#"kind = "clock-skew", offset_ms = 28_800_000, at_ms = 0, duration_ms = 5000 },
-        { validators = [0, 1, 2, 3], kind = "crash", at_ms = 1, duration_ms = 1"#;
     // The run must outlast the fault by a minute, and the views of a skipped leader take no time.
-    let mut scenario = parse_scenario(400, fault);
+    let mut scenario = parse_scenario(400, CLOCKS_AHEAD);
+    scenario.faults.extend(parse_scenario(400, RESTART).faults);
     run_without_violation(&scenario);
     scenario.weaken = Some(morrow_sim::Weakening::LocalIdClock);
     let report = run(&scenario).unwrap();
