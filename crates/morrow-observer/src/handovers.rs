@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_types::{DurableBlock, Handover, get_index_epoch};
+use morrow_types::{DurableBlock, Handover, Height, get_index_epoch};
 
 use crate::Observer;
 use crate::download::RETRY_DELAY;
@@ -33,6 +33,22 @@ impl Observer {
                 };
                 tracing::info!(epoch = handover.get_epoch(), "storing a handover");
                 self.replica.sink.store_handover(handover).await;
+            }
+        }
+    }
+
+    /// Stores those of the verified `handovers` that are new and whose blocks are at most at `height`.
+    pub(crate) async fn store_archived_handovers(
+        &self,
+        handovers: &[Arc<Handover>],
+        height: Height,
+    ) {
+        let _guard = self.handover_lock.lock().await;
+        for handover in handovers {
+            if handover.certified.header.height <= height
+                && handover.get_epoch() > self.replica.get_network().get_epoch()
+            {
+                self.replica.sink.store_handover(handover.clone()).await;
             }
         }
     }

@@ -22,6 +22,9 @@ impl Observer {
 
     async fn queue_archived_blocks(&self, path: &Path) -> Result<u64> {
         let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
+        let handovers = archive
+            .verify_handovers(&self.network, &*self.verifier)?
+            .to_vec();
         let mut block_count = 0;
         for gap in self.list_gaps(archive.get_heights()) {
             archive.seek_to_height(*gap.start())?;
@@ -29,6 +32,8 @@ impl Observer {
             while chain.get_next_height() <= *gap.end() {
                 let chunk = archive.read_chunk()?.context("the last block is missing")?;
                 if let Some(block) = chain.handle_chunk(chunk)? {
+                    self.store_archived_handovers(&handovers, block.get_header().height)
+                        .await;
                     self.store_block(block).await?;
                     block_count += 1;
                 }

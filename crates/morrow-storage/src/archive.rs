@@ -1,21 +1,28 @@
 //! A file of consecutive blocks that verifies offline, from genesis alone.
 //!
-//! `magic (8) | version (4) | network (32) | first height (8) | last height (8)`, then each
-//! [`BlockChunk`] after its length (4), then from version 2 the file offset (8) of each block.
-//! It has no checksum: the certificates cover the blocks, which determine the offsets.
+//! `magic (8) | version (4) | network (32) | first height (8) | last height (8)`, then in version 3
+//! a count (4) and each [`Handover`] after its length (4), then each [`BlockChunk`] after its length
+//! (4), then from version 2 the file offset (8) of each block.
+//! It has no checksum: certificates cover the handovers and the blocks, which determine the offsets.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use borsh::BorshDeserialize;
-use morrow_crypto::Digest;
-use morrow_types::{BlockChunk, Channel, Height, Network, encode, hash_lane_indexes};
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_types::{
+    BlockChunk, Channel, EpochRecord, Handover, Height, Network, encode, hash_lane_indexes,
+};
 
+use crate::permanent_log::read_records;
 use crate::{BlockReader, StorageError};
 
-/// The version of the archives that this build writes. It reads all earlier ones.
-pub const ARCHIVE_FORMAT_VERSION: u32 = 2;
+/// The latest version of an archive. This build reads all earlier ones.
+pub const ARCHIVE_FORMAT_VERSION: u32 = 3;
+/// The version of an archive without handovers, which release 0.2.0 can read too.
+const INDEXED_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"MORROWAR";
 const HEADER_BYTES: u64 = 60;
@@ -46,13 +53,15 @@ pub enum ArchiveError {
     Truncated(Height),
     #[error("a chunk of the block at height {0} is malformed or out of order")]
     InvalidChunk(Height),
+    #[error("a handover of the archive is malformed or is not certified")]
+    InvalidHandover,
     #[error("the index of the archive is cut off or has a wrong offset for height {0}")]
     InvalidIndex(Height),
     #[error("the archive has bytes after its last block, height {0}")]
     TrailingBytes(Height),
 }
 
-/// Writes the blocks at `heights` to `output`.
+/// Writes the blocks at `heights` to `output`, after the handovers up to the last of them.
 pub fn export_archive(
     reader: &BlockReader,
     heights: RangeInclusive<Height>,
@@ -61,24 +70,27 @@ pub fn export_archive(
     let (first, last) = heights.into_inner();
     check_range(first, last)?;
     let network = reader.store.network.id;
-    output.write_all(&encode(&(
-        MAGIC,
-        ARCHIVE_FORMAT_VERSION,
-        network,
-        first,
-        last,
-    )))?;
+    let handovers = list_handovers(reader, last)?;
+    let version = match handovers.is_empty() {
+        true => INDEXED_FORMAT_VERSION,
+        false => ARCHIVE_FORMAT_VERSION,
+    };
+    output.write_all(&encode(&(MAGIC, version, network, first, last)))?;
     let (mut index, mut offset) = (Vec::new(), HEADER_BYTES);
+    if !handovers.is_empty() {
+        output.write_all(&(handovers.len() as u32).to_le_bytes())?;
+        offset += LENGTH_BYTES;
+    }
+    for handover in handovers.values() {
+        offset += write_entry(&mut output, handover)?;
+    }
     for height in (first.0..=last.0).map(Height) {
         index.extend(offset.to_le_bytes());
         let mut position = 0;
         loop {
             let chunk = reader.read_chunk(height, position)?;
             let chunk = chunk.ok_or(ArchiveError::Unavailable(height))?;
-            let length = borsh::object_length(&chunk)? as u32;
-            offset += LENGTH_BYTES + u64::from(length);
-            output.write_all(&length.to_le_bytes())?;
-            borsh::to_writer(&mut output, &chunk)?;
+            offset += write_entry(&mut output, &chunk)?;
             position += chunk.transfers.len() as u32;
             if position >= chunk.certified.header.transfer_count {
                 break;
@@ -89,10 +101,34 @@ pub fn export_archive(
     Ok(output.flush()?)
 }
 
+/// Returns the stored handovers whose blocks are at most at `last_height`, by epoch.
+fn list_handovers(
+    reader: &BlockReader,
+    last_height: Height,
+) -> Result<BTreeMap<u64, Arc<Handover>>, StorageError> {
+    let mut handovers = BTreeMap::new();
+    for record in read_records(&reader.store.directory)? {
+        if let EpochRecord::Handover(handover) = record
+            && handover.certified.header.height <= last_height
+        {
+            handovers.insert(handover.get_epoch(), handover);
+        }
+    }
+    Ok(handovers)
+}
+
+/// Writes `value` after its length, and returns the number of bytes written.
+fn write_entry(output: &mut impl Write, value: &impl BorshSerialize) -> io::Result<u64> {
+    let length = borsh::object_length(value)? as u32;
+    borsh::to_writer(output, &(length, value))?;
+    Ok(LENGTH_BYTES + u64::from(length))
+}
+
 /// Decodes an archive into chunks, which the caller must verify as it would a peer's.
 pub struct ArchiveReader<R> {
     input: R,
     heights: RangeInclusive<Height>,
+    handovers: Vec<Arc<Handover>>,
     /// The height and position of the next chunk, or `None` after the last block.
     next: Option<(Height, u32)>,
     /// The file offset of the next chunk.
@@ -120,15 +156,40 @@ impl<R: Read> ArchiveReader<R> {
             return Err(ArchiveError::WrongNetwork { actual, expected });
         }
         check_range(first, last)?;
+        let (mut handovers, mut offset) = (Vec::new(), HEADER_BYTES);
+        if version > INDEXED_FORMAT_VERSION {
+            let count = read_bytes(&mut input, LENGTH_BYTES, ArchiveError::Truncated(first))?;
+            offset += LENGTH_BYTES;
+            for _ in 0..u32::try_from_slice(&count)? {
+                let (handover, byte_count) =
+                    read_entry(&mut input, first, || ArchiveError::InvalidHandover)?;
+                handovers.push(handover);
+                offset += byte_count;
+            }
+        }
         Ok(Self {
             input,
             heights: first..=last,
+            handovers,
             next: Some((first, 0)),
-            offset: HEADER_BYTES,
-            block_offsets: BTreeMap::from([(first, HEADER_BYTES)]),
-            has_index: version >= 2,
+            offset,
+            block_offsets: BTreeMap::from([(first, offset)]),
+            has_index: version >= INDEXED_FORMAT_VERSION,
             is_at_end: false,
         })
+    }
+
+    /// Returns the archive's handovers if all are valid. `network` and `verifier` come from genesis.
+    pub fn verify_handovers(
+        &self,
+        network: &Network,
+        verifier: &dyn CertificateVerifier,
+    ) -> Result<&[Arc<Handover>], ArchiveError> {
+        let is_valid = |handover: &Arc<Handover>| handover.verify(network, verifier).is_ok();
+        match self.handovers.iter().all(is_valid) {
+            true => Ok(&self.handovers),
+            false => Err(ArchiveError::InvalidHandover),
+        }
     }
 
     /// Returns the heights that the archive claims to hold.
@@ -149,8 +210,10 @@ impl<R: Read> ArchiveReader<R> {
         if position == 0 {
             self.block_offsets.insert(height, self.offset);
         }
-        let (chunk, length) = decode_chunk(&mut self.input, height)?;
-        self.offset += LENGTH_BYTES + length;
+        let (chunk, byte_count): (BlockChunk, _) = read_entry(&mut self.input, height, || {
+            ArchiveError::InvalidChunk(height)
+        })?;
+        self.offset += byte_count;
         let header = &chunk.certified.header;
         if (header.height, chunk.first_position) != (height, position)
             || hash_lane_indexes(&chunk.lane_indexes) != header.lanes_digest
@@ -241,17 +304,20 @@ fn check_range(first: Height, last: Height) -> Result<(), ArchiveError> {
     Err(ArchiveError::InvalidRange { first, last })
 }
 
-/// Also returns the length of the chunk's encoding.
-fn decode_chunk(input: &mut impl Read, height: Height) -> Result<(BlockChunk, u64), ArchiveError> {
+/// Reads a value that the block at `height` needs, and also returns the number of bytes read.
+fn read_entry<T: BorshDeserialize>(
+    input: &mut impl Read,
+    height: Height,
+    create_error: impl Fn() -> ArchiveError,
+) -> Result<(T, u64), ArchiveError> {
     let length = read_bytes(input, LENGTH_BYTES, ArchiveError::Truncated(height))?;
     let length = u64::from(u32::try_from_slice(&length)?);
     if length > Channel::Bulk.get_max_message_bytes() as u64 {
-        return Err(ArchiveError::InvalidChunk(height));
+        return Err(create_error());
     }
     let bytes = read_bytes(input, length, ArchiveError::Truncated(height))?;
-    let chunk =
-        BlockChunk::try_from_slice(&bytes).map_err(|_| ArchiveError::InvalidChunk(height))?;
-    Ok((chunk, length))
+    let value = T::try_from_slice(&bytes).map_err(|_| create_error())?;
+    Ok((value, LENGTH_BYTES + length))
 }
 
 fn read_bytes(

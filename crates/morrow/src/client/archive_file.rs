@@ -47,6 +47,11 @@ impl ArchiveFile {
         self.reader.get_heights()
     }
 
+    pub fn verify_handovers(&self) -> Result<()> {
+        let result = self.reader.verify_handovers(&self.network, &*self.verifier);
+        result.map(drop).with_context(|| self.error_context.clone())
+    }
+
     /// Makes the block at `height` the next one.
     pub fn seek_to_height(&mut self, height: Height) -> Result<()> {
         self.chain = ChainVerifier::new(self.network, self.verifier.clone(), height);

@@ -175,6 +175,7 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
 fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -> Result<Summary> {
     let mut summary = Summary::default();
     let mut archive = ArchiveFile::open(path, network, verifier)?;
+    archive.verify_handovers()?;
     while let Some(block) = archive.read_block()? {
         let header = block.get_header();
         if summary.first_height == Height(0) {

@@ -204,3 +204,35 @@ async fn zeroed_first_sector_destroys_no_other_block_of_an_observer_or_a_validat
         assert!(network.read_file(&name)[4096..] == bytes[4096..]);
     }
 }
+
+#[test]
+fn archive_across_a_change_of_epoch_is_imported_without_a_source() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory .");
+    network.wait_for_metric(0, "morrow_epoch", 1.0);
+    let account = crate::payments::Account::generate(&network, "bank");
+    network.run_json(&account.format_single("r1", 1));
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    let summary = network.run_json(
+        "archive export --data-directory validator-0/data --genesis genesis.json --output log",
+    );
+    let height = summary[0]["last_height"].as_u64().unwrap();
+    network.start_observer("--import log");
+    wait_until("the observer has the archive's blocks and epoch", || {
+        let output = network.run_client(&format!(
+            "status --json {}",
+            network.get_node_flag(OBSERVER)
+        ));
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+        status["durable_height"] == height && status["epoch"] == 1
+    });
+
+    let mut bytes = fs::read(network.directory.path().join("log")).unwrap();
+    // The first handover starts at offset 68.
+    bytes[100] ^= 1;
+    network.write_file("log", bytes);
+    let output = network.run_client("archive verify log --genesis genesis.json");
+    assert_failure(&output, 1, "a handover of the archive");
+}
