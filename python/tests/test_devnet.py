@@ -140,3 +140,13 @@ def test_generated_id_is_ordered_while_block_time_is_ahead(
             client.network, receiver=bytes(32), amount=1, currency="CHF", transfer_id=transfer_id
         )
         assert get_receipt(client.submit(transfer)).transfer == transfer
+
+
+def test_default_id_is_ordered_after_one_expiry_while_block_time_is_ahead(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(time, "time_ns", lambda: int((time.time() - 8 * 3600) * 1e9))
+    with Client.from_directory(devnet.directory) as client:
+        for expected in ["Expired", "Acknowledged"]:
+            signed = KEY.sign_transfer(client.network, receiver=bytes(32), amount=1, currency="CHF")
+            assert type(client.submit(signed)).__name__ == expected

@@ -106,3 +106,4 @@ class CertifiedHeader:
             raise ProofError(
                 f"the certificate of height {self.header.height} is not valid for this network"
             )
+        network.verified_time.record_timestamp(self.header.timestamp_ms)

@@ -2,6 +2,7 @@
 
 import os
 import stat
+import time
 from pathlib import Path
 from typing import Self
 from uuid import UUID
@@ -50,7 +51,9 @@ class SigningKey:
     ) -> Transfer:
         """Signs a payment from this account. Without `transfer_id`, each call is a new payment."""
         if transfer_id is None:
-            transfer_id = generate_transfer_id()
+            # Ids expire by block time, which can be ahead of the local clock.
+            now_ms = time.time_ns() // 1_000_000
+            transfer_id = generate_transfer_id(max(network.verified_time.timestamp_ms, now_ms))
         currency = normalize_currency(currency)
         fields = TransferFields(transfer_id, self.public_key, receiver, amount, currency, memo)
         return Transfer(fields, _ed25519.sign_message(self._seed, fields.get_signed_bytes(network)))

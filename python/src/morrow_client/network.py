@@ -1,6 +1,6 @@
 """The genesis file, from which a client takes everything that it trusts."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 from . import _bls
@@ -41,6 +41,17 @@ class Parameters:
     guard_committee_size: int
 
 
+@dataclass
+class VerifiedTime:
+    """The timestamp of a verified block, or 0. Block time is never below it."""
+
+    timestamp_ms: int = 0
+
+    def record_timestamp(self, timestamp_ms: int) -> None:
+        # If threads race, an earlier block's time can remain, which is still a lower bound.
+        self.timestamp_ms = max(self.timestamp_ms, timestamp_ms)
+
+
 @dataclass(frozen=True)
 class Network:
     """The public constants of one network. `id` is the digest of its genesis."""
@@ -49,6 +60,9 @@ class Network:
     group_key: bytes
     validator_count: int
     parameters: Parameters
+    verified_time: VerifiedTime = field(
+        default_factory=VerifiedTime, init=False, repr=False, compare=False
+    )
 
     @classmethod
     def load(cls, path: StrPath) -> Self:

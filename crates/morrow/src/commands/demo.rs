@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clap::{Parser, value_parser};
-use morrow_client::{ClientConfig, Outcome, get_unix_ms};
+use morrow_client::{ClientConfig, Outcome};
 use morrow_crypto::SigningKey;
 use morrow_node::GENESIS_FILE_NAME;
 use morrow_service::signals::listen_for_stop_signal;
-use morrow_types::{Genesis, MAX_VALIDATORS, MIN_VALIDATORS, TransferFields, TransferId};
+use morrow_types::{Genesis, MAX_VALIDATORS, MIN_VALIDATORS, TransferFields};
 use tokio::time::timeout;
 
 use super::bench::load;
@@ -106,7 +106,7 @@ async fn send_one_transfer(directory: &Path) -> Result<()> {
     let (client, _) = open_directory(directory, ClientConfig::default())?;
     let key = SigningKey::from_seed(rand::random());
     let fields = TransferFields {
-        id: TransferId::new(get_unix_ms(), &rand::random()),
+        id: client.generate_id().await,
         sender: key.public_key(),
         receiver: SigningKey::from_seed(rand::random()).public_key(),
         amount: 125_000,
