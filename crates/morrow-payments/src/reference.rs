@@ -46,8 +46,8 @@ impl Reference {
         normalize_text(&self.0)
     }
 
-    /// Fails if the reference is what a spreadsheet writes in place of a cell's value.
-    pub fn check_spreadsheet_value(&self) -> Result<(), ReferenceError> {
+    /// Like [`Self::normalize`], but fails for what a spreadsheet writes in place of a cell's value.
+    pub fn normalize_cell(&self) -> Result<String, ReferenceError> {
         let normalized = self.normalize();
         if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$").is_match(&normalized) {
             return Err(ReferenceError::RoundedNumber);
@@ -55,7 +55,7 @@ impl Reference {
         if get_regex!(r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a)$").is_match(&normalized) {
             return Err(ReferenceError::Placeholder);
         }
-        Ok(())
+        Ok(normalized)
     }
 }
 
@@ -137,9 +137,21 @@ mod tests {
         assert_eq!(normalize_text("007-A"), "007-a");
     }
 
+    /// Unicode promises stability only for assigned characters, so an update of `caseless`, `regex` or
+    /// `unicode-normalization` can give a paid reference another id.
+    #[test]
+    fn every_character_keeps_its_released_normalized_form() {
+        let forms = ('\0'..=char::MAX).map(|it| normalize_text(&it.to_string()) + "\n");
+        let digest = morrow_crypto::hash_parts(&[String::from_iter(forms).as_bytes()]);
+        assert_eq!(
+            digest.to_string(),
+            "28efcc40aac72290b3e5cbf412033fbe9681f7ca7c1493cddce0f40ae7ae5378"
+        );
+    }
+
     #[test]
     fn error_values_are_not_references() {
-        let parse_cell = |text: &str| text.parse::<Reference>()?.check_spreadsheet_value();
+        let parse_cell = |text: &str| text.parse::<Reference>()?.normalize_cell();
         for text in [
             "#N/A",
             "#REF!",

@@ -1,8 +1,10 @@
 //! A row of `payments`, and its keys in the index.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use morrow_types::{Height, Receipt, Transfer, TransferId, encode};
-use rusqlite::{Connection, OptionalExtension, Row};
+use rusqlite::{Connection, Row};
 
 use super::index::Key;
 use crate::Reference;
@@ -84,27 +86,34 @@ impl Entry {
         (prefixes.map(|prefix| prefix.to_key(self.row_id))).chain([self.tag])
     }
 
-    /// Returns `None` if the row is missing or has a wrong checksum.
-    pub(super) fn read_row(connection: &Connection, row_id: u64) -> Result<Option<Self>> {
+    /// Returns the rows in `row_ids` that exist and have a correct checksum, in ascending order.
+    pub(super) fn read_rows(connection: &Connection, row_ids: Range<u64>) -> Result<Vec<Self>> {
         let mut query = connection.prepare_cached(
             "SELECT tag, reference, similarity_key, network, id, digest, fingerprint, needs_proof,
-             height, sequence, is_exact, transfer, checksum FROM payments WHERE row_id = ?",
+             height, sequence, is_exact, transfer, checksum, row_id
+             FROM payments WHERE row_id >= ? AND row_id < ? ORDER BY row_id",
         )?;
         let decode = |row: &Row| {
             let transfer = row.get::<_, Option<Vec<u8>>>(11)?;
             let entry = Self {
-                row_id,
+                row_id: row.get(13)?,
                 is_exact: row.get(10)?,
                 transfer: transfer.map(|it| Transfer::decode(it.into())).transpose()?,
                 ..Self::decode_common_columns(row)?
             };
             anyhow::Ok((entry.compute_checksum() == row.get::<_, u32>(12)?).then_some(entry))
         };
-        let entry = query.query_row([row_id], |row| Ok(decode(row).ok().flatten()));
-        Ok(entry.optional()?.flatten())
+        let mut rows = query.query([row_ids.start, row_ids.end])?;
+        let mut entries = Vec::with_capacity((row_ids.end - row_ids.start) as usize);
+        while let Some(row) = rows.next()? {
+            let entry = decode(row).ok().flatten();
+            // In a damaged table, SQLite can start the scan before the range.
+            entries.extend(entry.filter(|it| row_ids.contains(&it.row_id)));
+        }
+        Ok(entries)
     }
 
-    /// Decodes the first ten columns of [`Self::read_row`], which format 3 has too.
+    /// Decodes the first ten columns of [`Self::read_rows`], which format 3 has too.
     pub(super) fn decode_common_columns(row: &Row) -> Result<Self> {
         let id = TransferId::from_bytes(row.get(4)?)?;
         let position = Option::zip(row.get(8)?, row.get(9)?);

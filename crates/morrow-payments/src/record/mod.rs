@@ -9,6 +9,7 @@ mod log_updates;
 mod migration;
 mod network_marker;
 mod obstacle;
+mod read_ahead;
 mod receipts;
 mod summary;
 mod tables;

@@ -8,6 +8,7 @@ use rusqlite::Connection;
 use super::damage::create_damage_error;
 use super::entry::{Entry, KeyPrefix, Settlement};
 use super::index::Index;
+use super::read_ahead::ReadAhead;
 use super::summary::{NetworkState, Summary};
 use crate::account::Account;
 use crate::id::Tag;
@@ -21,9 +22,7 @@ pub struct Tables<'a> {
     index: &'a mut Index,
     /// What this transaction adds to `paid_count`, by network number.
     paid_count_changes: Vec<i64>,
-    /// The row after the latest one that was found. A file's rows and a block's transfers mostly
-    /// come in the order of their insertion, and a search of the index misses every cache.
-    next_row_id: Option<u64>,
+    read_ahead: ReadAhead,
 }
 
 impl<'a> Tables<'a> {
@@ -42,7 +41,7 @@ impl<'a> Tables<'a> {
             summary,
             network_number: 0,
             index,
-            next_row_id: None,
+            read_ahead: ReadAhead::default(),
         };
         tables.network_number = tables.add_network(account.network.id)?;
         Ok(tables)
@@ -98,17 +97,19 @@ impl<'a> Tables<'a> {
 
     /// Returns the entry of `tag`. An expired attempt is removed instead.
     pub fn get_entry(&mut self, tag: &Tag) -> Result<Option<Entry>> {
-        let mut entry = match self.next_row_id {
-            Some(row_id) => self.try_read_entry(row_id)?.filter(|it| it.tag == *tag),
-            None => None,
-        };
-        if entry.is_none()
-            && let Some((key, row_id)) = self.index.find_next(self.connection, tag)?
-            && key == *tag
-        {
-            entry = Some(self.read_entry(row_id)?);
+        let predicted = self.read_ahead.take_entry(self.connection, tag)?;
+        let mut entry = predicted.filter(|entry| self.matches_summary(entry));
+        if entry.is_none() {
+            if let Some((key, row_id)) = self.index.find_next(self.connection, tag)?
+                && key == *tag
+            {
+                entry = Some(self.read_entry(row_id)?);
+            }
+            self.read_ahead = entry
+                .as_ref()
+                .map(ReadAhead::from_entry)
+                .unwrap_or_default();
         }
-        self.next_row_id = entry.as_ref().map(|entry| entry.row_id + 1);
         if let Some(expired) = entry.take_if(|entry| self.is_expired(entry)) {
             self.remove_entry(&expired)?;
         }
@@ -169,6 +170,7 @@ impl<'a> Tables<'a> {
     }
 
     pub fn remove_entry(&mut self, entry: &Entry) -> Result<()> {
+        self.read_ahead.discard_row(entry.row_id);
         let statement = "DELETE FROM payments WHERE row_id = ?";
         self.connection
             .prepare_cached(statement)?
@@ -195,6 +197,7 @@ impl<'a> Tables<'a> {
         mut entry: Entry,
         settlement: Settlement,
     ) -> Result<()> {
+        self.read_ahead.discard_row(entry.row_id);
         entry.settlement = Some(settlement);
         (self.summary.attempt_rows).remove(entry.row_id..entry.row_id + 1);
         self.paid_count_changes[entry.network_number as usize] += 1;
@@ -203,16 +206,15 @@ impl<'a> Tables<'a> {
 
     fn read_entry(&self, row_id: u64) -> Result<Entry> {
         let describe = || format!("row {row_id} is missing, is stale or has a wrong checksum");
-        (self.try_read_entry(row_id)?).ok_or_else(|| create_damage_error(describe()))
+        let entry = Entry::read_rows(self.connection, row_id..row_id + 1)?.pop();
+        (entry.filter(|entry| self.matches_summary(entry)))
+            .ok_or_else(|| create_damage_error(describe()))
     }
 
-    /// Returns `None` unless the row is intact and agrees with the summary.
-    fn try_read_entry(&self, row_id: u64) -> Result<Option<Entry>> {
-        let is_attempt = self.summary.attempt_rows.contains(&row_id);
-        Ok(Entry::read_row(self.connection, row_id)?.filter(|entry| {
-            row_id < self.summary.next_row_id
-                && (entry.network_number as usize) < self.summary.networks.len()
-                && entry.settlement.is_none() == is_attempt
-        }))
+    /// An intact row can still come from another version of the file than the summary.
+    fn matches_summary(&self, entry: &Entry) -> bool {
+        entry.row_id < self.summary.next_row_id
+            && (entry.network_number as usize) < self.summary.networks.len()
+            && entry.settlement.is_none() == self.summary.attempt_rows.contains(&entry.row_id)
     }
 }

@@ -94,7 +94,7 @@ fn read_rows(
         .map_err(describe_csv_error)?
     {
         let end_offset = reader.position().byte();
-        reader.get_mut().take_source(end_offset, &mut source);
+        reader.get_mut().take_source(end_offset, &mut source)?;
         if record.iter().all(|cell| cell.trim().is_empty()) {
             continue;
         }
@@ -131,10 +131,10 @@ struct RecordingReader<R> {
 
 impl<R> RecordingReader<R> {
     /// Moves the bytes before `end_offset` to `source`.
-    fn take_source(&mut self, end_offset: u64, source: &mut Vec<u8>) {
-        source.clear();
-        source.extend(self.bytes.drain(..(end_offset - self.offset) as usize));
+    fn take_source(&mut self, end_offset: u64, source: &mut Vec<u8>) -> std::io::Result<()> {
+        source.resize((end_offset - self.offset) as usize, 0);
         self.offset = end_offset;
+        self.bytes.read_exact(source)
     }
 }
 
@@ -233,7 +233,10 @@ fn parse_header(
 fn check_cells(columns: &[String], record: &csv::StringRecord) -> Result<()> {
     for (position, cell) in record.iter().enumerate() {
         ensure!(
-            !cell.trim().contains(['\r', '\n']),
+            !cell
+                .trim()
+                .bytes()
+                .any(|byte| matches!(byte, b'\r' | b'\n')),
             "the value in column {} has a line break or an unclosed quote",
             position + 1
         );

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, ensure};
+use morrow_crypto::hash_parts;
 use morrow_payments::{Order, Origin, Payment, Reference};
 use morrow_types::MAX_MEMO_BYTES;
 
@@ -62,7 +63,8 @@ fn read_orders(
     allowed_repeats: &HashSet<Reference>,
     send_chunk: impl Fn(Arc<[Order]>),
 ) -> Result<()> {
-    let (mut orders, mut references) = (Vec::new(), HashSet::<Box<str>>::new());
+    // The set holds digests, because growing a set of strings would miss the cache for each of them.
+    let (mut orders, mut references) = (Vec::new(), HashSet::<[u8; 16]>::new());
     let required = ["reference", "receiver", "amount", "currency"];
     read_table(path, &required, &["memo"], |row| {
         ensure!(
@@ -70,11 +72,11 @@ fn read_orders(
             "the file has more than {MAX_ROW_COUNT} rows"
         );
         let reference: Reference = row.parse("reference")?;
-        (reference.check_spreadsheet_value())
+        let normalized = (reference.normalize_cell())
             .with_context(|| format!("invalid reference {reference}"))?;
         check_comment_marker(&row)?;
         ensure!(
-            references.insert(reference.normalize().into()),
+            references.insert(hash_parts(&[normalized.as_bytes()]).0.as_chunks().0[0]),
             "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"
         );
         orders.push(Order {
