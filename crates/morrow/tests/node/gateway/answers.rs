@@ -93,12 +93,8 @@ fn equal_payments_with_consecutive_long_references_are_all_paid() {
 fn expired_attempt_frees_its_reference() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
     let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
-    let get_remaining_ms = |it: &Account| {
-        it.get_slot_end_ms(&network)
-            .saturating_sub(morrow_client::get_unix_ms())
-    };
     let account = accounts
-        .find(|it| (12_000..16_000).contains(&get_remaining_ms(it)))
+        .find(|it| (12_000..16_000).contains(&it.get_remaining_slot_ms(&network)))
         .unwrap();
     let slot_end_ms = account.get_slot_end_ms(&network);
     let gateway = GatewayProcess::start(&network, &account, "--timeout 2");
@@ -157,4 +153,26 @@ impl TestNetwork {
         }
         self.start_validators(0..VALIDATOR_COUNT);
     }
+}
+
+#[test]
+fn payment_two_blocks_before_the_end_of_a_slot_does_not_wait_for_the_next_slot() {
+    let mut network = TestNetwork::reserve();
+    network.read_output(&format!(
+        "init --directory . --base-port {} --block-interval-ms 4000 --transfer-lifetime-ms 30000",
+        network.base_port
+    ));
+    network.start_validators(0..VALIDATOR_COUNT);
+    let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
+    let ends_soon = |it: &Account| (14_000..18_000).contains(&it.get_remaining_slot_ms(&network));
+    let account = accounts.find(ends_soon).unwrap();
+    let slot_end_ms = account.get_slot_end_ms(&network);
+    let gateway = GatewayProcess::start(&network, &account, "");
+    wait_for_time(slot_end_ms - 8000);
+    let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    let timestamp_ms = receipt["header"]["timestamp_ms"].as_u64().unwrap();
+    assert!(
+        timestamp_ms < slot_end_ms,
+        "timestamp_ms={timestamp_ms}, slot_end_ms={slot_end_ms}"
+    );
 }
