@@ -48,8 +48,6 @@ pub struct NetworkMarker {
     /// Absolute, so that a copy of the state file in another directory finds the same marker.
     path: Vec<u8>,
     identity: Identity,
-    /// The machine's uptime at the creation, which no change of the wall clock affects.
-    uptime_seconds: i64,
 }
 
 impl NetworkMarker {
@@ -66,7 +64,6 @@ impl NetworkMarker {
         Ok(Self {
             identity: Identity::from_file(&file.persist(&path)?)?,
             path: path.into_os_string().into_vec(),
-            uptime_seconds: get_uptime_seconds(),
         })
     }
 
@@ -92,7 +89,7 @@ impl NetworkMarker {
                 return Ok(network_id);
             }
             if !is_adopted {
-                self.check_original(&lock)?;
+                self.check_original(&lock, clock_gettime(ClockId::Realtime).tv_sec)?;
             }
             let file = OpenOptions::new().write(true).open(path)?;
             write_contents(&file, account.sender, Some(account.network.id))?;
@@ -101,13 +98,15 @@ impl NetworkMarker {
         select().with_context(|| format!("cannot use {}", path.display()))
     }
 
-    fn check_original(&self, file: &File) -> Result<()> {
+    /// `now_seconds` is from the kernel's wall clock, which also dates files. The uptime would not do,
+    /// because a snapshot restores it.
+    fn check_original(&self, file: &File, now_seconds: i64) -> Result<()> {
         ensure!(
             Identity::from_file(file)? == self.identity,
             "it was copied or changed, or the machine has restarted, since `morrow keygen`"
         );
         ensure!(
-            get_uptime_seconds() - self.uptime_seconds <= MAX_UNUSED_SECONDS,
+            now_seconds - self.identity.change_time.0 <= MAX_UNUSED_SECONDS,
             "it is over a day old"
         );
         Ok(())
@@ -133,10 +132,6 @@ fn get_marker_path(state_path: &Path) -> Result<PathBuf> {
     Ok(std::path::absolute(state_path)?.with_extension("network"))
 }
 
-fn get_uptime_seconds() -> i64 {
-    clock_gettime(ClockId::Boottime).tv_sec
-}
-
 fn read_contents(path: &Path) -> Result<Contents> {
     let contents: Contents = serde_json::from_slice(&fs::read(path)?)?;
     let version = contents.format_version;
@@ -160,30 +155,20 @@ fn write_contents(file: &File, sender: PublicKey, network_id: Option<Digest>) ->
 
 #[cfg(test)]
 mod tests {
-    use morrow_crypto::{Bls, SigningKey};
-    use morrow_types::{Genesis, Parameters};
-
     use super::*;
 
     #[test]
-    fn marker_from_another_boot_or_day_needs_a_confirmation() {
-        let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
-        let account = Account::new(&SigningKey::from_seed([7; 32]), &genesis.to_network());
-        let edits: [fn(&mut NetworkMarker); 2] = [
-            |marker| marker.identity.boot_id.clear(),
-            |marker| marker.uptime_seconds -= MAX_UNUSED_SECONDS + 1,
-        ];
-        for (edit, expected) in edits.into_iter().zip(["has restarted", "over a day old"]) {
-            let directory = tempfile::tempdir().unwrap();
-            let state_path = directory.path().join("bank.key.state");
-            let mut marker = NetworkMarker::create(&state_path, account.sender).unwrap();
-            edit(&mut marker);
-            let error = marker.select_network(&account, false).unwrap_err();
-            assert!(format!("{error:#}").contains(expected), "{error:#}");
-            for is_adopted in [true, false] {
-                let network_id = marker.select_network(&account, is_adopted).unwrap();
-                assert_eq!(network_id, account.network.id);
-            }
-        }
+    fn marker_is_original_for_one_day_of_one_boot() {
+        let directory = tempfile::tempdir().unwrap();
+        let state_path = directory.path().join("bank.key.state");
+        let mut marker = NetworkMarker::create(&state_path, PublicKey([7; 32])).unwrap();
+        let file = File::open(marker.get_path()).unwrap();
+        let last_second = marker.identity.change_time.0 + 86_400;
+        marker.check_original(&file, last_second).unwrap();
+        let error = marker.check_original(&file, last_second + 1).unwrap_err();
+        assert!(error.to_string().contains("over a day old"), "{error}");
+        marker.identity.boot_id.clear();
+        let error = marker.check_original(&file, last_second).unwrap_err();
+        assert!(error.to_string().contains("has restarted"), "{error}");
     }
 }
