@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use morrow_core::{Input, Now, Output, elect_committee};
-use morrow_crypto::{Digest, Forger, Verifier, hash_parts};
+use morrow_core::{Input, Now, Output, elect_committee, get_rank_count};
+use morrow_crypto::{Digest, Forger, ThresholdSignature, Verifier, hash_parts};
 use morrow_types::{
     Certificate, Configuration, Message, Network, Subject, Transfer, ValidatorIndex, ValidatorSet,
     View, Vote,
@@ -34,6 +34,8 @@ pub(crate) struct Member {
     pub view: View,
     pub leader: ValidatorIndex,
     pub is_guarded: bool,
+    /// The seed that has elected the proposers of that view.
+    pub seed: ThresholdSignature,
     /// Whether the wrapped validator entered its view with the short block interval.
     pub has_short_interval: bool,
     /// The number of consecutive hostile leaders, up to the current view.
@@ -67,6 +69,7 @@ impl Member {
             view: View(0),
             leader: ValidatorIndex(0),
             is_guarded: false,
+            seed: setup.config.network.initial_seed,
             has_short_interval: false,
             hostile_leader_count: 0,
             tips: TipObserver::default(),
@@ -92,6 +95,12 @@ impl Member {
     pub fn find_next_leader(&self, certificate: &Certificate) -> Option<ValidatorIndex> {
         let seed = certificate.signature.seed?;
         Some(elect_committee(&seed, self.network.validator_count, 1)[0])
+    }
+
+    /// Returns the proposer at `rank` of the current view.
+    pub fn get_proposer(&self, rank: u8) -> ValidatorIndex {
+        let size = usize::from((get_rank_count(&self.network) / 2).max(1));
+        elect_committee(&self.seed, self.network.validator_count, size)[usize::from(rank) % size]
     }
 
     pub fn get_parameter(&self, parameter: Parameter) -> u32 {
@@ -266,7 +275,6 @@ impl Member {
     }
 }
 
-/// Returns the members of `set` that are not in `excluded`.
 fn create_random(parts: &[&[u8]]) -> Rng {
     let digest = hash_parts(parts).0;
     Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|i| digest[i])))

@@ -9,20 +9,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{DeltaPercent, Event, GUARD_AGE, scale_timeout};
-use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, View};
+use morrow_types::{
+    BatchId, Certificate, Message, Subject, TransferList, ValidatorIndex, ValidatorSet, View,
+    get_first_index,
+};
 
 use super::Attack;
 use crate::Parameter;
 use crate::combiner::Combiner;
+use crate::lane::{HostileLane, insert_tip};
 use crate::member::Member;
 use crate::observers::{DelayObserver, TimeoutObserver};
 use crate::withholding::Withholding;
+
+/// A second batch makes the fetch of ancestors necessary.
+const HIDDEN_CHAIN_LENGTH: usize = 2;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Tactic {
     /// Orders only the overdue batches, and releases the finalization at its deadline.
     #[default]
     DeadlineCut,
+    /// `DeadlineCut`, and the cut has a new batch of each hostile lane that only its voters hold. The
+    /// other validators must fetch the proposal, and then those batches, before a receipt can exist.
+    HideBlocks,
     /// Proposes in guarded views only. It releases the candidate after the vote
     /// window, so the first honest member must propose that block again.
     StaleCandidate,
@@ -47,6 +57,9 @@ pub(super) struct LateCertificates {
     /// The withheld finalizations that can still end a guard.
     finalizations: BTreeMap<View, Certificate>,
     propose_at: Option<Duration>,
+    lane: HostileLane,
+    /// The tips that the members have made for this member's proposal.
+    hidden_tips: Vec<BatchId>,
 }
 
 impl LateCertificates {
@@ -75,7 +88,9 @@ impl LateCertificates {
             {
                 self.notarization = Some(certificate);
             }
-            (Subject::Finalize { view, .. }, Tactic::DeadlineCut) if view == self.notarized.0 => {
+            (Subject::Finalize { view, .. }, Tactic::DeadlineCut | Tactic::HideBlocks)
+                if view == self.notarized.0 =>
+            {
                 let wait = self.get_wait(
                     member,
                     member.deadlines.finalization,
@@ -101,6 +116,17 @@ impl LateCertificates {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn send_hidden_chain(&mut self, member: &mut Member) {
+        let chain = self
+            .lane
+            .create_chain(member, vec![TransferList::default(); HIDDEN_CHAIN_LENGTH]);
+        member.count_action("hidden-chain");
+        for batch in chain {
+            let voters = self.withholding.draw_voters(member, member.view);
+            member.send(voters, Message::Batch(batch));
         }
     }
 
@@ -150,6 +176,11 @@ impl Attack for LateCertificates {
         self.delay.observe_message(member, message);
         if let Message::Propose { rank, proposal } = message {
             self.observe_proposal(member, from, proposal.view, *rank);
+        } else if let Message::Batch(batch) = message
+            && self.tactic == Tactic::HideBlocks
+            && member.is_colluder(from)
+        {
+            self.hidden_tips.push(batch.id);
         } else if let Message::Vote(vote) = message
             && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
         {
@@ -168,6 +199,9 @@ impl Attack for LateCertificates {
             }
             Message::Propose { rank, proposal } => {
                 Arc::make_mut(proposal).cut = member.tips.build_overdue_cut(member);
+                for tip in self.hidden_tips.drain(..) {
+                    insert_tip(proposal, tip);
+                }
                 self.observe_proposal(member, member.index, proposal.view, *rank);
             }
             // Those who endorse it wait for the rank's longer timeout.
@@ -202,6 +236,11 @@ impl Attack for LateCertificates {
                 .retain(|other, _| other.plus(GUARD_AGE) > view);
             self.timeout.update_start(member);
             self.withholding.mute_validators(member);
+            self.hidden_tips
+                .retain(|tip| tip.index >= get_first_index(view));
+            if self.tactic == Tactic::HideBlocks && member.is_colluder(leader) {
+                self.send_hidden_chain(member);
+            }
             if member.index == member.coalition.coordinator {
                 DelayObserver::send_probe(
                     member,

@@ -1,0 +1,105 @@
+//! `split-candidates`: a validator that returns from an outage votes for another block than the rest.
+//!
+//! While an honest validator is absent, only the coalition can complete a certificate. It nullifies
+//! views until one is guarded, keeps the candidate of rank 0 and releases its closure. The present
+//! validators vote for the block of a later rank, and the absent one gets the kept candidate when it
+//! returns. Neither block can then be notarized, although the network is stable again.
+
+use std::sync::Arc;
+
+use morrow_core::Event;
+use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet};
+
+use super::Attack;
+use crate::combiner::Combiner;
+use crate::member::Member;
+use crate::withholding::Withholding;
+
+/// The time in which a restarted validator collects the answers that let it vote, in percent of Δ.
+const RESTART_TIME: u32 = 110;
+
+#[derive(Default)]
+pub(super) struct SplitCandidates {
+    withholding: Withholding,
+    combiner: Combiner,
+    view: ViewState,
+}
+
+/// What the coordinator knows about the current view.
+#[derive(Default)]
+struct ViewState {
+    first_candidate: Option<Message>,
+    /// The honest validators that have voted notarize, or were sent `first_candidate`.
+    voters: ValidatorSet,
+}
+
+impl SplitCandidates {
+    fn receive_certificate(&mut self, member: &mut Member, certificate: Certificate) {
+        let subject = certificate.subject;
+        let message = Message::Certificate(Arc::new(certificate));
+        match subject {
+            Subject::Endorse { rank: 0, .. } => self.view.first_candidate = Some(message),
+            // Once the present validators have voted, the remaining ranks are saved for later.
+            Subject::Nullify { .. } | Subject::Endorse { .. } | Subject::Close { .. }
+                if !member.is_guarded || self.view.voters.is_empty() =>
+            {
+                member.send(member.coalition.honest, message)
+            }
+            _ => {}
+        }
+    }
+
+    fn send_first_candidate(&mut self, member: &mut Member, to: ValidatorIndex, delay: u32) {
+        let voter_count = self.view.voters.len() + member.coalition.members.len();
+        if voter_count >= member.network.quorum
+            && let Some(candidate) = &self.view.first_candidate
+            && self.view.voters.insert(to)
+        {
+            let time = member.now.monotonic + member.get_delay(delay);
+            member.count_action("closed-candidate");
+            member.send_at(time, ValidatorSet::from_iter([to]), candidate.clone());
+        }
+    }
+}
+
+impl Attack for SplitCandidates {
+    fn is_withholding(&self) -> bool {
+        true
+    }
+
+    fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
+        match message {
+            Message::Vote(vote) => {
+                if matches!(vote.subject, Subject::Notarize { view, .. } if view == member.view)
+                    && !member.is_colluder(from)
+                {
+                    self.view.voters.insert(from);
+                }
+                if let Some(certificate) = self.combiner.mirror_vote(member, from, vote) {
+                    self.receive_certificate(member, certificate);
+                }
+            }
+            _ if member.is_colluder(from) => {}
+            Message::RestartQuery { .. } => self.send_first_candidate(member, from, RESTART_TIME),
+            _ => self.send_first_candidate(member, from, 0),
+        }
+    }
+
+    fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        match message {
+            // Those who endorse it wait for the rank's longer timeout.
+            Message::Repropose { .. } => {
+                member.send(member.draw_minimal_quorum(member.view), message)
+            }
+            _ => self.withholding.intercept_send(member, to, message),
+        }
+    }
+
+    fn observe_event(&mut self, member: &mut Member, event: &Event) {
+        if let Event::EnteredView { view, .. } = *event {
+            self.view = ViewState::default();
+            // A timeout starts only on a quorum of `Ready`.
+            member.broadcast(Message::Ready(view));
+        }
+    }
+}
