@@ -1,15 +1,21 @@
 //! The skip list that all validators agree on: the f most recent effective accusations.
 //!
 //! 1. A validator accuses the proposer of a failed turn after `ACCUSATION_DELAY`.
-//! 2. It does not if the turn is *covered*: it holds an earlier accusation of that proposer for which
-//!    some honest validator may have skipped the turn. Otherwise a listing would renew itself.
+//! 2. The turn may be *covered*: the validator holds an earlier accusation of that proposer for which
+//!    some honest validator may have skipped it. The validator then only raises that accusation as far
+//!    as it can without changing its expiry. Otherwise a listing would renew itself.
 //! 3. It adopts supported accusations, and broadcasts all that it holds. See `accusations`.
-//! 4. An effective accusation lists its proposer until one term after the accused view, or until f
-//!    more recent ones evict it.
+//! 4. An effective accusation lists its proposer until it expires, or until f more recent ones
+//!    evict it.
 //!
 //! At most f honest proposers are listed, so f hostile ones remain a minority of the others.
+//!
+//! Given one honest accusation, hostile validators can make every validator adopt any earlier view,
+//! and so cover a turn with an accusation that is about to expire or to be evicted. Accusations
+//! therefore expire together, twice per term, and rule 2 leaves no lower view to cover the next turn.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use morrow_types::{Accusation, Network, ValidatorIndex, View};
@@ -29,7 +35,7 @@ const MESSAGE_BURST_COUNT: u32 = 8;
 pub(super) struct AgreedList {
     network: Network,
     index: ValidatorIndex,
-    /// The number of views from an accused view to the expiry of its accusation.
+    /// The most views from an accused view to the expiry of its accusation.
     term: u64,
     view: View,
     /// This validator's own entries are those that it has broadcast.
@@ -74,8 +80,19 @@ impl AgreedList {
         self.network.get_delay(delay.0)
     }
 
+    /// Returns the views whose accusations expire together with one of `accused_view`.
+    fn get_half_term(&self, accused_view: View) -> RangeInclusive<View> {
+        let view_count = (self.term / 2).max(1);
+        let first_view = accused_view.minus(accused_view.0 % view_count);
+        first_view..=first_view.plus(view_count - 1)
+    }
+
+    fn get_expiry(&self, accused_view: View) -> View {
+        self.get_half_term(accused_view).start().plus(self.term)
+    }
+
     fn is_unexpired(&self, accused_view: View, view: View) -> bool {
-        accused_view != NO_VIEW && view < accused_view.plus(self.term)
+        accused_view != NO_VIEW && view < self.get_expiry(accused_view)
     }
 
     /// An accusation that has just expired still covers turns that a peer has yet to judge.
@@ -103,10 +120,11 @@ impl AgreedList {
 
     fn accuse_proposers(&mut self, now: Duration) {
         while let Some((_, turn)) = self.failures.pop_front_if(|(time, _)| *time <= now) {
-            if self.is_unexpired(turn.view, self.view)
-                && !self.is_covered(turn)
-                && self.hold_accusation(turn)
-            {
+            if self.is_covered(turn) {
+                let half_term = self.get_half_term(self.held_views[turn.proposer.as_usize()]);
+                let view = turn.view.min(*half_term.end());
+                self.hold_accusation(Accusation { view, ..turn });
+            } else if self.is_unexpired(turn.view, self.view) && self.hold_accusation(turn) {
                 self.outputs.push_back(SkipOutput::Accused(turn));
             }
         }
@@ -121,7 +139,7 @@ impl AgreedList {
         }
         for accusation in update.effective {
             if self.is_listed(accusation.proposer) {
-                let end = accusation.view.plus(self.term);
+                let end = self.get_expiry(accusation.view);
                 self.outputs.push_back(SkipOutput::Listed(accusation, end));
             }
         }
