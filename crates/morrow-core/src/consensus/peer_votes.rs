@@ -1,0 +1,67 @@
+//! Which peers have voted notarize or nullify in the views around the current one.
+//!
+//! The link authenticates the sender, so these counts need not wait for the check of a vote's shares.
+//! They move this validator's votes and requests, and never stand in for a certificate.
+
+use std::collections::BTreeMap;
+
+use morrow_crypto::Digest;
+use morrow_types::{Network, Subject, ValidatorIndex, ValidatorSet, View};
+
+/// Votes are remembered for this many views ahead. A validator that is further behind advances on
+/// forwarded certificates.
+const MAX_VIEW_LEAD: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct ViewVotes {
+    /// The senders of either kind of vote.
+    pub voters: ValidatorSet,
+    pub nullify_voters: ValidatorSet,
+    /// A peer is listed only if its first vote was for that proposal, which bounds the entries.
+    pub notarize_voters: BTreeMap<Digest, ValidatorSet>,
+}
+
+#[derive(Default)]
+pub(super) struct PeerVotes {
+    view: View,
+    votes: BTreeMap<View, ViewVotes>,
+}
+
+impl PeerVotes {
+    /// Keeps the previous view, whose proposal may still be missing.
+    pub fn enter_view(&mut self, view: View) {
+        self.view = view;
+        self.votes = self.votes.split_off(&view.minus(1));
+    }
+
+    pub fn get_votes(&self, view: View) -> Option<&ViewVotes> {
+        self.votes.get(&view)
+    }
+
+    /// Returns whether this vote is the (f + 1)-th for its subject, or makes the voters of its view
+    /// a quorum together with this validator.
+    pub fn record_vote(
+        &mut self,
+        network: &Network,
+        from: ValidatorIndex,
+        subject: &Subject,
+    ) -> bool {
+        let (Subject::Notarize { view, .. } | Subject::Nullify { view }) = *subject else {
+            return false;
+        };
+        if !(self.view.minus(1)..=self.view.plus(MAX_VIEW_LEAD)).contains(&view) {
+            return false;
+        }
+        let votes = self.votes.entry(view).or_default();
+        let is_first_vote = votes.voters.insert(from);
+        let subject_voters = match *subject {
+            Subject::Notarize { .. } if !is_first_vote => return false,
+            Subject::Notarize { proposal, .. } => {
+                votes.notarize_voters.entry(proposal).or_default()
+            }
+            _ => &mut votes.nullify_voters,
+        };
+        (subject_voters.insert(from) && subject_voters.len() == network.get_honest_threshold())
+            || (is_first_vote && votes.voters.len() + 1 == network.quorum)
+    }
+}
