@@ -110,9 +110,15 @@ impl Consensus {
             .request(key, holders, io.now + io.get_delay(FETCH_DELAY) / 2);
     }
 
-    pub(super) fn fetch_proposal(&mut self, io: &mut Io, view: View, digest: Digest) {
+    /// A hostile leader can leave out f honest validators, so most peers may be unable or unwilling
+    /// to answer. The request goes to the proposal's voters once those include an honest one.
+    pub(super) fn fetch_proposal(&mut self, io: &Io, view: View, digest: Digest) {
         if self.store.get_proposal(view, &digest).is_none() {
-            self.proposal_fetcher.request((view, digest), None, io.now);
+            let voters = (self.peer_votes.get_votes(view))
+                .and_then(|votes| votes.notarize_voters.get(&digest).copied())
+                .filter(|voters| voters.len() >= io.network.get_honest_threshold());
+            self.proposal_fetcher
+                .request((view, digest), voters, io.now);
         }
     }
 
