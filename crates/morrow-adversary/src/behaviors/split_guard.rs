@@ -98,6 +98,8 @@ impl GuardAttack {
                 state.candidate = Some(certificate);
                 self.release_candidate(member, (view, rank), victim);
             }
+            // The victim proposes late, and an early candidate would make up for that.
+            Subject::Endorse { rank, .. } if member.get_proposer(rank) == victim => {}
             // It would finalize a view that can still fail.
             Subject::Notarize { .. } => {}
             _ => {
