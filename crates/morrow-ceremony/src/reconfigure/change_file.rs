@@ -46,10 +46,13 @@ pub fn load_pending_change(channel: &Path, network: &RunningNetwork) -> Result<P
         !has_produced_configuration(channel, &proposed, &latest),
         "the change is already active"
     );
-    latest
-        .validate_change(&proposed.change)
-        .context("the change does not follow the current configuration")?;
+    check_parent(&proposed, &latest)?;
     Ok(proposed)
+}
+
+pub fn check_parent(proposed: &ProposedChange, latest: &Configuration) -> Result<()> {
+    (latest.validate_change(&proposed.change))
+        .context("the change does not follow the current configuration")
 }
 
 /// Fails unless the change reshares and `channel` holds a quorum of approvals.

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_types::{Configuration, EpochMember, MemberId, Package, SkipList};
 
-use super::change_file::{INCOMPLETE_MESSAGE, load_pending_change, read_outcome};
+use super::change_file::{
+    INCOMPLETE_MESSAGE, check_parent, has_produced_configuration, load_change, read_outcome,
+};
 use super::description::format_members;
 use super::network::RunningNetwork;
 use super::ready::{describe_skip_list, sort_members};
@@ -25,12 +27,18 @@ pub enum SkippedMembers {
 }
 
 /// Sends the package of the change in `channel` to the validators, and returns its configuration.
+/// It also succeeds if the change is already active, so that a script can repeat it.
 pub fn submit_change(
     network: &RunningNetwork,
     channel: &Path,
     skipped: &SkippedMembers,
 ) -> Result<Arc<Configuration>> {
-    let proposed = load_pending_change(channel, network)?;
+    let proposed = load_change(channel, &network.genesis, &network.verifier)?;
+    let latest = network.fetch_configuration()?;
+    if has_produced_configuration(channel, &proposed, &latest) {
+        return Ok(latest);
+    }
+    check_parent(&proposed, &latest)?;
     let approvals = SignatureSet::for_approvals(channel, &proposed).read_quorum()?;
     let next = Arc::new(
         read_outcome(channel, &proposed)?

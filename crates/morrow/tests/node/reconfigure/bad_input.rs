@@ -175,9 +175,10 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
     wait_until("the cancelled change's card secret is erased", || {
         !network.list_secret_files(0).contains("used-")
     });
+    network.read_output("reconfigure submit --directory . --channel b --wait 90");
     assert_refusal(
         &network,
-        "submit --directory . --channel b",
+        "approve --directory . --channel b --member 0",
         1,
         "already active",
     );
