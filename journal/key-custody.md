@@ -37,7 +37,7 @@ keeps the shares, so two cancellations, missed by different members, expose f + 
 have hidden that. A member now deals only with a certified block that is at most 30 s older than the block interval. `--assume-current-epoch` is a separate flag from
 `--digest`, because operators with an offline admin key always pass the latter. An `approve` that is refused for a used card also ends the earlier approval.
 
-No rule protects a member that deals before it learns of a mistake, or within those 30 s.
+No rule protects a member that deals before it learns of a mistake. The window of 30 s was [closed later](change-review.md#a-missed-cancellation).
 
 ## A card serves once
 

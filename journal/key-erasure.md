@@ -21,5 +21,6 @@ Under the documented installation, with keys in `/etc/morrow`, 4 of 4 retired sh
 
 ## What remains
 
-A machine that never learns of the handover erases nothing: an abandoned joiner, or a removed member that was down. Observers and gateways do not tie their clients to members.
+A machine that never learns of the handover erases nothing: an abandoned joiner, or a removed member that was down.
+The rules for a skipped member, for `secret.key` and for API credentials were [tightened after a review](change-review.md#the-exceptions-that-the-review-left).
 The read-only directory is tested with file modes and without capabilities; systemd itself was not run.
