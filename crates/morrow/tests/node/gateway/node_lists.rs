@@ -1,5 +1,7 @@
 //! Node lists whose validators are replaced.
 
+use rustix::fs::{Mode, OFlags, open};
+
 use super::*;
 use crate::observer::OBSERVER;
 use crate::support::assert_failure;
@@ -84,8 +86,11 @@ fn reload_that_blocks_does_not_prevent_a_stop() {
     for (index, path) in [(OBSERVER, "nodes.json"), (0, "validator-0/config.toml")] {
         network.run_script(&format!("rm {path} && mkfifo {path}"));
         network.signal_validator(index, Signal::HUP);
-        // This returns once the service has opened the pipe, whose read then blocks.
-        let _writer = File::create(network.directory.path().join(path)).unwrap();
+        let (path, mut writer) = (network.directory.path().join(path), None);
+        wait_until("the service reads the pipe", || {
+            writer = open(&path, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()).ok();
+            writer.is_some()
+        });
         assert!(network.stop_validator(index, Signal::TERM).success());
     }
 }
