@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use morrow_types::{Offense, ValidatorIndex};
+use morrow_types::{Offense, ValidatorIndex, ValidatorSet};
+
+use super::token_bucket::to_nanoseconds;
 
 /// How long after an offense the same kind of costly input from that peer is ignored.
 const PENALTY_PERIOD: Duration = Duration::from_secs(30);
@@ -11,28 +13,35 @@ const PENALTY_PERIOD: Duration = Duration::from_secs(30);
 #[derive(Clone, Default)]
 struct Peer {
     first_received_at: Option<Duration>,
-    last_received_at: Option<Duration>,
     /// The time of the latest offense of each kind. `None` if an earlier run found it.
     offenses: BTreeMap<Offense, Option<Duration>>,
 }
 
+/// What every message or vote reads is packed outside `peers`, which saves a cache miss for each.
 pub(crate) struct Peers {
     peers: Vec<Peer>,
-    started_at: Duration,
+    /// The peers that have sent a message in this run.
+    senders: ValidatorSet,
+    last_received_ns: Vec<u64>,
+    /// The peers that have any offense.
+    offenders: ValidatorSet,
 }
 
 impl Peers {
     pub fn new(validator_count: usize, started_at: Duration) -> Self {
         Self {
             peers: vec![Peer::default(); validator_count],
-            started_at,
+            senders: ValidatorSet::default(),
+            last_received_ns: vec![to_nanoseconds(started_at); validator_count],
+            offenders: ValidatorSet::default(),
         }
     }
 
     pub fn record_message(&mut self, peer: ValidatorIndex, now: Duration) {
-        let peer = &mut self.peers[peer.as_usize()];
-        peer.first_received_at.get_or_insert(now);
-        peer.last_received_at = Some(now);
+        if self.senders.insert(peer) {
+            self.peers[peer.as_usize()].first_received_at = Some(now);
+        }
+        self.last_received_ns[peer.as_usize()] = to_nanoseconds(now);
     }
 
     /// Returns when the first message of `peer` arrived in this run.
@@ -42,15 +51,11 @@ impl Peers {
 
     /// Returns the start time for a peer that has sent nothing, so that it gets a full inactivity timeout.
     pub fn get_last_receive_time(&self, peer: ValidatorIndex) -> Duration {
-        self.peers[peer.as_usize()]
-            .last_received_at
-            .unwrap_or(self.started_at)
+        Duration::from_nanos(self.last_received_ns[peer.as_usize()])
     }
 
     pub fn get_idle_time(&self, peer: ValidatorIndex, now: Duration) -> Option<Duration> {
-        self.peers[peer.as_usize()]
-            .last_received_at
-            .map(|last_received_at| now.saturating_sub(last_received_at))
+        (self.senders.contains(peer)).then(|| now.saturating_sub(self.get_last_receive_time(peer)))
     }
 
     /// Returns whether this is the peer's first offense of the kind.
@@ -60,6 +65,7 @@ impl Peers {
         offense: Offense,
         now: Duration,
     ) -> bool {
+        self.offenders.insert(peer);
         self.peers[peer.as_usize()]
             .offenses
             .insert(offense, Some(now))
@@ -67,13 +73,14 @@ impl Peers {
     }
 
     pub fn restore_offense(&mut self, peer: ValidatorIndex, offense: Offense) {
-        if let Some(peer) = self.peers.get_mut(peer.as_usize()) {
-            peer.offenses.insert(offense, None);
+        if let Some(state) = self.peers.get_mut(peer.as_usize()) {
+            self.offenders.insert(peer);
+            state.offenses.insert(offense, None);
         }
     }
 
     pub fn has_offense(&self, peer: ValidatorIndex, offense: Offense) -> bool {
-        self.peers[peer.as_usize()].offenses.contains_key(&offense)
+        self.offenders.contains(peer) && self.peers[peer.as_usize()].offenses.contains_key(&offense)
     }
 
     pub fn get_offenses(&self, peer: ValidatorIndex) -> Vec<Offense> {
@@ -92,11 +99,8 @@ impl Peers {
 
     /// A penalty expires, so that the input of a repaired validator is accepted again.
     pub fn is_penalized(&self, peer: ValidatorIndex, offense: Offense, now: Duration) -> bool {
-        let offense_at = self.peers[peer.as_usize()]
-            .offenses
-            .get(&offense)
-            .copied()
-            .flatten();
-        offense_at.is_some_and(|offense_at| now < offense_at + PENALTY_PERIOD)
+        self.has_offense(peer, offense)
+            && self.peers[peer.as_usize()].offenses[&offense]
+                .is_some_and(|offense_at| now < offense_at + PENALTY_PERIOD)
     }
 }
