@@ -112,7 +112,7 @@ impl Log {
         {
             heights.extend(
                 (durable_height.0 + 1..=sync.network_height.0)
-                    .take(count as usize)
+                    .take(count as usize + sync.downloads.count_buffered(durable_height))
                     .map(Height),
             );
         }

@@ -292,6 +292,31 @@ fn further_peer_is_asked_within_two_seconds_while_silent_peers_hold_every_attemp
 }
 
 #[test]
+fn later_downloads_fill_the_reorder_buffer_while_one_block_is_withheld() {
+    let mut cluster = restart_among_faulty_peers(4, 4, 10_000, |_| true);
+    let next_height = cluster.get_status(0).durable_height.plus(1);
+    cluster.set_filter(move |_, to, message| match message {
+        Message::BlockChunk(chunk) => chunk.certified.header.height != next_height,
+        Message::Certificate(certificate)
+            if let Subject::Stored { height, .. } = certificate.subject =>
+        {
+            to != 0 || height != next_height
+        }
+        _ => true,
+    });
+    cluster.run_for(500);
+    let heights = cluster
+        .sent
+        .iter()
+        .filter_map(|(.., message)| match message {
+            Message::GetBlock { height, .. } => Some(*height),
+            _ => None,
+        });
+    // 16 downloads run at once, and 48 finished blocks can wait.
+    assert_eq!(heights.max(), Some(next_height.plus(16 + 48 - 1)));
+}
+
+#[test]
 fn request_floods_at_every_source_leave_catch_up_its_share() {
     let mut cluster = Cluster::new(7, Parameters::default());
     (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(16_000_000);
