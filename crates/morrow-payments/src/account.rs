@@ -14,7 +14,7 @@ use crate::id::{SlotSchedule, TagKey};
 use crate::{Order, Reference};
 
 /// The first bytes of a signature, which depend on its nonce.
-type SignaturePrefix = [u8; 16];
+pub type SignaturePrefix = [u8; 16];
 
 pub struct Account {
     pub sender: PublicKey,
@@ -103,6 +103,6 @@ impl Drop for InFlightGuard {
     }
 }
 
-fn get_signature_prefix(transfer: TransferRef) -> SignaturePrefix {
+pub fn get_signature_prefix(transfer: TransferRef) -> SignaturePrefix {
     transfer.get_signature().0.as_chunks().0[0]
 }

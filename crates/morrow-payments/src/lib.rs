@@ -25,6 +25,7 @@ mod run;
 mod similar_rows;
 mod similarity;
 mod spelling;
+mod submissions;
 
 pub use decision::{ReferenceState, Refusal};
 pub use log::{LogImport, LogSpan};

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::decision::find_state;
 use crate::log::{LogReader, Progress, find_first_height};
 use crate::run::{Pass, Run};
+use crate::submissions::Submissions;
 use crate::{Order, Record, Reference, ReferenceState, Refusal, Settlement};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
@@ -65,6 +66,7 @@ pub enum PaymentStatus {
 /// Pays for one key. Any number of tasks can share it, also for the same reference.
 pub struct Payer {
     log: LogReader,
+    submissions: Submissions,
     stores_receipts: bool,
     /// The result of the first wait for the end of the log.
     catch_up: OnceCell<Result<(), String>>,
@@ -82,6 +84,7 @@ impl Payer {
         let timeout = (config.timeout).unwrap_or(SubmitterConfig::new(network).timeout);
         Self {
             stores_receipts: config.stored_receipts != StoredReceipts::None,
+            submissions: Submissions::default(),
             catch_up: OnceCell::new(),
             paid_height: AtomicU64::new(0),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
@@ -104,7 +107,7 @@ impl Payer {
     /// shows all of them to be paid, it first reads the log, however long that takes. If that fails,
     /// the remaining orders of this and of later calls have an unknown result.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
-        let mut run = Run::new(&self.log, orders, self.stores_receipts);
+        let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         if self.catch_up.get() != Some(&Ok(())) {
             run.decide_orders(Pass::Offline).await?;
         }
@@ -125,7 +128,7 @@ impl Payer {
     /// after the timeout at the latest. An error is one of the record's file. The call can be
     /// cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
-        let mut run = Run::new(&self.log, orders, self.stores_receipts);
+        let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         run.pay_orders(Instant::now() + self.log.timeout).await?;
         for status in &run.statuses {
             if let Some(PaymentStatus::Paid {
@@ -146,7 +149,7 @@ impl Payer {
         &self,
         orders: Arc<[Order]>,
     ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
-        let mut run = Run::new(&self.log, orders, self.stores_receipts);
+        let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         run.receipts.resize(run.statuses.len(), None);
         run.pay_orders(Instant::now() + self.log.timeout).await?;
         Ok(run

@@ -14,9 +14,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::decision::{Attempt, Decision, decide_order, start_attempt};
 use crate::log::{LogReader, Progress};
 use crate::record::Tables;
+use crate::submissions::Submissions;
 use crate::{Order, PaymentStatus, Refusal};
 
-/// The ids that one call gives an order before it reports an unknown result.
+/// How often one call sends an order before it reports an unknown result.
 const MAX_ATTEMPT_COUNT: usize = 4;
 /// For fewer, waking a thread costs more processor time than the signatures.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
@@ -37,6 +38,7 @@ pub enum Pass {
 
 pub struct Run<'a> {
     log: &'a LogReader,
+    submissions: &'a Submissions,
     orders: Arc<[Order]>,
     stores_receipts: bool,
     /// By the index of the order. An order without a status is still open.
@@ -58,9 +60,15 @@ struct Outcomes {
 }
 
 impl<'a> Run<'a> {
-    pub fn new(log: &'a LogReader, orders: Arc<[Order]>, stores_receipts: bool) -> Self {
+    pub fn new(
+        log: &'a LogReader,
+        submissions: &'a Submissions,
+        orders: Arc<[Order]>,
+        stores_receipts: bool,
+    ) -> Self {
         Self {
             log,
+            submissions,
             statuses: vec![None; orders.len()],
             orders,
             stores_receipts,
@@ -82,7 +90,7 @@ impl<'a> Run<'a> {
         }
         self.decide_orders(Pass::Offline).await?;
         self.finish_open_orders(&format!(
-            "each of its ids expired before it was ordered. {RETRY_ADVICE}"
+            "it was not ordered in {MAX_ATTEMPT_COUNT} attempts. {RETRY_ADVICE}"
         ));
         Ok(())
     }
@@ -214,8 +222,9 @@ impl<'a> Run<'a> {
         Ok(self.has_open_orders())
     }
 
-    /// Sends the attempt of each open order. An order stays open if its id has expired, or if
-    /// another transfer took the id. The record then decides what follows.
+    /// Sends the attempt of each open order. An order stays open if its id has expired, if another
+    /// transfer took the id, or if the submission that it joined has timed out. The record then decides
+    /// what follows.
     async fn send_attempts(&mut self, deadline: Instant) -> Result<()> {
         if !self.has_open_orders() {
             return Ok(());
@@ -310,9 +319,8 @@ impl<'a> Run<'a> {
                 // The call may have ended.
                 drop(sender.send((index, outcome)));
             };
-            self.log
-                .client
-                .start_submission(transfer, None, send_outcome)
+            self.submissions
+                .start_or_join(&self.log.client, transfer, send_outcome)
                 .await;
         }
         receiver

@@ -1,12 +1,17 @@
 //! Single payments that are interrupted and repeated.
 
 use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
-use morrow_crypto::SigningKey;
+use morrow_client::Client;
+use morrow_crypto::{PublicKey, SigningKey};
 use morrow_payments::{
     Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, Record, ReferenceState, Refusal,
 };
+use rustix::process::Signal;
+use tokio::time::timeout;
 
 use super::Account;
 use crate::support::{TestNetwork, assert_failure};
@@ -52,30 +57,55 @@ fn concurrent_equal_payments_with_closed_output_are_each_paid_once() {
     account.assert_paid(&network, [500; 9]);
 }
 
+fn create_payer(network: &TestNetwork, client: Client) -> Payer {
+    let key = SigningKey::from_seed([9; 32]);
+    let path = network.directory.path().join("state");
+    Record::create(&path, &key.public_key()).unwrap();
+    let record = Record::open(&path, &key, &network.get_network(), false).unwrap();
+    Payer::new(client, record, PayerConfig::default())
+}
+
+fn create_order(index: u64, amount: u64) -> Arc<[Order]> {
+    Arc::new([Order {
+        reference: format!("r{index}").parse().unwrap(),
+        payment: Payment {
+            receiver: PublicKey([1; 32]),
+            amount,
+            currency: "EUR".parse().unwrap(),
+            memo: Vec::new(),
+        },
+        origin: Origin::Program,
+        is_repeat_allowed: false,
+    }])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn abandoned_repeats_share_one_submission() {
+    let network = TestNetwork::start(&[]);
+    let client = network.create_client();
+    let payer = create_payer(&network, client.clone());
+    payer.read_log().await.unwrap();
+    (2..4).for_each(|index| network.signal_validator(index, Signal::STOP));
+    for _ in 0..10 {
+        let payment = payer.pay_orders(create_order(1, 1));
+        assert!(timeout(Duration::from_millis(300), payment).await.is_err());
+    }
+    assert_eq!(client.get_snapshot().await.pending_count, 1);
+    (2..4).for_each(|index| network.signal_validator(index, Signal::CONT));
+    let statuses = payer.pay_orders(create_order(1, 1)).await.unwrap();
+    assert!(
+        matches!(statuses[0], PaymentStatus::Paid { .. }),
+        "{statuses:?}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tasks_that_share_a_payer_agree_on_each_reference() {
     let network = TestNetwork::start(&[]);
-    let (key, path) = (
-        SigningKey::from_seed([9; 32]),
-        network.directory.path().join("state"),
-    );
-    let receiver = key.public_key();
-    Record::create(&path, &receiver).unwrap();
-    let record = Record::open(&path, &key, &network.get_network(), false).unwrap();
-    let payer = Payer::new(network.create_client(), record, PayerConfig::default());
-    let pay = async |index: u64, amount| {
-        let order = Order {
-            reference: format!("r{index}").parse().unwrap(),
-            payment: Payment {
-                receiver,
-                amount,
-                currency: "EUR".parse().unwrap(),
-                memo: Vec::new(),
-            },
-            origin: Origin::Program,
-            is_repeat_allowed: false,
-        };
-        payer.pay_orders([order].into()).await.unwrap().remove(0)
+    let payer = create_payer(&network, network.create_client());
+    let pay = async |index, amount| {
+        let statuses = payer.pay_orders(create_order(index, amount)).await;
+        statuses.unwrap().remove(0)
     };
     let check_reference = async |index| {
         let (first, repeat, edit) = tokio::join!(pay(index, 1), pay(index, 1), pay(index, 2));
