@@ -1,17 +1,48 @@
-//! Parsing a roster, a change file or a package never panics, and no edit keeps its authorization.
+//! Parsing a roster, a change file, a package or an archived handover never panics, and no edit
+//! keeps its authorization.
 
 #![no_main]
 
 use std::sync::LazyLock;
 
-use morrow_crypto::GroupVerifier;
+use morrow_crypto::{Digest, GroupVerifier};
 use morrow_dkg::{ChangeFile, FORMAT_VERSION, Roster, RosterFile};
-use morrow_fuzz::apply_edits;
 use morrow_fuzz::resharing::REFRESH;
-use morrow_types::{Configuration, Package, encode};
+use morrow_fuzz::{FIXTURE, apply_edits, sign_certificate};
+use morrow_storage::ArchiveReader;
+use morrow_types::{
+    CertifiedHeader, Configuration, Handover, Height, LogHeader, Package, View, encode,
+    get_base_index, hash_lane_indexes,
+};
 
 static VERIFIER: LazyLock<GroupVerifier> =
     LazyLock::new(|| GroupVerifier::new(&REFRESH.genesis.threshold.get_group_key()).unwrap());
+
+static HANDOVER: LazyLock<Handover> = LazyLock::new(|| {
+    let configuration = REFRESH.package.configuration.clone();
+    let lane_indexes = vec![get_base_index(1); REFRESH.identities.len()];
+    let header = LogHeader {
+        height: Height(1),
+        view: View::from_epoch(1),
+        timestamp_ms: 1,
+        proposal: configuration.compute_digest(),
+        previous: Digest::ZERO,
+        first_sequence: 1,
+        transfer_count: 0,
+        transfer_bytes: 0,
+        transfers_root: Digest::ZERO,
+        lanes_digest: hash_lane_indexes(&lane_indexes),
+    };
+    let certificate = sign_certificate(header.to_subject()).signature.vote;
+    Handover {
+        certified: CertifiedHeader {
+            header,
+            certificate,
+        },
+        lane_indexes,
+        configuration,
+    }
+});
 
 fn check_roster(edits: &[u8]) -> Option<()> {
     let original = RosterFile {
@@ -62,9 +93,22 @@ fn check_package(edits: &[u8]) -> Option<()> {
     Some(())
 }
 
+/// Edits the start of an archive of version 3, which lists its handovers before its blocks.
+fn check_handover(edits: &[u8]) -> Option<()> {
+    let header = (*b"MORROWAR", 3u32, FIXTURE.network.id, Height(1), Height(1));
+    let bytes = apply_edits(&encode(&(header, vec![encode(&*HANDOVER)])), edits);
+    let archive = ArchiveReader::new(bytes.as_slice(), &FIXTURE.network).ok()?;
+    let handovers = archive
+        .verify_handovers(&FIXTURE.network, &*VERIFIER)
+        .ok()?;
+    assert!(handovers.iter().all(|handover| **handover == *HANDOVER));
+    handovers.first().map(drop)
+}
+
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some((selector, edits)) = bytes.split_first() {
-        let check_input = [check_roster, check_change, check_package][usize::from(selector % 3)];
+        let checks = [check_roster, check_change, check_package, check_handover];
+        let check_input = checks[usize::from(*selector) % checks.len()];
         assert!(check_input(edits).is_some() || !edits.is_empty());
     }
 });
