@@ -12,8 +12,9 @@ pub const MAX_FORCED_DEBT: DeltaPercent = DeltaPercent(2000);
 /// A lane's window holds its traffic of this period, which is about three times what a batch takes
 /// to become available.
 pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
-/// The submission queue holds what the lane can send in this time. Further transfers get `busy`.
-pub const MAX_QUEUE_DELAY: DeltaPercent = DeltaPercent(500);
+/// The submission queue holds what the lane can send in this time, and further transfers get `busy`.
+/// Clients learn of a queue only from that answer, so it is no longer than a full bucket needs.
+pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;
 /// How long a validator still serves the batches of a durable block, while the pool has room for
 /// them. A peer that lags by more than this downloads whole blocks anyway.
 pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);

@@ -149,10 +149,11 @@ fn full_queue_refuses_at_once() {
     let mut cluster = Cluster::new(4, Parameters::default());
     cluster.start(0);
     let transfer = cluster.create_large_transfer();
-    let tickets: Vec<Ticket> = (0..6000).map(|_| cluster.submit(0, &transfer)).collect();
-    assert_eq!(cluster.answers.get(&tickets[3000]), None);
+    let tickets: Vec<Ticket> = (0..3600).map(|_| cluster.submit(0, &transfer)).collect();
+    // The lane sends about 1,800 of them in 3Δ.
+    assert_eq!(cluster.answers.get(&tickets[1800]), None);
     assert_eq!(
-        cluster.answers[&tickets[5999]],
+        cluster.answers[&tickets[3599]],
         Answer::Refused(Refusal::Overloaded)
     );
 }
