@@ -38,6 +38,8 @@ pub(crate) struct Member {
     pub seed: ThresholdSignature,
     /// Whether the wrapped validator entered its view with the short block interval.
     pub has_short_interval: bool,
+    /// Its skip list at that time.
+    pub listed: ValidatorSet,
     /// The number of consecutive hostile leaders, up to the current view.
     pub hostile_leader_count: u32,
     pub tips: TipObserver,
@@ -71,6 +73,7 @@ impl Member {
             is_guarded: false,
             seed: setup.config.network.initial_seed,
             has_short_interval: false,
+            listed: ValidatorSet::default(),
             hostile_leader_count: 0,
             tips: TipObserver::default(),
             excluded_recipients: ValidatorSet::default(),

@@ -11,6 +11,7 @@ use morrow_core::Event;
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet};
 
 use super::Attack;
+use crate::Parameter;
 use crate::combiner::Combiner;
 use crate::member::Member;
 use crate::withholding::Withholding;
@@ -23,6 +24,8 @@ pub(super) struct SplitCandidates {
     withholding: Withholding,
     combiner: Combiner,
     view: ViewState,
+    /// The number of consecutive guarded views, up to the current one.
+    guarded_view_count: u32,
 }
 
 /// What the coordinator knows about the current view.
@@ -100,6 +103,12 @@ impl Attack for SplitCandidates {
             self.view = ViewState::default();
             // A timeout starts only on a quorum of `Ready`.
             member.broadcast(Message::Ready(view));
+            self.guarded_view_count = (self.guarded_view_count + 1) * u32::from(member.is_guarded);
+            if (1..=member.get_parameter(Parameter::AbandonedGuardCount))
+                .contains(&self.guarded_view_count)
+            {
+                member.broadcast(Message::Vote(member.sign_vote(Subject::Nullify { view })));
+            }
         }
     }
 }
