@@ -1,7 +1,7 @@
 //! `backdate-accusations`: hostile proposers stall in every turn, and stay off the skip list.
 //!
 //! One honest accusation lets the members make every validator adopt any earlier view for the same
-//! proposer. After a stall they send the earliest view that has not expired. It covers the failed
+//! proposer. Before a stall they send the earliest view that has not expired. It covers the failed
 //! turn, so nobody accuses the proposer, and it expires as early as the rules allow.
 //!
 //! A member obtains the honest accusation by sending to one validator only, which alone judges its
@@ -73,17 +73,19 @@ impl Attack for BackdateAccusations {
 
     fn observe_event(&mut self, member: &mut Member, event: &Event) {
         match event {
-            Event::Certified(certificate) => match certificate.subject {
-                Subject::Nullify { view } => self.cover_turn(member, view, 0),
-                Subject::Close { view, rank } => self.cover_turn(member, view, rank),
-                _ => {}
-            },
-            Event::EnteredView { view, .. }
+            Event::Certified(certificate) => {
+                if let Subject::Close { view, rank } = certificate.subject {
+                    self.cover_turn(member, view, rank + 1);
+                }
+            }
+            Event::EnteredView { view, .. } => {
                 if view.0 >= member.deadlines.skip_views * 3 / 4
-                    && !self.has_honest_accusation(member, member.index) =>
-            {
-                let accuser = member.draw_honest(0, 1);
-                member.excluded_recipients = member.coalition.honest.subtract(accuser);
+                    && !self.has_honest_accusation(member, member.index)
+                {
+                    let accuser = member.draw_honest(0, 1);
+                    member.excluded_recipients = member.coalition.honest.subtract(accuser);
+                }
+                self.cover_turn(member, *view, 0);
             }
             _ => {}
         }

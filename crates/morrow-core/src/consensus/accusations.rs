@@ -21,10 +21,22 @@ pub(super) struct AccusationTable {
     /// The transpose of `views`. A message changes few entries, and finding those in `views` would
     /// take a cache miss for each proposer.
     views_by_sender: Vec<Vec<View>>,
+    effective: EffectiveAccusations,
+}
+
+#[derive(Clone)]
+pub(super) struct EffectiveAccusations {
     /// By proposer.
-    effective_views: Vec<View>,
+    views: Vec<View>,
     /// The (f + 1)-th highest effective accusation, so at most f are above it.
-    cutoff: Accusation,
+    pub cutoff: Accusation,
+}
+
+impl EffectiveAccusations {
+    pub fn get_accusation(&self, proposer: ValidatorIndex) -> Accusation {
+        let view = self.views[proposer.as_usize()];
+        Accusation { view, proposer }
+    }
 }
 
 /// The result of replacing one sender's accusations.
@@ -42,18 +54,15 @@ impl AccusationTable {
             fault_count: get_fault_count(validator_count),
             views: vec![vec![NO_VIEW; validator_count]; validator_count],
             views_by_sender: vec![vec![NO_VIEW; validator_count]; validator_count],
-            effective_views: vec![NO_VIEW; validator_count],
-            cutoff: Accusation::default(),
+            effective: EffectiveAccusations {
+                views: vec![NO_VIEW; validator_count],
+                cutoff: Accusation::default(),
+            },
         }
     }
 
-    pub fn get_cutoff(&self) -> Accusation {
-        self.cutoff
-    }
-
-    pub fn get_effective(&self, proposer: ValidatorIndex) -> Accusation {
-        let view = self.effective_views[proposer.as_usize()];
-        Accusation { view, proposer }
+    pub fn get_effective(&self) -> &EffectiveAccusations {
+        &self.effective
     }
 
     pub fn iter_sent(&self, sender: ValidatorIndex) -> impl Iterator<Item = Accusation> {
@@ -89,7 +98,7 @@ impl AccusationTable {
             let view = select_highest(&mut views, self.fault_count);
             update.supported.push(Accusation { view, proposer });
             let view = select_highest(&mut views, 2 * self.fault_count);
-            if std::mem::replace(&mut self.effective_views[proposer.as_usize()], view) != view {
+            if std::mem::replace(&mut self.effective.views[proposer.as_usize()], view) != view {
                 update.effective.push(Accusation { view, proposer });
             }
         }
@@ -99,8 +108,8 @@ impl AccusationTable {
         );
         if !update.effective.is_empty() {
             let mut effective =
-                Vec::from_iter(iter_accusations(self.effective_views.iter().copied()));
-            self.cutoff = select_highest(&mut effective, self.fault_count);
+                Vec::from_iter(iter_accusations(self.effective.views.iter().copied()));
+            self.effective.cutoff = select_highest(&mut effective, self.fault_count);
         }
         update
     }

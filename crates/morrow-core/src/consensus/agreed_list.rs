@@ -1,14 +1,17 @@
 //! The skip list that all validators agree on: the f most recent effective accusations.
 //!
-//! 1. A validator accuses the proposer of a failed turn after `ACCUSATION_DELAY`.
+//! 1. A validator accuses the proposer of a failed turn.
 //! 2. The turn may be *covered*: the validator holds an earlier accusation of that proposer for which
 //!    some honest validator may have skipped it. The validator then only raises that accusation as far
 //!    as it can without changing its expiry. Otherwise a listing would renew itself.
 //! 3. It adopts supported accusations, and broadcasts all that it holds. See `accusations`.
 //! 4. An effective accusation lists its proposer until it expires, or until f more recent ones
 //!    evict it.
+//! 5. A listed proposer is skipped only for an accusation that was effective `ACCUSATION_SPREAD`
+//!    before the view opened, and that every honest validator therefore has.
 //!
-//! At most f honest proposers are listed, so f hostile ones remain a minority of the others.
+//! At most f honest proposers are listed, so f hostile ones remain a minority of the others. Without
+//! rule 5, hostile validators could change the list after each election, or show each validator another.
 //!
 //! Given one honest accusation, hostile validators can make every validator adopt any earlier view,
 //! and so cover a turn with an accusation that is about to expire or to be evicted. Accusations
@@ -20,12 +23,10 @@ use std::time::Duration;
 
 use morrow_types::{Accusation, Network, ValidatorIndex, View};
 
-use super::accusations::{AccusationTable, NO_VIEW, iter_accusations};
+use super::accusations::{AccusationTable, EffectiveAccusations, NO_VIEW, iter_accusations};
 use super::skip_list::{SkipOutput, SkipPolicy};
 use crate::io::DeltaPercent;
-use crate::policy::delays::{
-    ACCUSATION_DELAY, ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, EVICTION_SPREAD,
-};
+use crate::policy::delays::{ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, ACCUSATION_SPREAD};
 
 /// A turn is judged within this many views, at this validator and at its peers.
 const MAX_TURN_AGE_VIEWS: u64 = 32;
@@ -42,10 +43,10 @@ pub(super) struct AgreedList {
     table: AccusationTable,
     /// By proposer, the highest view that this validator has accused or adopted.
     held_views: Vec<View>,
-    /// The failed turns that wait for `ACCUSATION_DELAY`, each with the end of its wait.
-    failures: VecDeque<(Duration, Accusation)>,
-    /// A recent cutoff of the table, and the time at which it was read.
-    sampled_cutoff: (Accusation, Duration),
+    /// A recent copy of the effective accusations, and the time at which it was taken.
+    sample: (EffectiveAccusations, Duration),
+    /// An earlier copy, which every honest validator had reached when the current view opened.
+    common: EffectiveAccusations,
     /// By recent view, a cutoff that every honest validator had reached when the view opened.
     common_cutoffs: BTreeMap<View, Accusation>,
     /// By peer, the time at which its token bucket is full again.
@@ -58,15 +59,17 @@ pub(super) struct AgreedList {
 
 impl AgreedList {
     pub fn new(network: Network, index: ValidatorIndex, term: u64) -> Self {
+        let table = AccusationTable::new(network.validator_count);
+        let effective = table.get_effective().clone();
         Self {
             network,
             index,
             term,
             view: NO_VIEW,
-            table: AccusationTable::new(network.validator_count),
+            table,
             held_views: vec![NO_VIEW; network.validator_count],
-            failures: VecDeque::new(),
-            sampled_cutoff: Default::default(),
+            sample: (effective.clone(), Duration::ZERO),
+            common: effective,
             common_cutoffs: BTreeMap::new(),
             refilled_at: vec![Duration::ZERO; network.validator_count],
             has_unsent_views: false,
@@ -118,16 +121,9 @@ impl AgreedList {
         is_higher
     }
 
-    fn accuse_proposers(&mut self, now: Duration) {
-        while let Some((_, turn)) = self.failures.pop_front_if(|(time, _)| *time <= now) {
-            if self.is_covered(turn) {
-                let half_term = self.get_half_term(self.held_views[turn.proposer.as_usize()]);
-                let view = turn.view.min(*half_term.end());
-                self.hold_accusation(Accusation { view, ..turn });
-            } else if self.is_unexpired(turn.view, self.view) && self.hold_accusation(turn) {
-                self.outputs.push_back(SkipOutput::Accused(turn));
-            }
-        }
+    fn is_in_list(&self, accusation: Accusation) -> bool {
+        self.is_unexpired(accusation.view, self.view)
+            && accusation > self.table.get_effective().cutoff
     }
 
     /// Returns whether this validator has adopted an accusation, or an effective one has changed.
@@ -144,15 +140,6 @@ impl AgreedList {
             }
         }
         has_changed
-    }
-
-    /// Hostile validators can raise a supported view in thousands of small steps. The gap between
-    /// broadcasts keeps that from multiplying this validator's traffic.
-    fn get_broadcast_time(&self) -> Duration {
-        match self.has_unsent_views {
-            true => self.broadcast_allowed_at,
-            false => self.resend_at,
-        }
     }
 
     fn broadcast_accusations(&mut self, now: Duration) {
@@ -185,30 +172,32 @@ impl AgreedList {
 impl SkipPolicy for AgreedList {
     fn enter_view(&mut self, now: Duration, view: View) {
         self.view = view;
-        let mut common_cutoff = self
-            .common_cutoffs
-            .values()
-            .next_back()
-            .copied()
-            .unwrap_or_default();
-        let (cutoff, sampled_at) = self.sampled_cutoff;
-        if now >= sampled_at + self.get_delay(EVICTION_SPREAD) {
-            (common_cutoff, self.sampled_cutoff) = (cutoff, (self.table.get_cutoff(), now));
+        if now >= self.sample.1 + self.get_delay(ACCUSATION_SPREAD) {
+            let sample = (self.table.get_effective().clone(), now);
+            (self.common, _) = std::mem::replace(&mut self.sample, sample);
         }
         self.common_cutoffs = self
             .common_cutoffs
             .split_off(&view.minus(MAX_TURN_AGE_VIEWS));
-        self.common_cutoffs.insert(view, common_cutoff);
+        self.common_cutoffs.insert(view, self.common.cutoff);
     }
 
     fn is_listed(&self, proposer: ValidatorIndex) -> bool {
-        let effective = self.table.get_effective(proposer);
-        self.is_unexpired(effective.view, self.view) && effective > self.table.get_cutoff()
+        self.is_in_list(self.table.get_effective().get_accusation(proposer))
     }
 
-    fn record_failure(&mut self, now: Duration, turn: Accusation) {
-        self.failures
-            .push_back((now + self.get_delay(ACCUSATION_DELAY), turn));
+    fn is_skipped(&self, proposer: ValidatorIndex) -> bool {
+        self.is_listed(proposer) && self.is_in_list(self.common.get_accusation(proposer))
+    }
+
+    fn record_failure(&mut self, _: Duration, turn: Accusation) {
+        if self.is_covered(turn) {
+            let half_term = self.get_half_term(self.held_views[turn.proposer.as_usize()]);
+            let view = turn.view.min(*half_term.end());
+            self.hold_accusation(Accusation { view, ..turn });
+        } else if self.is_unexpired(turn.view, self.view) && self.hold_accusation(turn) {
+            self.outputs.push_back(SkipOutput::Accused(turn));
+        }
     }
 
     fn receive_accusations(
@@ -227,18 +216,18 @@ impl SkipPolicy for AgreedList {
     }
 
     fn poll_output(&mut self, now: Duration) -> Option<SkipOutput> {
-        self.accuse_proposers(now);
-        if now >= self.get_broadcast_time() {
+        if now >= self.get_deadline() {
             self.broadcast_accusations(now);
         }
         self.outputs.pop_front()
     }
 
+    /// Hostile validators can raise a supported view in thousands of small steps. The gap between
+    /// broadcasts keeps that from multiplying this validator's traffic.
     fn get_deadline(&self) -> Duration {
-        let accuse_at = self
-            .failures
-            .front()
-            .map_or(Duration::MAX, |(time, _)| *time);
-        accuse_at.min(self.get_broadcast_time())
+        match self.has_unsent_views {
+            true => self.broadcast_allowed_at,
+            false => self.resend_at,
+        }
     }
 }
