@@ -24,7 +24,7 @@ pub(super) struct AccusationTable {
     effective: EffectiveAccusations,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct EffectiveAccusations {
     /// By proposer.
     views: Vec<View>,

@@ -127,9 +127,18 @@ impl AgreedList {
     }
 
     /// Returns whether this validator has adopted an accusation, or an effective one has changed.
-    fn update_table(&mut self, sender: ValidatorIndex, accusations: &[Accusation]) -> bool {
+    fn update_table(
+        &mut self,
+        now: Duration,
+        sender: ValidatorIndex,
+        accusations: &[Accusation],
+    ) -> bool {
         let update = self.table.replace_accusations(sender, accusations);
         let mut has_changed = !update.effective.is_empty();
+        // A sample with a change is never replaced, so further changes cannot postpone that one.
+        if has_changed && self.sample.0 == self.common {
+            self.sample = (self.table.get_effective().clone(), now);
+        }
         for accusation in update.supported {
             has_changed |= self.is_relevant(accusation.view) && self.hold_accusation(accusation);
         }
@@ -153,7 +162,7 @@ impl AgreedList {
             return;
         }
         self.broadcast_allowed_at = now + self.get_delay(ACCUSATION_GAP);
-        self.update_table(self.index, &held);
+        self.update_table(now, self.index, &held);
         self.outputs.push_back(SkipOutput::Broadcast(held));
     }
 
@@ -206,7 +215,7 @@ impl SkipPolicy for AgreedList {
         from: ValidatorIndex,
         accusations: &[Accusation],
     ) -> bool {
-        self.charge_message(now, from) && self.update_table(from, accusations)
+        self.charge_message(now, from) && self.update_table(now, from, accusations)
     }
 
     fn list_sent_accusations(&self) -> Vec<Accusation> {
