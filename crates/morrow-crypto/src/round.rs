@@ -26,6 +26,9 @@ use crate::{
 /// A batch with an invalid share passes with probability 2^-78. The weights are secret, so each
 /// attempt takes a round.
 const BATCH_WEIGHT_BITS: u32 = 80;
+/// The weights of votes that arrive after the certificate. An invalid one escapes blame with
+/// probability 2^-47, and never counts.
+const LATE_WEIGHT_BITS: u32 = 48;
 /// Votes that arrive after the certificate never count. One job of them in this many still checks
 /// identity signatures, so that a validator with invalid ones becomes a suspect. It divides 256.
 const IDENTITY_AUDIT_PERIOD: u8 = 16;
@@ -112,6 +115,7 @@ pub(crate) struct JobRun<'a, C: Curve> {
     random: RandomStream,
     /// Whether identity signatures are checked before a batch too.
     checks_all_identities: bool,
+    weight_bits: u32,
     votes: RoundVotes,
     rejected: Vec<Rejected>,
     combined: Option<CombinedSignature>,
@@ -131,6 +135,10 @@ impl<'a, C: Curve> JobRun<'a, C> {
             random: RandomStream::new(job.entropy),
             checks_all_identities: job.may_count_votes
                 || job.entropy[0].is_multiple_of(IDENTITY_AUDIT_PERIOD),
+            weight_bits: match job.may_count_votes {
+                true => BATCH_WEIGHT_BITS,
+                false => LATE_WEIGHT_BITS,
+            },
             votes: job.votes,
             rejected: Vec::new(),
             combined: None,
@@ -291,7 +299,7 @@ impl<'a, C: Curve> JobRun<'a, C> {
         let parts = shares.flat_map(|shares| [&shares.vote.0, get_seed_bytes(&shares.seed)]);
         self.random.absorb::<C>(&Vec::from_iter(parts));
         BatchWeights {
-            votes: (self.random).draw_weights::<C>(candidates.len(), BATCH_WEIGHT_BITS),
+            votes: (self.random).draw_weights::<C>(candidates.len(), self.weight_bits),
             seed: self.random.draw_weight::<C>(BATCH_WEIGHT_BITS),
         }
     }
