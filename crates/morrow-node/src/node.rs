@@ -165,7 +165,7 @@ impl Starter<'_> {
         }));
         let (mut control, control_handle) = self.create_mesh(Channel::Control)?;
         let (mut bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
-        control.connect_bulk_mesh(&mut bulk);
+        control.share_copy_queues(&mut bulk);
         let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
         let (registry, peer_addresses) = self.spawn_connector(listeners.peer, meshes.clone())?;
         let reloader = Reloader {

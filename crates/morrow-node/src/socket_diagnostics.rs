@@ -5,8 +5,6 @@ pub struct SocketInfo {
     pub user_id: u32,
     /// Retransmitted segments, without those that the other end reported as duplicates.
     pub lost_segment_count: u32,
-    /// The shortest round trip of the last five minutes.
-    pub round_trip_us: u32,
 }
 
 pub use system::SocketDiagnostics;
@@ -28,7 +26,6 @@ mod system {
     const ANY_COOKIE: [u8; 8] = [0xff; 8];
     /// Offsets in `struct tcp_info` of linux/tcp.h, which only grows at its end.
     const TOTAL_RETRANS_OFFSET: usize = 100;
-    const MIN_RTT_OFFSET: usize = 148;
     const DSACK_DUPS_OFFSET: usize = 216;
 
     /// Returns 0 for a field that this kernel lacks.
@@ -79,16 +76,14 @@ mod system {
                 NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response))
                     if response.header.state == TCP_ESTABLISHED =>
                 {
-                    let info = response.nlas.iter().find_map(|attribute| match attribute {
-                        Nla::TcpInfo(info) => Some(info.as_slice()),
-                        _ => None,
-                    });
-                    let info = info.unwrap_or_default();
+                    let count_lost_segments = |attribute: &Nla| match attribute {
+                        Nla::TcpInfo(info) => read_field(info, TOTAL_RETRANS_OFFSET)
+                            .saturating_sub(read_field(info, DSACK_DUPS_OFFSET)),
+                        _ => 0,
+                    };
                     Ok(SocketInfo {
                         user_id: response.header.uid,
-                        lost_segment_count: read_field(info, TOTAL_RETRANS_OFFSET)
-                            .saturating_sub(read_field(info, DSACK_DUPS_OFFSET)),
-                        round_trip_us: read_field(info, MIN_RTT_OFFSET),
+                        lost_segment_count: response.nlas.iter().map(count_lost_segments).sum(),
                     })
                 }
                 NetlinkPayload::Error(error) => Err(error.to_io().into()),

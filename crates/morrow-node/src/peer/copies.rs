@@ -10,11 +10,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use morrow_types::{Channel, encode};
+use morrow_types::{Channel, MAX_MEMBER_IDS, encode};
 
 use super::Wakeup;
 use crate::lock::Mutex;
@@ -150,6 +151,8 @@ impl HeldCopies {
 /// Passes encoded [`MessageCopy`] values to the mesh of the other channel.
 pub struct CopyQueue {
     by_peer: Mutex<BTreeMap<usize, Vec<u8>>>,
+    /// By peer, whether its link in the reading mesh is loaded.
+    is_loaded: Vec<AtomicBool>,
     wakeup: Arc<Wakeup>,
 }
 
@@ -157,8 +160,19 @@ impl CopyQueue {
     pub fn new(wakeup: Arc<Wakeup>) -> Self {
         Self {
             by_peer: Mutex::default(),
+            is_loaded: (0..MAX_MEMBER_IDS)
+                .map(|_| AtomicBool::new(false))
+                .collect(),
             wakeup,
         }
+    }
+
+    pub fn set_loaded(&self, peer: usize, is_loaded: bool) {
+        self.is_loaded[peer].store(is_loaded, Ordering::Relaxed);
+    }
+
+    pub fn is_loaded(&self, peer: usize) -> bool {
+        self.is_loaded[peer].load(Ordering::Relaxed)
     }
 
     /// The limit for one peer. It also keeps a copy within the size of a control message.

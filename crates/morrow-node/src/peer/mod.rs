@@ -18,7 +18,6 @@ mod liveness;
 mod mesh;
 #[cfg(test)]
 mod mesh_tests;
-mod paths;
 mod registry;
 mod resolver;
 mod roster;

@@ -75,7 +75,7 @@ impl TestNetwork {
         let [(mut control, control_handle), (mut bulk, bulk_handle)] =
             [Channel::Control, Channel::Bulk]
                 .map(|c| Mesh::new(c, &network, metrics.get_traffic_metrics(c)).unwrap());
-        control.connect_bulk_mesh(&mut bulk);
+        control.share_copy_queues(&mut bulk);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let connector = Connector {
