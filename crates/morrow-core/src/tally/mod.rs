@@ -1,5 +1,6 @@
 //! Turns untrusted votes and certificates of every kind into verified certificates.
 
+mod deferral;
 mod inbox;
 mod jobs;
 mod round;
