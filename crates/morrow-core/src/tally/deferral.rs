@@ -1,8 +1,8 @@
 //! Lets an overloaded validator take a certificate from a peer, instead of combining the votes.
 //!
 //! Checking a certificate costs a seventh of checking and combining a quorum. So in each round only
-//! a few *combiners* start at once, and they broadcast the result. The others wait for it, but no
-//! longer than their own job would take. Faulty combiners can therefore at most double that time.
+//! a few *combiners* start at once, and they broadcast the result. The others wait for it, about as long
+//! as their own job would take, and then combine after all. That bounds what faulty combiners cost.
 //! Every share is still checked later, with the late votes. See `journal/one-machine.md`.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ const COMBINER_COUNT: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct CombiningDeferral {
-    /// How long a quorum waits for a peer's certificate. Zero unless this validator is overloaded.
+    /// How long a quorum waits for a peer's certificate. Zero turns the wait off.
     pub delay: Duration,
     /// When each waiting round is combined here after all.
     deadlines: BTreeMap<Slot, Duration>,
