@@ -3,6 +3,7 @@
 mod common;
 
 use common::{generate, has_failed_check, run_without_violation, sweep_without_violation};
+use morrow_adversary::Behavior;
 use morrow_sim::{Scenario, Weakening, run};
 
 #[test]
@@ -58,4 +59,33 @@ fn skipped_honest_leaders_are_reported_under_frequent_packet_loss() {
         &run(&scenario).unwrap(),
         "honest-leader-failed"
     ));
+}
+
+/// Both runs elect the same leaders, so the comparison needs no allowance for chance.
+#[test]
+fn ending_selected_guards_gains_no_share_of_the_blocks() {
+    let mut scenario =
+        Scenario::from_toml(include_str!("../scenarios/selected-guards.toml")).unwrap();
+    scenario.views = 1_200;
+    let attacked = run_without_violation(&scenario);
+    assert!(
+        attacked
+            .counters
+            .attacks
+            .contains_key("guard-ending-finalization")
+    );
+    scenario.strategy.as_mut().unwrap().phases[0].leaders = vec![Behavior::WithholdVotes];
+    let percents =
+        [attacked, run_without_violation(&scenario)].map(|report| report.hostile_block_percent);
+    assert!(percents[0] < percents[1] + 0.5, "{percents:?}");
+}
+
+#[test]
+fn backdated_accusations_leave_most_hostile_turns_skipped() {
+    let mut scenario = generate("backdate-accusations", 1, 7, 768);
+    scenario.timing.get_or_insert_default().skip_views = 256;
+    scenario.load.rate = 0;
+    let stall_count = run_without_violation(&scenario).counters.attacks["silent-leader"];
+    // The two members lead about 150 of the views after the first term.
+    assert!(stall_count < 40, "stall_count={stall_count}");
 }
