@@ -37,3 +37,10 @@ and could not prove absence unless it was verified in full. Version 2 appends 8 
 timestamps finds the first block that can order the id, and only blocks from there on are verified, so a false index can cause an
 error but no false answer. The cost no longer depends on the archive's length. It still covers the 30 s before the id, or the
 id's whole range for an absent transfer: up to 2.7 s for 4,000,000 transfers, against 15 to 36 ms in an observer.
+
+## Archives across a change of epoch
+
+An observer stores an epoch's handover before its blocks, and archives had no handovers, so an import waited for a running source. After a
+network has ended there is none. Storing the blocks first would have needed no new format, but the observer would then serve them under
+the members of an earlier epoch, and a validator would resume that epoch from a filled directory. So version 3 of the archive starts with the handovers.
+An archive of epoch 0 is still written as version 2, which release 0.2.0 reads.

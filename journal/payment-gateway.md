@@ -44,6 +44,19 @@ last payment. It is not built.
 - A payment runs in its own task and holds its permit until the response is written. A client that disconnects or reads slowly therefore still counts toward the limit.
 - A derived serde parser also accepts an array of a struct's values, which the OpenAPI description does not. The parser requires objects.
 
+## Retries after an outage
+
+A hub sent 2,000 payments a second over a 30 ms round trip, and abandoned and repeated each batch after 3 s. All validators were paused for 35 s.
+A cancelled request freed its permits, but its transfers stayed in the client, so each retry added a copy that needed its own receipt.
+I first blamed the busy machine for the slow recovery, but the gateway used less than one core.
+
+| | Pending payments are back to normal after | Load average |
+|---|---|---|
+| Each retry is a submission | 20 to 30 s in two runs, and not within 70 s in a third | 65 to 100 |
+| **A retry joins the submission with its signature** | Under 10 s | About 65 |
+
+Withdrawing a cancelled request's transfers was not built: the retry would then lose its position in the client's queue, and concurrent repeats would still be sent twice.
+
 ## Tests
 
 With the process id mixed into the derivation of ids, the tests for a killed gateway, two gateways and a restored state file all fail.

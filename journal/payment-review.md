@@ -30,5 +30,7 @@ Hostile leaders, retention and changes of epoch were only read, apart from the e
 
 - After a start far ahead, an id of the local clock alone is `expired` until the clocks reach block time. The answer is true, and
   [the alternative pays twice](outage-time.md#what-cannot-be-had). Such a program does not work again when the clocks are corrected.
+  Python's `sign_transfer` was one. It now uses the latest header that was verified with its `Network`, and confirming an expiry verifies one, so only the
+  first ids expire. Fetching a header while signing would avoid those too, but would make an offline call wait for the network.
 - By reading: each forward step of under 30 s is confirmed by the witnessed time, so a series of them escapes the step budget. Retention counts those of over 10 s as jumps.
 - By reading: a header near the local clock proves the current epoch. While block time is ahead of that clock, such a header can be hours old.

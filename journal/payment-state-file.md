@@ -61,6 +61,15 @@ Ten payments a second for 10 s across the end of a slot, with one-second blocks,
 Two block intervals are the floor for this design. Only the first block of the next slot shows that no other copy's transfer took the old id, and
 the new id is ordered in the block after it. Ids that overlap in time would remove the pause, and with it the lock between copies.
 
+A second search, on paper, found no sound way either. The slowest payment stays just above two block intervals: 2.05 s, and 2.21 s on a busy machine.
+
+| Option | Why not |
+|---|---|
+| Send the next slot's id once the next block is due after the end | Blocks can come early, so one more block of the old slot can order another copy's transfer |
+| Offset the slots by reference instead of by key | The same share of payments waits, and release 0.2.0 would derive other ids |
+| Let the sequencer treat ids with equal random bits as duplicates | A new consensus rule, which would drop valid transfers of clients that count in those bits |
+| Propose an extra block when a slot ends | With 150 keys a slot ends every 2 s, so this only shortens the block interval |
+
 ## Speed
 
 Release 0.2.0 and this design alternated three times on an otherwise idle 32-core machine, with the cases running side by side on their own networks:
