@@ -195,6 +195,7 @@ async fn zeroed_first_sector_destroys_no_other_block_of_an_observer_or_a_validat
     });
 
     network.start_observer("");
+    assert_eq!(network.read_file(&segments[0].0).len(), segments[0].1.len());
     network.wait_for_log(OBSERVER, "salvaged the intact blocks");
     assert!(read_block(&network, OBSERVER) == expected);
     network.start_validators(0..VALIDATOR_COUNT);

@@ -156,7 +156,7 @@ impl TestNetwork {
 }
 
 #[test]
-fn payment_two_blocks_before_the_end_of_a_slot_does_not_wait_for_the_next_slot() {
+fn last_block_of_a_slot_orders_new_payments() {
     let mut network = TestNetwork::reserve();
     network.read_output(&format!(
         "init --directory . --base-port {} --block-interval-ms 4000 --transfer-lifetime-ms 30000",
@@ -164,11 +164,17 @@ fn payment_two_blocks_before_the_end_of_a_slot_does_not_wait_for_the_next_slot()
     ));
     network.start_validators(0..VALIDATOR_COUNT);
     let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
-    let ends_soon = |it: &Account| (14_000..18_000).contains(&it.get_remaining_slot_ms(&network));
+    // The slot's last two blocks must come a little over 7 s and 3 s before its end.
+    let ends_soon = |account: &Account| {
+        let remaining_ms = account.get_remaining_slot_ms(&network);
+        let block_age_ms = (1000.0 * network.get_metric(0, "morrow_block_age_seconds")) as u64;
+        (10_000..22_000).contains(&remaining_ms)
+            && (3000..3700).contains(&((remaining_ms + block_age_ms) % 4000))
+    };
     let account = accounts.find(ends_soon).unwrap();
     let slot_end_ms = account.get_slot_end_ms(&network);
     let gateway = GatewayProcess::start(&network, &account, "");
-    wait_for_time(slot_end_ms - 8000);
+    wait_for_time(slot_end_ms - 6500);
     let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
     let timestamp_ms = receipt["header"]["timestamp_ms"].as_u64().unwrap();
     assert!(

@@ -198,7 +198,7 @@ fn client_certificate_is_reloaded() {
         network.wait_for_log(index, "configuration reloaded");
     }
     gateway.client.wait_for_status("GET /readyz", 503);
-    gateway.reload_config();
-    gateway.client.pay_until_acknowledged(2..=2);
+    send_signal(gateway.child.id(), Signal::HUP);
     gateway.client.wait_for_status("GET /readyz", 200);
+    gateway.client.pay_until_acknowledged(2..=2);
 }

@@ -1,6 +1,5 @@
 //! A state file from before a key's first use pays only on the network of that use.
 
-use std::fs;
 use std::process::Command;
 
 use super::Account;
@@ -69,7 +68,7 @@ fn unused_state_file_of_release_0_2_0_needs_a_confirmation() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     account.write_format_3_state("");
-    fs::remove_file(account.state_path.with_extension("network")).unwrap();
+    run_script(&network, "rm -f bank.key.network");
     let command = account.format_single("r1", 1);
     assert_failure(&network.run_client(&command), 1, "has never been used");
     network.run_json(&(command + " --adopt-state"));
