@@ -1,6 +1,6 @@
 //! Charges each message to its sender's budget, and paces the bulk answers.
 
-use morrow_types::{Envelope, MemberId, Message};
+use morrow_types::{Channel, Envelope, MemberId, Message};
 
 use super::manager::EpochManager;
 use crate::flow::cost::{MessageCost, get_message_cost};
@@ -36,8 +36,12 @@ impl EpochManager {
                 self.outputs.extend(self.budgets.queue_answer(now, output));
                 continue;
             }
-            if matches!(output, Output::Send { to, .. } if to == requester) {
-                self.budgets.charge_small_answer(now, requester);
+            if let Output::Send { to, message } = &output
+                && *to == requester
+                && message.message.get_channel() == Channel::Control
+            {
+                self.budgets
+                    .charge_control_answer(now, requester, &message.message);
             }
             self.outputs.push_back(output);
         }

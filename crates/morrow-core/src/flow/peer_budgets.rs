@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use morrow_types::{Envelope, MAX_CHUNK_BYTES, MAX_MEMBER_IDS, MemberId, Message, Network};
 
-use super::cost::{MessageCost, REQUEST_COST, get_answer_bytes};
+use super::cost::{MessageCost, get_answer_bytes, get_control_answer_cost};
 
 use crate::io::{FairQueue, MemberOutput, Output, TokenBucket};
 use crate::policy::flow::{ANSWER_BURST, MAX_ANSWER_BACKLOG};
@@ -115,8 +115,8 @@ impl PeerBudgets {
         }
     }
 
-    pub fn charge_small_answer(&mut self, now: Duration, to: MemberId) {
-        self.buckets[to.as_usize()].charge(now, REQUEST_COST, PEER_RATE);
+    pub fn charge_control_answer(&mut self, now: Duration, to: MemberId, answer: &Message) {
+        self.buckets[to.as_usize()].charge(now, get_control_answer_cost(answer), PEER_RATE);
     }
 
     fn create_probe(&self, now: Duration, to: MemberId) -> MemberOutput {

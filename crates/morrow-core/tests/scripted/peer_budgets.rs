@@ -48,6 +48,18 @@ fn invented_statements_displace_no_honest_one() {
 }
 
 #[test]
+fn control_answers_are_charged_by_their_size() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2000);
+    cluster.sent.clear();
+    for _ in 0..2000 {
+        cluster.inject(3, 0, Message::RestartQuery { nonce: [0; 16] });
+    }
+    let byte_count: usize = cluster.iter_sent(0).map(|it| encode(it).len()).sum();
+    assert!((64 << 10..128 << 10).contains(&byte_count), "{byte_count}");
+}
+
+#[test]
 fn requesters_together_get_at_most_the_data_budget() {
     for (requester_count, expected_megabytes) in [(1, 65..=100), (10, 120..=135)] {
         let mut cluster = Cluster::new(31, Parameters::default());
