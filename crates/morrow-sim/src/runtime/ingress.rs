@@ -5,6 +5,7 @@
 //! the receiver equally. A flood therefore slows the other connections, but does not queue before them.
 
 use crate::scenario::Scenario;
+use crate::time::Micros;
 
 /// What one message needs from the receiver.
 pub(super) struct BulkMessage {
@@ -32,6 +33,12 @@ impl IngressQueue {
             link_free_ns: 0,
             received_ns: vec![0; scenario.count_processes()],
         }
+    }
+
+    /// Returns the time from which the connection of `from` takes another message.
+    #[inline]
+    pub fn get_ready_time(&self, from: usize) -> Micros {
+        self.received_ns[from].saturating_sub(self.max_queue_ns) / 1_000
     }
 
     /// Returns when the machine has received a `message` that reaches it at `now_ns`.
