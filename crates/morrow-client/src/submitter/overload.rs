@@ -39,7 +39,7 @@ impl<C> Submitter<C> {
         self.was_blocked_within(now, SATURATION_MEMORY * self.config.attempt_timeout)
     }
 
-    /// Returns whether no receipt has arrived for an attempt timeout.
+    /// Returns whether no receipt of a new block has arrived for an attempt timeout.
     pub(super) fn is_stalled(&self, now: Duration) -> bool {
         now > self.progress_at + self.config.attempt_timeout
     }

@@ -15,7 +15,7 @@ pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
 /// The submission queue holds what the lane can send in this time, and further transfers get `busy`.
 /// Clients learn of a queue only from that answer, so it is no longer than a full bucket needs.
 pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;
-/// How long a validator still serves the batches of a durable block, while the pool has room for
+/// How long a validator still serves the batches of a durable block, while the pool has capacity for
 /// them. A peer that lags by more than this downloads whole blocks anyway.
 pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);
 /// The size of the token bucket for bulk answers.
