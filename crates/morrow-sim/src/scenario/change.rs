@@ -172,6 +172,9 @@ pub(super) fn draw_changes(builder: &mut ScheduleBuilder, mut at_ms: u64) -> usi
         members.extend(next_id..next_id + join_count);
         (next_id, min_count) = (next_id + join_count, min_count.min(members.len()));
 
+        // Under a cap below the clients' load, no correct network could answer them all.
+        let load_bytes = scenario.load.rate as u32 * scenario.load.memo_bytes as u32;
+        let rate_cap = (2 * load_bytes).max(64 << 10);
         scenario.changes.push(ScheduledChange {
             at_ms,
             join_count,
@@ -179,7 +182,7 @@ pub(super) fn draw_changes(builder: &mut ScheduleBuilder, mut at_ms: u64) -> usi
             has_rival: random.u8(..5) == 0,
             keeps_shares: join_count == 0 && removed.is_empty() && random.bool(),
             removed,
-            max_lane_bytes_per_second: random.bool().then_some(64 << 10),
+            max_lane_bytes_per_second: random.bool().then_some(rate_cap),
         });
     }
     min_count
