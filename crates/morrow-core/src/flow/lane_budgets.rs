@@ -25,6 +25,9 @@ struct LaneBudget {
     bucket: TokenBucket,
     /// A moving average of the cost that blocks have ordered per second.
     usage: usize,
+    /// The same average over a receiver's bucket. It ends loans as soon as their lenders become busy.
+    /// Otherwise a sudden load would exceed the data budget for seconds, and slow validators would lag.
+    recent_usage: usize,
     /// The same average over a lease.
     lease_usage: usize,
     /// The cost of the batches that are not yet proposable, and of the wasted ones.
@@ -116,6 +119,7 @@ impl LaneBudgets {
         let elapsed = io.now - std::mem::replace(&mut self.allocated_at, io.now);
         // One block has at most half of the weight, so a stall or an empty cut erases no history.
         let period = 2 * (io.get_block_interval().max(Duration::from_secs(1))).max(elapsed);
+        let recent_period = io.get_delay(RECEIVER_BURST).max(elapsed);
         let lease_period =
             period.max(io.get_block_interval() * io.network.get_lease_views() as u32);
         let update_average = |average: usize, amount: usize, period: Duration| {
@@ -124,6 +128,7 @@ impl LaneBudgets {
         };
         for (lane, cost) in self.lanes.iter_mut().zip(costs) {
             lane.usage = update_average(lane.usage, *cost, period);
+            lane.recent_usage = update_average(lane.recent_usage, *cost, recent_period);
             lane.lease_usage = update_average(lane.lease_usage, *cost, lease_period);
             for (_, cost) in lane.wasted_costs.extract_if(.., |(end, _)| *end <= view) {
                 lane.window_cost -= cost;
@@ -133,7 +138,8 @@ impl LaneBudgets {
     }
 
     fn update_rates(&mut self, now: Duration) {
-        let inputs = (self.lanes.iter()).map(|lane| (lane.guaranteed_rate, lane.usage));
+        let inputs = (self.lanes.iter())
+            .map(|lane| (lane.guaranteed_rate, lane.usage.max(lane.recent_usage)));
         let allocation = allocate_rates(&inputs.collect::<Vec<_>>());
         for (lane, rate) in self.lanes.iter_mut().zip(allocation.rates) {
             lane.bucket.change_rate(now, lane.rate, rate);
