@@ -15,6 +15,9 @@ use super::limits::LaneLimits;
 use crate::io::{Io, TokenBucket, get_drain_time};
 use crate::policy::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST, WINDOW_PERIOD};
 
+/// The memory for live batches of a validator that is too far behind to use them soon.
+const LAGGING_POOL_BYTES: usize = 32 << 20;
+
 #[derive(Clone, Default)]
 struct LaneBudget {
     guaranteed_rate: usize,
@@ -338,5 +341,10 @@ impl LaneBudgets {
         // The usage covers the batches that were sent just before a loan was reduced.
         let share = pool_bytes * budget.rate.max(budget.usage) / self.total_rate;
         lane_bytes < (self.limits.get_guaranteed_memory)(share) || total_bytes < pool_bytes / 2
+    }
+
+    /// Like [`Self::has_memory`], for a validator that counts as faulty and owes no lane a share.
+    pub fn has_memory_while_far_behind(&self) -> bool {
+        self.held_bytes < LAGGING_POOL_BYTES
     }
 }

@@ -139,20 +139,19 @@ fn validator_says_that_it_is_too_slow_while_blocks_wait_for_storage() {
     cluster.run_until(|cluster| !cluster.get_status(0).flow.is_too_slow);
 }
 
-/// Each live batch that it dropped would force it to download one more block.
-#[test]
-fn validator_that_is_catching_up_keeps_live_data_within_the_pool() {
+/// Returns the bytes that a validator holds after every other lane has sent it `batch_count` batches.
+fn measure_live_data(missing_block_count: u64, batch_count: u64) -> usize {
     let mut cluster = Cluster::new(31, Parameters::default());
     cluster.start(0);
     let subject = Subject::Stored {
-        height: Height(20),
+        height: Height(missing_block_count),
         header: Digest::ZERO,
     };
     let certificate = cluster.certify(subject);
     cluster.inject(1, 0, Message::Certificate(certificate));
     let transfers = vec![cluster.create_large_transfer(); 123];
     let mut parents = Vec::from_iter((0..31).map(|lane| BatchId::create_root(to_index(lane))));
-    for index in 1..=14 {
+    for index in 1..=batch_count {
         for (lane, parent) in parents.iter_mut().enumerate().skip(1) {
             let batch = create_child(*parent, index, &transfers);
             *parent = batch.id;
@@ -160,7 +159,19 @@ fn validator_that_is_catching_up_keeps_live_data_within_the_pool() {
         }
     }
     let peers = cluster.get_status(0).peers;
-    let held_bytes: usize = peers.iter().map(|peer| peer.lane_pending_bytes).sum();
+    peers.iter().map(|peer| peer.lane_pending_bytes).sum()
+}
+
+#[test]
+fn validator_that_is_catching_up_holds_little_live_data() {
+    assert_eq!(measure_live_data(20, 4) >> 20, 32);
+}
+
+#[test]
+fn validator_that_is_a_few_blocks_behind_keeps_live_data_within_the_pool() {
     // A lane's share of 160 MiB ends in its eleventh batch.
-    assert_eq!(held_bytes, 30 * 11 * 123 * MAX_TRANSFER_BYTES);
+    assert_eq!(
+        measure_live_data(12, 14),
+        30 * 11 * 123 * MAX_TRANSFER_BYTES
+    );
 }
