@@ -97,3 +97,9 @@ def test_stall_allows_few_resends() -> None:
     router = Router(150, 0.1, 1.8)
     assert sum(router.take_token(number / 1000) for number in range(12_000)) < 200
     assert not router.is_overtaken(12, -math.inf)
+
+
+def test_recovered_validator_is_not_sent_the_whole_backlog() -> None:
+    lanes = Lanes(1, 1_000_000)
+    lanes.router.record_refusal(0, PREFERRED, 0)
+    assert sum(lanes.submit_transfer(5) is not None for _ in range(4000)) == 512

@@ -14,9 +14,9 @@ _REFUSAL_MEMORY = 100
 _TARGET_UTILIZATION = 0.5
 # If a validator refuses nothing for this many round trips, the limit doubles with each further one.
 _PROBING_ROUND_TRIPS = 5
-# The load that a validator gets after an outage. Without this limit, the first one to recover would
-# be sent the whole backlog, only to refuse it.
-_RESTART_LOAD = 512
+# After a validator's first refusal, a ceiling of at least this lets its load at most double in each
+# round trip. Otherwise the first one to recover from a stall would be sent the whole backlog.
+_MIN_CEILING = 512
 # The load that a validator gets after a pause, even if it had accepted nothing.
 _MIN_LOAD = 2.0
 _MAX_PAUSE_EXPONENT = 5
@@ -30,10 +30,6 @@ class QueueState(Enum):
     FULL = auto()
 
 
-def _compute_power(doubling_count: float) -> int:
-    return 1 << int(min(max(0, doubling_count), 64))
-
-
 class Pacer:
     def __init__(self, delay_bound_s: float) -> None:
         self._delay_bound_s = delay_bound_s
@@ -44,17 +40,16 @@ class Pacer:
         self._refused_at = self._paused_until = -math.inf
         # The time that the quickest of the latest refusals took, and at least Δ.
         self._round_trip_s = delay_bound_s
-        self._restarted_at = -math.inf
+        self._ceiling, self._ceiling_expires_at = math.inf, math.inf
         # The number of consecutive pauses without a recent receipt.
         self.pause_count = 0
 
     def get_queue_state(self, now: float) -> QueueState:
         elapsed_s = now - self._paused_until
-        if elapsed_s < 0:
+        if elapsed_s < 0 or (now < self._ceiling_expires_at and self._load >= self._ceiling):
             return QueueState.FULL
         if elapsed_s >= _REFUSAL_MEMORY * self._delay_bound_s:
-            limit = _RESTART_LOAD * _compute_power((now - self._restarted_at) / self._round_trip_s)
-            return QueueState.FULL if self._load >= limit else QueueState.EMPTY
+            return QueueState.EMPTY
         load = self._load * self._get_weight(now, self._load_at)
         if load < _TARGET_UTILIZATION * self._refused_load:
             return QueueState.EMPTY
@@ -62,16 +57,21 @@ class Pacer:
         # refusals would let it overshoot many times.
         round_trip_count = elapsed_s / self._round_trip_s
         growth = 1 + (round_trip_count / _PROBING_ROUND_TRIPS) ** 3
-        growth *= _compute_power(round_trip_count - _PROBING_ROUND_TRIPS)
+        growth *= 2 ** max(0, int(round_trip_count) - _PROBING_ROUND_TRIPS)
         is_full = load + 1 > max(self._refused_load, _MIN_LOAD) * growth
         return QueueState.FULL if is_full else QueueState.FILLING
 
     def record_send(self, now: float) -> None:
         self._add_load(now, 1)
+        if now >= self._ceiling_expires_at:
+            self._ceiling = max(_MIN_CEILING, 2 * self._load)
+            self._ceiling_expires_at = now + self._round_trip_s
 
     def record_refusal(self, now: float, sent_at: float, *, is_delivering: bool) -> None:
         """All transfers that were sent before a pause share that pause."""
         self._add_load(now, -self._get_weight(now, sent_at))
+        if self._ceiling == math.inf:
+            self._ceiling_expires_at = now
         round_trip_s = max(now - sent_at, self._delay_bound_s)
         if sent_at < self._paused_until:
             self._round_trip_s = min(self._round_trip_s, round_trip_s)
@@ -85,10 +85,10 @@ class Pacer:
             self._paused_until = now + self._delay_bound_s * 2**exponent
             self.pause_count += not is_delivering
 
-    def forget_outage(self, now: float) -> None:
+    def forget_outage(self) -> None:
         """Forgets a refusal that showed an outage and no rate."""
         if self.pause_count > 1 and self._refused_load < _MIN_LOAD:
-            self._paused_until, self._restarted_at = -math.inf, now
+            self._paused_until = -math.inf
         self.pause_count = 0
 
     def _add_load(self, now: float, amount: float) -> None:

@@ -154,12 +154,12 @@ class Router:
     def record_progress(self, now: float, position: int) -> None:
         """A new block or a confirmed expiry ends a stall."""
         for link in self._links if self._is_stalled(now) else [self._links[position]]:
-            link.pacer.forget_outage(now)
+            link.pacer.forget_outage()
         self._progress_at = now
 
     def record_receipt(self, now: float, position: int, sent_at: float, height: int) -> None:
         """Records any receipt, even one that the validator may have relayed or withheld."""
-        self._links[position].pacer.forget_outage(now)
+        self._links[position].pacer.forget_outage()
         if height > self._known_height:
             self._known_height = height
             self._update_backlog(now)

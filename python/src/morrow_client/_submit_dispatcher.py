@@ -87,7 +87,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             self._send_transfer(pending, position, now)
 
     def _choose_validator(self, pending: Pending[Outcome], now: float) -> int | None:
-        """Suspended validators serve only if no other is left, not when the others are full."""
+        """Suspended validators serve only if they are the majority, or no other is left."""
 
         def is_healthy(position: int) -> bool:
             connection = self._connections[position]
@@ -97,7 +97,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             return None
         if (position := self._router.choose_validator(now, is_healthy)) is not None:
             return position
-        if not any(map(is_healthy, range(len(self._connections)))):
+        count = len(self._connections)
+        suspended_count = sum(now < it.suspended_until for it in self._connections)
+        if 2 * suspended_count > count or not any(map(is_healthy, range(count))):
             return self._router.choose_validator(
                 now, lambda position: pending.can_call(self._connections[position], now)
             )
