@@ -177,6 +177,8 @@ pub(crate) fn restore_checkpoint(store: &Store) -> Result<Option<Checkpoint>> {
                 lane_indexes: head.lane_indexes,
             }));
         }
+        // The read marks no damage below the first retained height, where pinned blocks are held.
+        store.get_catalog_mut().held.remove(height..=height);
     }
 }
 

@@ -226,6 +226,30 @@ fn a_block_with_an_early_id_outlives_retention_until_the_id_expires() {
 }
 
 #[test]
+fn a_pruned_directory_with_an_early_id_opens_after_the_loss_of_its_index() {
+    let disk = create_disk();
+    let mut opened = open_disk(&disk, create_options(0)).unwrap();
+    let mut chain = Chain::new(create_network());
+    let early = create_transfer(START_MS + 4_000_000, u64::MAX, 0);
+    write_records(&mut opened, &[chain.add_transfers(0, &[early])]);
+    write_records(&mut opened, &chain.add_blocks(30, 1, 10_000));
+    drop(opened);
+    // This start writes a manifest, so the next one replays no block.
+    drop(open_disk(&disk, create_options(0)).unwrap());
+    disk.remove_file("index-0000000000.bin").unwrap();
+
+    let mut opened = open_disk(&disk, create_options(0)).unwrap();
+    assert_eq!(opened.report.lost_block_count, 30);
+    write_records(
+        &mut opened,
+        &[30, 1].map(|height| chain.fetch_block(height)),
+    );
+    for height in [30, 1] {
+        check_block(&opened.reader, chain.get_block(height)).unwrap();
+    }
+}
+
+#[test]
 fn an_early_id_is_not_expired_while_its_block_is_missing() {
     let mut opened = open_disk(&create_disk(), create_small_options()).unwrap();
     let mut chain = Chain::new(create_network());
