@@ -42,7 +42,10 @@ impl Attack for SkewConfirmations {
     }
 
     fn handle_deadline(&mut self, member: &mut Member) {
-        let (hostile_count, target) = (member.coalition.members.len(), member.draw_honest(0, 1));
+        let hostile_count = member.coalition.members.len();
+        // A message to a muted validator would end the silence that another behavior depends on.
+        let muted = member.draw_muted();
+        let target = member.draw_honest(0, muted.len() + 1).subtract(muted);
         let position = (member.coalition.members.iter()).position(|index| index == member.index);
         let (echoer_count, confirmer) = match position {
             // The target's own echo is the (f + 1)-th honest one, which the others need.

@@ -1,5 +1,6 @@
 //! What voters do with a cut that omits a batch, or that comes too late.
 
+use morrow_core::GUARD_AGE;
 use morrow_types::*;
 
 use crate::cluster::Cluster;
@@ -51,5 +52,39 @@ fn no_notarize_vote_follows_a_nullify_vote() {
         assert_eq!(has_nullified, expected_count == 0);
         assert_eq!(cluster.count_votes_for(leader, proposal), expected_count);
         assert_eq!(cluster.get_status(0).view, view);
+    }
+}
+
+#[test]
+fn endorsed_cut_keeps_its_votes_when_a_finalization_ends_the_guard() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(3500);
+    let (leader, parent) = cluster.intercept_proposal();
+    let (view, proposal) = (parent.view, parent.compute_digest());
+    let drop_votes = |_, _, message: &Message| !matches!(message, Message::Vote(_));
+    cluster.set_filter(drop_votes);
+    assert_eq!(cluster.count_votes_for(leader, parent), 6);
+    let release_certificate = |cluster: &mut Cluster, subject| {
+        cluster.inject_to_all(0, Message::Certificate(cluster.certify(subject)));
+        cluster.run_for(20);
+    };
+    release_certificate(&mut cluster, Subject::Notarize { view, proposal });
+    for view in (1..GUARD_AGE - 1).map(|offset| view.plus(offset)) {
+        release_certificate(&mut cluster, Subject::Nullify { view });
+    }
+    assert!(cluster.get_status(0).is_guarded);
+
+    // The leader's cut is endorsed, and then a batch that it omits passes the inclusion age.
+    let batch = create_batch(6, 1, &[cluster.create_transfer()]);
+    cluster.inject_to_all(6, Message::Batch(batch));
+    cluster.run_for(420);
+    release_certificate(&mut cluster, Subject::Finalize { view, proposal });
+    let guarded_view = view.plus(GUARD_AGE - 1);
+    for index in 0..7 {
+        let is_expected = |vote: &Subject| matches!(vote, Subject::Notarize { view, .. } if *view == guarded_view);
+        assert!(
+            cluster.list_votes(index).iter().any(is_expected),
+            "index={index}"
+        );
     }
 }
