@@ -65,10 +65,14 @@ impl World<'_, '_> {
                 self.epochs.ceremonies.clone(),
             );
         }
-        let (timing, weakening) = (
+        let (mut timing, weakening) = (
             self.scenario.timing.unwrap_or_default(),
             self.scenario.weaken,
         );
+        // The search overloads the validators, which would then take the attackers' certificates instead.
+        if weakening == Some(crate::Weakening::Bisection) {
+            timing.max_combining_delay.0 = 0;
+        }
         Box::new(move |start| {
             let config = start.config;
             let limits = weakening.map_or(LaneLimits::new(&config.network), |weakening| {
