@@ -86,6 +86,35 @@ fn each_source_of_delay_raises_the_latency() {
     }
 }
 
+/// Votes also travel on the bulk connection, so this loss hardly shows in `view_ms`. Batches and
+/// reports have no copies.
+#[test]
+fn one_percent_packet_loss_raises_the_latency() {
+    let [ideal, lossy] = [0, 10_000].map(|packet_loss_ppm| {
+        let mut scenario = generate("crashed", 1, 4, 30);
+        scenario.load.rate = 200;
+        scenario.network.packet_loss_ppm = packet_loss_ppm;
+        run_without_violation(&scenario)
+            .latency_ms
+            .get_percentiles()
+    });
+    assert!(lossy.p99 > ideal.p99 + 50.0, "{ideal:?} {lossy:?}");
+}
+
+/// Four attackers offer 80 MB/s to a link of 25 MB/s, and every quorum needs their target.
+#[test]
+fn flood_beyond_the_link_costs_only_the_received_bytes_and_stops_no_receipt() {
+    let mut scenario = generate("flood-snapshots", 1, 13, 30);
+    scenario.network.bandwidth_mbit_s = 200;
+    scenario.machine.slow_machine_percent = 0;
+    let report = run_without_violation(&scenario);
+    // The network thread takes 3.4 ms for each MB.
+    let core_count = report.resources.network_thread_cores.max;
+    assert!((0.06..0.15).contains(&core_count), "{core_count}");
+    let latency = report.latency_ms.get_percentiles();
+    assert!(latency.max < 2_500.0, "{latency:?}");
+}
+
 #[test]
 fn load_reaches_rates_above_one_transfer_per_tick() {
     let mut scenario = generate("honest", 1, 4, 5);

@@ -158,3 +158,40 @@ fn busy_lane_resumes_after_an_outage_although_the_shared_window_is_occupied() {
     cluster.run_for(500);
     assert!((cluster.list_statements(0, |report| &report.held)).contains(&child.id));
 }
+
+/// A restart resets the window that a receiver allows a lane, while its owner keeps a wide one.
+#[test]
+fn restarted_receiver_drops_no_batch_of_a_wide_window() {
+    // The owner is scripted and sends each batch once, and availability needs all three receivers.
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_for(3000);
+    let transfers = vec![cluster.create_large_transfer(); 120];
+    let mut parent = BatchId::create_root(to_index(3));
+    let mut send_batch = |cluster: &mut Cluster| {
+        let index = get_first_index(cluster.get_status(1).view).max(parent.index + 1);
+        let batch = create_child(parent, index, &transfers);
+        parent = batch.id;
+        cluster.inject_to_all(3, Message::Batch(Arc::clone(&batch)));
+        batch.id
+    };
+    for _ in 0..60 {
+        send_batch(&mut cluster);
+        cluster.run_for(40);
+    }
+    cluster.cut_power(0);
+    cluster.start(0);
+    cluster.run_until(|cluster| cluster.get_status(0).is_caught_up);
+    let ids = Vec::from_iter((0..12).map(|_| send_batch(&mut cluster)));
+    let count_reported = |cluster: &Cluster, index| {
+        let reported = cluster.list_statements(index, |report| &report.held);
+        ids.iter().filter(|id| reported.contains(id)).count()
+    };
+    cluster.run_until(|cluster| count_reported(cluster, 1) == ids.len());
+    assert!(
+        count_reported(&cluster, 0) < ids.len(),
+        "the burst must exceed the new window"
+    );
+    cluster.run_for(1000);
+    assert_eq!(count_reported(&cluster, 0), ids.len());
+}
