@@ -257,7 +257,7 @@ fn download_resumes_within_two_seconds_after_its_answers_were_lost() {
 
 /// While no answer arrives, the requests move from peer to peer, and their timeouts grow to 16 s.
 #[test]
-fn further_peer_is_asked_within_two_seconds_while_silent_peers_hold_every_attempt() {
+fn further_peer_is_asked_every_second_while_silent_peers_hold_every_attempt() {
     let mut cluster = Cluster::start_all(31);
     cluster.set_filter(|_, to, _| to != 0);
     cluster.run_for(8_000);
@@ -286,7 +286,7 @@ fn further_peer_is_asked_within_two_seconds_while_silent_peers_hold_every_attemp
                 wait_ms = 0;
             }
         }
-        assert!(wait_ms < 2_000, "no peer follows {asked_peers:?}");
+        assert!(wait_ms <= 1_100, "no peer follows {asked_peers:?}");
     }
     assert!(asked_peers.len() > 10, "{asked_peers:?}");
 }

@@ -8,6 +8,9 @@ use super::{DEFAULT_VALIDATOR_COUNT, Fault, FaultKind, Sharing};
 /// Transfers per second at 150 validators. The busiest bank then stays below an equal share of
 /// 20,000, so it must be served in full.
 const STARVATION_RATE: usize = 400;
+/// The slowest machine then receives 45 MB/s, as the slowest of 150 real ones did. The network
+/// thread's costs alone would let it keep up with saturated lanes, which the real one does not.
+const SATURATION_INGRESS_MBIT_S: u64 = 720;
 /// Transfers per second at 150 validators that give a p99 within a few minutes.
 const SAMPLING_RATE: usize = 20;
 /// The lengths of the consecutive partitions of `exclude-leaders-then-withhold`.
@@ -27,6 +30,9 @@ pub(super) fn generate_behavior(builder: &mut ScheduleBuilder, behavior: Behavio
     builder.scenario.behavior = Some(behavior.to_string());
     builder.scenario.network.is_adversary_everywhere = behavior.is_timed();
     builder.scenario.byzantine = builder.draw_honest(builder.get_fault_count());
+    if behavior == Behavior::SaturateLanes {
+        builder.scenario.network.ingress_mbit_s = Some(SATURATION_INGRESS_MBIT_S);
+    }
     match behavior {
         Behavior::SaturateLanes
         | Behavior::SaturatePulsed
