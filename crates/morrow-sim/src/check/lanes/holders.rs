@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use morrow_crypto::Digest;
-use morrow_types::{BatchId, Network, Proposal, Restored, ValidatorSet, View};
+use morrow_types::{BatchId, Network, Proposal, Restored, ValidatorIndex, ValidatorSet, View};
 
 use crate::check::Violations;
 use crate::time::Micros;
@@ -21,6 +21,8 @@ pub(crate) struct HolderChecker {
     network: Network,
     /// Recent proposals, each with only the tips that are not checked yet.
     proposals: BTreeMap<ProposalKey, Proposal>,
+    /// For the same proposals, each lane's highest tip in the proposal and its ancestors.
+    chain_indexes: BTreeMap<ProposalKey, BTreeMap<ValidatorIndex, u64>>,
     /// By lane, the highest tip so far. A lower ancestor may be on a fork that holders have dropped.
     proposed_indexes: Vec<u64>,
 }
@@ -30,15 +32,29 @@ impl HolderChecker {
         Self {
             network: *network,
             proposals: BTreeMap::new(),
+            chain_indexes: BTreeMap::new(),
             proposed_indexes: vec![0; network.validator_count],
         }
     }
 
+    /// A tip that is no higher than one of an ancestor orders nothing, and so needs no holder.
     pub fn register_proposal(&mut self, proposal: &Proposal) -> ProposalKey {
         let key = (proposal.view, proposal.compute_digest());
-        self.proposals
-            .entry(key)
-            .or_insert_with(|| proposal.clone());
+        self.proposals.entry(key).or_insert_with(|| {
+            let parent_key = (proposal.parent_view, proposal.parent);
+            let mut indexes = self
+                .chain_indexes
+                .get(&parent_key)
+                .cloned()
+                .unwrap_or_default();
+            let mut proposal = proposal.clone();
+            proposal
+                .cut
+                .retain(|tip| indexes.get(&tip.lane) < Some(&tip.index));
+            indexes.extend(proposal.cut.iter().map(|tip| (tip.lane, tip.index)));
+            self.chain_indexes.insert(key, indexes);
+            proposal
+        });
         key
     }
 
@@ -58,7 +74,7 @@ impl HolderChecker {
         while let Some(entry) = self.proposals.first_entry()
             && entry.key().0 < first_view
         {
-            entry.remove();
+            self.chain_indexes.remove(&entry.remove_entry().0);
         }
     }
 
@@ -115,7 +131,7 @@ impl HolderChecker {
 
 #[cfg(test)]
 mod tests {
-    use morrow_types::{HashedBatch, ProposalVersion, ValidatorIndex, get_first_index};
+    use morrow_types::{HashedBatch, ProposalVersion, get_first_index};
 
     use super::*;
     use crate::Scenario;
