@@ -27,7 +27,7 @@ resend 7 million times, because a refusal takes too long to pace them.
 - **200,000/s on the default budget** had a p99 of 1.3 s for 20 s, passed 2 s after 37 s, and reached 10 s. With 110 MB/s it stayed under 2 s, with an eighteenth of the refusals.
   At over 80% of the budget nearly every lane must be used evenly. I do not know what made it drift.
 - **Copies of control messages turn on under load.** At 160,000/s the tunnel causes about 140 retransmissions a second per host, and each validator then sends 7,000 copies a second.
-  They add packets when packets are scarcest. No run had them off.
+  They add packets when packets are scarcest. They now stop under heavy load; see `packet-loss.md`.
 - **A validator that falls behind near the full budget stays behind,** as one did under overload. It receives live batches and downloads blocks at once.
 - **A healed partition** delivers 188,000 receipts in its second second, but the last ones take 5.5 to 6.9 s, after 290,000 refusals. The simulator says 3.0 to 3.8 s.
 - **`censor-stall`** has a p99 of 1,867 over 300 s, against 1,534 simulated at a light load. Its transfers wait 1.3 s for a proposal at p99; see `leader-run-tail.md`.

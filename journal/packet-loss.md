@@ -52,6 +52,20 @@ I chose it because packets cost more at 150 validators than here. Trailers gaine
 
 What remains is lost batch data, which is not copied: a batch takes 280 ms to become available at p99, against 150 ms without loss, and more batches miss their block.
 
+## Losses that the load causes
+
+At 160,000 transfers/s on 150 machines, each host retransmitted 133 segments a second, against 44 under 1% loss at 20,000/s. Every link then counted as lossy, and a validator
+sent 7,600 copies a second beside 5,200 control writes. The copies themselves cannot tell the two cases apart: 3.9% overtook their originals in one, and 3.8% in the other.
+
+| Rule | Verdict |
+|---|---|
+| A higher threshold of losses | The load causes more of them than the faulty path does. |
+| Stop while the validator's total bulk traffic is high | One flooding peer would turn off the copies to all. |
+| Stop while the link's sent bytes are high | The second-busiest lane sends 26 MB/s at 20,000/s, and every quorum needs its validator's vote. |
+| **Stop while the link's bulk traffic is high in both directions** | Chosen. It is about 180 KB/s each way at 160,000/s, and 30 to 40 KB/s at 20,000/s. The limit is 84 KB/s at n = 150. |
+
+A path that loses packets is therefore unprotected above about 70,000 transfers/s. The rule was derived from those counts, and no pair of runs has timed it alone.
+
 ## What failed
 
 - **The first comparison measured the machines.** It ran on one-core validators with 1,500-byte packets and a build without link-time optimization. Validator and tunnel nearly filled the

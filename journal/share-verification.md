@@ -163,4 +163,18 @@ on a Zen machine with IFMA and more runnable threads than cores:
 | Whole view, K = 0 | 16.4, 17.9, 19.2 | 21.3, 18.9, 21.5 |
 
 The runs are noisy, but the honest round is about a tenth slower, which agrees with 101 signatures at 5.5 µs. Tables for the 150 fixed
-identity keys would remove part of that, and were not built.
+identity keys would remove only a tenth of that; see below.
+
+## Cheaper arithmetic without IFMA
+
+CPU µs for 101 inputs with the portable back end, from the `steps` example on a busy Zen 5. A view's steps add up to about 26,500: interpolation 6,500, identity signatures 5,300,
+the batches' sums 5,400, their pairings 2,300, late votes 5,100 and signing 1,700. Field products take about three quarters of a sum's time, so only fewer of them can help.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| 48-bit weights: a G1 sum, a G2 sum | 664, 959 | 454, 541 | For late votes, which never count. That saves about 1,000 per view. |
+| The same for counted votes, with a separate 80-bit weight on the result | | An estimated 1,600 less per view | No. It is 6% of a view, for a weaker bound on the shares that enter a certificate. |
+| Tables of the 150 identity keys, with `curve25519-dalek`'s precomputed sums | 1,759 | 1,592 | No. I had estimated 950, but each commitment still needs its square root and its own table. |
+| Lagrange coefficients as small integers, in groups with a common factor | 51 additions per share | An estimated 48 to 53 | Not built. For 101 random signers of 150 they have 215 to 250 bits, or 145 to 160 in groups of 8, and each group needs its own doublings. |
+
+None of this could halve a view. Doing the work in fewer validators did more: see `one-machine.md`.

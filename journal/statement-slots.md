@@ -56,6 +56,52 @@ and missed its tick. I had raised that size from 42 KB so that a lane at its gua
 An earlier flush helped 200 ms blocks, but would add its time to every small network. The leader instead keeps waiting for batches that arrive up to Δ / 4 after
 the tick, which costs nothing where all batches are punctual.
 
+## Slots in the short interval
+
+Under attack on 150 machines, a validator made 8.4 control broadcasts per block, of which votes were 3.4. A trace of one simulated validator showed that the slot 170 ms before the tick
+carried a third of the reports, which no threshold could use before the rest had left 50 ms later. The slots after the tick are now gone, because votes leave then.
+
+Simulated p99 in ms, from runs of 7 to 9 s at n = 150. Two figures are seeds 1 and 2. The slow machines pay 1.5 times as much for a packet, and their attackers have the same hardware.
+
+| Slots, in ms before the tick | `withhold-votes` | Its network thread, cores | The same on slow machines | The same at 80,000/s | `saturate-lanes` | No faults, 160,000/s |
+|---|---|---|---|---|---|---|
+| 220, 170, 120, 70, 20 | 811, 807 | 0.40, 0.38 | 896, 1,012 | 1,069 | 714 | 1,270 |
+| **120, 70, 20** | 782, 781 | 0.36, 0.34 | 894, 893 | 964 | 708 | 1,250 |
+| 110, 45 | 785, 771 | 0.35, 0.34 | | | | |
+| 100, 40 | | | 1,032, 1,082 | 1,049 | 705 | 1,224 |
+| 85, 25 | | | 1,034, 870 | | | |
+
+Two slots are the floor: one for reports and one for echoes. I expected them to win, and they do where nothing is late. On slow machines a batch that misses the first slot misses its block.
+
+## Smaller statements
+
+Statements were 3.5 of 7.8 MB/s with 49 validators crashed, and 9.5 of 14.9 MB/s with 200 ms blocks. Each validator names each batch twice, in 42 bytes.
+
+| Option | Bytes for both | Verdict |
+|---|---|---|
+| Digests of 16 bytes | 52 | A lane's owner finds two batches with one name in 2^64 hashes. |
+| Keyed 8-byte tags, resolved against the batches that the receiver holds | 20 | A validator that lacks the batch must ask for its id. A hostile lane could add that round trip to the inclusion rule's bound at will. |
+| An echo names only the lane and index of the sender's report | 36 | After a lost report or a restart, the echo could count for another fork. |
+| **An echo refers to the last 512 ids that the connection has carried** | 36 | Chosen. It is lossless, so the core and its arguments are unchanged. |
+
+While every statement stays unambiguous to a validator that has never seen the batch, the floor is one digest: 32 bytes. A connection that is new or has dropped a report gets whole ids
+until it has carried the sender's whole history, so a broadcast is encoded at most twice. Rate limits count the decompressed size. The histories take up to 3.7 MB at n = 150.
+
+## The order of recipients
+
+The last copy of a broadcast leaves 10 to 50 ms after the first. I expected 5 to 10 ms per hop from writing to distant peers first, and to peers that do not vote last.
+Simulated with slots at 110 and 45 ms, seeds 1 and 2:
+
+| Order | `withhold-votes`, p99 | No faults, p99 | Its p99.9 |
+|---|---|---|---|
+| **By index** | 785, 771 | 1,329, 1,320 | 1,354, 1,354 |
+| By index, from the sender's own | 790, 789 | 1,330, 1,320 | 1,371, 1,373 |
+| Distant peers first | 761, 780 | | |
+| The same, and silent peers last | 754, 787 | 1,331, 1,323 | 1,385, 1,387 |
+
+That is no gain beyond the spread of the seeds. My guess is that the copies then reach each receiver at the same moment, and queue there. Commit bb43649 has the transport's
+implementation, and ef8ca3b removes it. It never ran on separate machines.
+
 ## Not changed
 
 At light load a hostile leader can still propose an empty cut, because no batch is older than the inclusion age. A flush in mid-interval would let voters refuse it, for
