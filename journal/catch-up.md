@@ -40,5 +40,53 @@ block, for seeds 1 to 3. The three changes were measured only together.
 
 The 0.02 s looked like a mistake, but peers at the same site are 1 ms away, and they are the first to be heard.
 
-The simulator does not limit a receiver's bandwidth, so the last row is above what 1 Gbit/s can carry. Large blocks with 150 validators
-do not fit its memory. That case has not been measured again on machines.
+The simulator did not yet limit a receiver's bandwidth, so the last row is above what 1 Gbit/s can carry.
+
+## Silent peers held every attempt
+
+The next block had at most five attempts, and each timeout made the following one longer, up to 16 s, so that a slow link could finish a chunk. An honest peer that
+lacks the block refuses at once and frees its attempt, and a silent one keeps it. The attempts therefore end up with silent peers, however few those are.
+
+| Option | Verdict |
+|---|---|
+| Time out four of the five after 10Δ | On a slow link, that requests 4 MiB a second and discards it. Not built. |
+| Lengthen timeouts only after a late chunk has shown a slow link | A hostile peer can send a late chunk, and nobody verifies it. Not built. |
+| Keep one attempt for peers that have answered before | A hostile peer refuses once, and is then silent. Not built. |
+| **Leave the requests open, and ask one more peer once all have been open for 10Δ** | Chosen. A slow link loses no partial block, and gets at most one more chunk per twice its median response time. |
+
+The limit of five now applies to the attempts that hold chunks, which is what it was for.
+
+## A full link
+
+150 machines measured 9.9 times the live rate: 4.5 s for about 150 MB, including the start of the process. The slowest of those machines receive 45 MB/s, at which the bytes alone take 3.4 s.
+With 1 Gbit/s, the simulator needed 1.3 s and fetched 178 chunks for 173, so I first saw nothing to gain. With 500 Mbit/s it fetched 233 for 189, and its trace showed two losses.
+
+- On a full link, a request waits behind up to 15 others, and an answer from a distant site often takes twice the median. Each hedge then added to the queue that had caused it.
+- The 16 downloads included finished blocks. One silent peer emptied the link for 0.6 s, because the hedge delay still had the median of the full link.
+
+The runs have 13 validators, of which 3 run `withhold-batches`, 3.4 MB/s of load and `ingress_mbit_s = 500`. One validator is down for 40 s. Each cell is the seconds until it is within
+one block of the network, and the chunks sent to it. About 185 are needed.
+
+| Rule | Seed 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before | 3.93, 200 | 2.81, 209 | 2.84, 203 | 2.74, 196 | 2.84, 209 |
+| Finished blocks wait in a reorder buffer | 4.61, 223 | 2.51, 191 | 2.62, 197 | 2.50, 188 | 2.85, 206 |
+| The buffer, and only the next block is hedged | 3.89, 200 | 2.58, 196 | 2.62, 194 | 2.57, 191 | 2.79, 205 |
+| **The buffer, and other blocks are hedged at four times the median** | 3.94, 201 | 2.46, 191 | 2.58, 189 | 2.52, 189 | 2.75, 202 |
+
+The gain is 0 to 12%. The buffer alone made seed 1 worse, with 23 more duplicates.
+
+## Behind near the full data budget
+
+Peers send a validator the live batches whether or not it can use them. With 10 validators at 43 MB/s of transfers, those take about 61 MB/s, which is nearly the default budget.
+One validator was partitioned from 3 to 8 s. One run each:
+
+| Its link | Caught up at, at commits 809d822 and f3382f0 |
+|---|---|
+| 1,000 Mbit/s, twice the budget | 16 s and 16 s |
+| 850 Mbit/s | 22 s and 20 s |
+| 650 Mbit/s | Not run before. After: never, and 21 s behind at 32 s. |
+
+That is arithmetic: the last link has 20 MB/s left for blocks that grow by 43 MB/s. No rule at the receiver can change it. Senders could leave out a peer that says that it is behind. I did not build that. It needs a
+broadcast with exceptions in the transport and one more mode. When the peer rejoins, it must again download the blocks in flight beside the live traffic, so I expect it to oscillate. The budget assumes
+links of twice its rate, and the remedy for slower ones is a lower budget.

@@ -28,7 +28,7 @@ resend 7 million times, because a refusal takes too long to pace them.
   At over 80% of the budget nearly every lane must be used evenly. I do not know what made it drift.
 - **Copies of control messages turn on under load.** At 160,000/s the tunnel causes about 140 retransmissions a second per host, and each validator then sends 7,000 copies a second.
   They add packets when packets are scarcest. They now stop under heavy load; see `packet-loss.md`.
-- **A validator that falls behind near the full budget stays behind,** as one did under overload. It receives live batches and downloads blocks at once.
+- **A validator that falls behind near the full budget stays behind,** as one did under overload. It receives live batches and downloads blocks at once; see `catch-up.md`.
 - **A healed partition** delivers 188,000 receipts in its second second, but the last ones take 5.5 to 6.9 s, after 290,000 refusals. The simulator says 3.0 to 3.8 s.
 - **`censor-stall`** has a p99 of 1,867 over 300 s, against 1,534 simulated at a light load. Its transfers wait 1.3 s for a proposal at p99; see `leader-run-tail.md`.
 
@@ -38,5 +38,4 @@ resend 7 million times, because a refusal takes too long to pace them.
   It now compares with its own witnessed time. `step-before-first-block.toml` replays it.
 - The load generator signs a scheduled retry again. Once it followed block time, a retry could get another id than its original. The fault harness reported those transfers as forged.
 
-A sweep of about 72,000 seeds at commit 651ef51 has one failure that is not fixed: in `morrow sim run --scenario chaos --seed 70032800 --validators 31`, a validator catches up more slowly than
-200 ms blocks arrive, under `flood-snapshots`. Two more seeds exceeded 5 GB of memory, and have no result.
+A sweep of about 72,000 seeds at commit 651ef51 had one more failure, and two seeds that exceeded 5 GB of memory. `simulated-floods.md` explains all three.

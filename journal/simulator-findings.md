@@ -124,7 +124,7 @@ the last also has a direct test.
 | 1791, 4860, 5977 | `payments-not-resumed` | A burst went to a hostile validator that never answers, and expired. Only a receipt showed the client a faster validator, so it resent 50 transfers a second. | An expired id is only a lookup, so its resend draws on the bulk budget. |
 | 105, 4197, 5056 | `false-safe-to-stop` | The checker. A validator was whole, said so and stopped, all between two samples. | The checker also samples a validator when it stops, which adds a check of `false-whole`. |
 | 1377, 5709 | `too-few-holders` | The checker. A leader woke from a pause 26 views behind, and proposed a new batch in its old view. By that view's lease the batch's parent still counted, although a finalized block had expired it. Such a proposal cannot join the chain. | Ancestors that a finalized block has expired are exempt. |
-| 332, 2322 | `honest-batch-refused` | By reading, not by experiment: in both the receiver had restarted. That reset its adaptive window and charged its restored batches again, while the owner kept a wide one. | Flow control was rewritten. 100 other seeds of these two schedules pass, but no direct test reproduced the fault on the release. |
+| 332, 2322 | `honest-batch-refused` | By reading, not by experiment: in both the receiver had restarted. That reset its adaptive window and charged its restored batches again, while the owner kept a wide one. | Flow control was rewritten. 100 other seeds of these two schedules pass, and data beyond the window now waits. `restarted_receiver_drops_no_batch_of_a_wide_window` fails if it is dropped. The release's trace of seed 332 agrees with the reading, but twelve simpler schedules did not reproduce the fault there. |
 
 The first guess for 1585 was that fast hostile views expired a chain faster than it was retransmitted. The trace was full of
 such retransmissions, but they were an effect.
