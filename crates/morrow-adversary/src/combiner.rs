@@ -21,13 +21,17 @@ pub(crate) struct Combiner {
 
 impl Combiner {
     /// Signs whatever an honest validator signs, and sends it to the coordinator, who is the first
-    /// member. So the coordinator gets a certificate for anything with n - 2f honest votes.
+    /// member. So the coordinator gets a certificate for anything with n - 2f honest votes. A
+    /// `message` that is no vote is ignored.
     pub fn mirror_vote(
         &mut self,
         member: &mut Member,
         signer: ValidatorIndex,
-        vote: &Vote,
+        message: &Message,
     ) -> Option<Certificate> {
+        let Message::Vote(vote) = message else {
+            return None;
+        };
         let coordinator = member.coalition.coordinator;
         if is_in_range(member, &vote.subject)
             && !member.is_colluder(signer)

@@ -13,6 +13,7 @@
 
 mod account;
 mod adversary;
+mod attack;
 mod behaviors;
 mod coalition;
 mod combiner;

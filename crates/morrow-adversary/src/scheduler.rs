@@ -7,7 +7,7 @@ use morrow_core::{Event, Ticket};
 use morrow_types::{DurableBlock, Message, Transfer, ValidatorIndex, ValidatorSet, View};
 
 use crate::Behavior;
-use crate::behaviors::Attack;
+use crate::attack::Attack;
 use crate::member::Member;
 
 struct Entry {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use morrow_types::{Height, Message, Progress, Subject, ValidatorIndex, ValidatorSet, View};
 
-use crate::behaviors::Attack;
+use crate::attack::Attack;
 use crate::member::Member;
 
 /// The wrapped validator broadcasts at least once per heartbeat period, and a validator counts as
@@ -72,10 +72,15 @@ impl Withholding {
         recipients.subtract(self.muted)
     }
 
+    /// Returns the honest validators that are not muted.
+    pub fn get_audience(&self, member: &Member) -> ValidatorSet {
+        self.exclude_muted(member.coalition.honest)
+    }
+
     /// Returns a minimal quorum that has no muted validator.
     pub fn draw_voters(&self, member: &Member, view: View) -> ValidatorSet {
         let quorum = self.exclude_muted(member.draw_minimal_quorum(view));
-        let others = self.exclude_muted(member.coalition.honest).subtract(quorum);
+        let others = self.get_audience(member).subtract(quorum);
         let missing_count = member.network.quorum.saturating_sub(quorum.len());
         quorum
             .iter()

@@ -124,8 +124,8 @@ impl Attack for CensorDeadline {
 
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         match message {
-            Message::Vote(vote) => {
-                if let Some(certificate) = self.combiner.mirror_vote(member, from, vote) {
+            Message::Vote(_) => {
+                if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
                     self.release_certificate(member, certificate);
                 }
             }
@@ -151,7 +151,7 @@ impl Attack for CensorDeadline {
         }
         self.held_proposal = None;
         self.withholding.mute_validators(member);
-        let honest = self.withholding.exclude_muted(member.coalition.honest);
+        let honest = self.withholding.get_audience(member);
         DelayObserver::send_probe(member, honest);
     }
 

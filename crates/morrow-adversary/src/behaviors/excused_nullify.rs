@@ -61,7 +61,7 @@ impl Attack for ExcusedNullify {
         member.count_action("excused-nullify");
         member.send_at(
             due_at + member.get_duration(Parameter::NullifyDelay),
-            self.withholding.exclude_muted(member.coalition.honest),
+            self.withholding.get_audience(member),
             Message::Vote(member.sign_vote(Subject::Nullify { view })),
         );
     }

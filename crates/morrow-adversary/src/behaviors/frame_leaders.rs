@@ -68,9 +68,7 @@ impl FrameLeaders {
 
 impl Attack for FrameLeaders {
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
-        if let Message::Vote(vote) = message
-            && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
-        {
+        if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             self.release_certificate(member, certificate);
         }
     }

@@ -77,7 +77,7 @@ impl LateCertificates {
     }
 
     fn release_certificate(&self, member: &mut Member, time: Duration, certificate: Certificate) {
-        let audience = self.withholding.exclude_muted(member.coalition.honest);
+        let audience = self.withholding.get_audience(member);
         member.send_at(time, audience, Message::Certificate(Arc::new(certificate)));
     }
 
@@ -181,9 +181,7 @@ impl Attack for LateCertificates {
             && member.is_colluder(from)
         {
             self.hidden_tips.push(batch.id);
-        } else if let Message::Vote(vote) = message
-            && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
-        {
+        } else if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             self.receive_certificate(member, certificate);
         }
         self.schedule_notarization(member);
@@ -242,10 +240,7 @@ impl Attack for LateCertificates {
                 self.send_hidden_chain(member);
             }
             if member.index == member.coalition.coordinator {
-                DelayObserver::send_probe(
-                    member,
-                    self.withholding.exclude_muted(member.coalition.honest),
-                );
+                DelayObserver::send_probe(member, self.withholding.get_audience(member));
             }
         }
     }

@@ -42,9 +42,7 @@ impl Attack for Overtake {
     }
 
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
-        if let Message::Vote(vote) = message
-            && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
-        {
+        if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             let recipients = if member.is_colluder_elected(&certificate) == Some(false) {
                 member.coalition.everyone
             } else if matches!(certificate.subject, Subject::Finalize { .. }) {

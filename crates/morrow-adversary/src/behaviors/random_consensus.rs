@@ -101,9 +101,7 @@ impl Attack for RandomConsensus {
             let (view, proposal) = (proposal.view, proposal.compute_digest());
             let vote = member.sign_vote(Subject::Notarize { view, proposal });
             self.send_randomly(member, view.0 << 8 | u64::from(*rank), Message::Vote(vote));
-        } else if let Message::Vote(vote) = message
-            && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
-        {
+        } else if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             let is_finalization = matches!(certificate.subject, Subject::Finalize { .. });
             let message = Message::Certificate(Arc::new(certificate));
             match is_finalization && member.random.u8(..8) > 0 {

@@ -53,7 +53,7 @@ impl Attack for RotateSkipList {
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
         if let Message::Vote(vote) = message
             && matches!(vote.subject, Subject::Notarize { view, .. } if view == self.hostile_view)
-            && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
+            && let Some(certificate) = self.combiner.mirror_vote(member, from, message)
         {
             let message = Message::Certificate(Arc::new(certificate));
             let time = member.now.monotonic + member.get_delay(RELEASE_DELAY);

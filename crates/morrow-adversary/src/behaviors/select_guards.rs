@@ -28,16 +28,14 @@ impl Attack for SelectGuards {
     }
 
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
-        if let Message::Vote(vote) = message
-            && let Some(certificate) = self.combiner.mirror_vote(member, from, vote)
-        {
+        if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             let (subject, mut time) = (certificate.subject, member.now.monotonic);
             let message = Message::Certificate(Arc::new(certificate));
             if let Subject::Finalize { view, .. } = subject {
                 self.finalizations.insert(view, message.clone());
                 time += member.get_delay(member.deadlines.view_timeout);
             }
-            let audience = self.withholding.exclude_muted(member.coalition.honest);
+            let audience = self.withholding.get_audience(member);
             member.send_at(time, audience, message);
         }
     }
@@ -68,7 +66,7 @@ impl Attack for SelectGuards {
             && let Some((_, finalization)) = self.finalizations.pop_first()
         {
             member.count_action("guard-ending-finalization");
-            let audience = self.withholding.exclude_muted(member.coalition.honest);
+            let audience = self.withholding.get_audience(member);
             member.send(audience, finalization);
         }
     }

@@ -78,7 +78,7 @@ impl Attack for SplitCandidates {
                 {
                     self.view.voters.insert(from);
                 }
-                if let Some(certificate) = self.combiner.mirror_vote(member, from, vote) {
+                if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
                     self.receive_certificate(member, certificate);
                 }
             }

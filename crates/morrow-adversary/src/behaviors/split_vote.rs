@@ -142,18 +142,17 @@ impl SplitVote {
             return;
         }
         let audience = self.withholding.exclude_muted(member.coalition.everyone);
+        let timeout_at = started_at + member.get_delay(member.deadlines.view_timeout);
         if let Some(message) = held.proposal.take() {
             let max_lead = member.get_parameter(Parameter::BoundaryProposalLead);
             let lead = member.random.u32(..max_lead);
             let lead = member.get_delay(lead);
-            let timeout_at = started_at + member.get_delay(member.deadlines.view_timeout);
             member.count_action("proposal-at-timeout");
             member.send_at(timeout_at.saturating_sub(lead), audience, message);
         }
         if member.draw_shared("split-vote", view.0, self.tactics) == Tactic::Unfinalized
             && let Some(notarization) = held.notarization.take()
         {
-            let timeout_at = started_at + member.get_delay(member.deadlines.view_timeout);
             let time =
                 timeout_at.min(held.proposed_at + member.get_duration(Parameter::UnfinalizedDelay));
             member.count_action("unfinalized-block");
@@ -176,7 +175,7 @@ impl Attack for SplitVote {
                 {
                     self.held.entry(view).or_default().has_honest_nullify = true;
                 }
-                if let Some(certificate) = self.combiner.mirror_vote(member, from, vote) {
+                if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
                     self.receive_certificate(member, certificate);
                 }
             }
