@@ -87,3 +87,16 @@ Release 0.2.0 and this design alternated three times on an otherwise idle 32-cor
 
 In a profile, the extra CPU time came from verifying the listed receipts, and from comparing the rows with each other. The validators' index thread
 took 0.5% of their CPU time at 20,000 transfers a second. It was not measured at higher rates, nor the listing with 150 validators.
+
+### The rerun of a large file
+
+Two threads limit a rerun, and the new design had slowed both: one parses the CSV file, and one reads and verifies the state file's rows.
+These are one profile each on a busy machine, in builds without LTO. The changes within a row were not measured separately.
+
+| Thread | Change | Samples before and after |
+|---|---|---|
+| Record | One query reads up to 256 consecutive rows, and the count grows only while the prediction holds | 12,383, 8,367 |
+| Parser | The set of references holds digests, a reference is normalized twice instead of three times, and a line is copied whole | 11,628, 9,286 |
+
+Alternating again on an idle machine, a rerun took 3.0, 2.3 and 2.9 s with release 0.2.0, and 1.8, 1.4 and 1.5 s now. The host was busy during the first
+of those six runs. A first run took 26.4, 23.5 and 24.6 s against 20.7, 19.0 and 21.4 s, and still needs more CPU time: 60 s against 54 s at the median.

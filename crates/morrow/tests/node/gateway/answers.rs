@@ -165,11 +165,11 @@ fn last_block_of_a_slot_orders_new_payments() {
     network.start_validators(0..VALIDATOR_COUNT);
     let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
     // The slot's last two blocks must come a little over 7 s and 3 s before its end.
+    let blocks = network.run_json("follow --directory . --from-height 3 --to-height 3");
+    let block_ms = blocks[0]["timestamp_ms"].as_u64().unwrap();
     let ends_soon = |account: &Account| {
-        let remaining_ms = account.get_remaining_slot_ms(&network);
-        let block_age_ms = (1000.0 * network.get_metric(0, "morrow_block_age_seconds")) as u64;
-        (10_000..22_000).contains(&remaining_ms)
-            && (3000..3700).contains(&((remaining_ms + block_age_ms) % 4000))
+        (8_000..20_000).contains(&account.get_remaining_slot_ms(&network))
+            && (3000..3700).contains(&((account.get_slot_end_ms(&network) - block_ms) % 4000))
     };
     let account = accounts.find(ends_soon).unwrap();
     let slot_end_ms = account.get_slot_end_ms(&network);
