@@ -24,6 +24,8 @@ resend 7 million times, because a refusal takes too long to pace them.
 
 ## Open leads
 
+`client-overload.md` and `slow-validators.md` follow up on the overload, the drift and the partition.
+
 - **200,000/s on the default budget** had a p99 of 1.3 s for 20 s, passed 2 s after 37 s, and reached 10 s. With 110 MB/s it stayed under 2 s, with an eighteenth of the refusals.
   At over 80% of the budget nearly every lane must be used evenly. I do not know what made it drift.
 - **Copies of control messages turn on under load.** At 160,000/s the tunnel causes about 140 retransmissions a second per host, and each validator then sends 7,000 copies a second.

@@ -79,3 +79,6 @@ The busiest bank's simulated p99 is then 3.8 s, or 9.4 s if the hostile lanes sa
 No rule that treats banks equally avoids this. Among 50 clients with unlimited demand, that bank's fair share of 100 other lanes is about 3,700 transfers/s. Its own
 lane adds 1,500, and it sends 8,000. Only a weight says that its traffic matters more. With weights of 20 and 4 for the two busiest banks, the p99 is 1.0 s under both floods.
 Counting turns in transfers instead of bytes would only make the flood use small ones.
+
+Those two figures had another cause, which `slow-validators.md` describes: turns were in fact counted in transfers. The argument still holds for
+49 clients that each imitate the busiest bank.
