@@ -61,7 +61,7 @@ over 5Δ. I did not simply shorten the average, because a borrower whose batches
 ## What failed
 
 - **Downloading only at three times the lag** gave an identical run at 200,000/s. The lag was not what started the downloads.
-- **`saturate-lanes` with `network.ingress_mbit_s=720`**, where the slowest machines take 45 MB/s, is not fixed. At 400 transfers/s the worst bank's p99 is 3,898,
+- **`saturate-lanes`**, whose scenario limits the slowest machines to 45 MB/s, is not fixed. At 400 transfers/s the worst bank's p99 is 3,898,
   and its validator lags by up to 16 s. That validator received 12 MB/s of batches and 32 MB/s of fetched ones, where the lanes carry about 30. The first burst
   makes the 49 hostile lanes late, it fetches them, and the answers of 100 honest peers take the bandwidth from the owners' copies, which stay late.
   - I tried waiting for twice the delay that 66 lanes had recently had. It changed nothing, probably because a link is shared per connection, so honest lanes are never late.
