@@ -7,7 +7,8 @@ clients gave a p99 of 3.9 to 7.9 s. 160,000 transfers/s missed its target. And o
 `saturate-lanes`, whose bank had a p99 of 3.6 s, one under overload, and many after a partition (40 warnings).
 
 Figures are in ms, from single simulations with seed 1 and 150 validators unless stated. The rows are those of `scripts/measure-flow-control`.
-Other changes landed between some of the runs, so small differences mean nothing.
+Other changes landed between some of the runs, so small differences mean nothing. The steps were measured without the ingress limit of `saturate-lanes`.
+[Lanes](../docs/lanes.md#simulated-results) has the final table, in which 200,000/s is back at 1,603 for a reason that I did not find.
 
 ## What each step gained
 
@@ -57,6 +58,7 @@ because the queue then holds less than one batch. The cost of 3Δ: 16 real proce
 Usage was an average over 2 s. When all lanes became busy at once, loans and the spare rate therefore lasted for seconds, on top of the guarantees: up to 145%
 of the budget. The slowest validators built a queue then, which they had no capacity to drain later. Lending now follows the higher of that average and one
 over 5Δ. I did not simply shorten the average, because a borrower whose batches miss one block would lose its loan. A step to 80,000/s is unchanged (1,449 and 1,442).
+A steady 80,000/s without failover went from 818 to 994 over all of these changes, perhaps because the peaks of the faster average reduce what is lent.
 
 ## What failed
 
