@@ -31,6 +31,7 @@ With prompt refusals it cut the `busy` answers of an overload from 41,600 to 6,8
 **After a stall, the first validator to recover got the whole backlog.** A limit that restarts at 512 and doubles by the clock made the simulated partition worse (a drain of 4.3 s against
 3.8), since validators that had refused only once had no limit left. A ceiling of twice the *actual* load per round trip gave 3.2 s, and 355,000 refusals
 instead of 740,000. In the model, the refusals of an outage fell from 56,600 to 3,700.
+The ceiling at first sent its overflow back to a silent validator, for one more timeout per thousand transfers. Such a resend now waits for the ceiling to rise.
 
 ## The rule
 

@@ -99,6 +99,14 @@ impl<C> Submitter<C> {
             }
             let pending = &self.pending[&tag];
             if let Some(validator) = self.choose_validator(now, tag, pending) {
+                // A ceiling rises within a round trip. Asking a validator that has left this
+                // transfer unanswered would risk another timeout.
+                if pending.other_holders.contains(&validator)
+                    && self.links.iter().any(|link| link.pacer.is_at_ceiling(now))
+                {
+                    self.is_blocked = true;
+                    return;
+                }
                 self.waiting.pop_first();
                 return self.send(now, tag, validator);
             }
