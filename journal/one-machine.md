@@ -1,7 +1,7 @@
 # Comparing releases on one machine
 
 The new flow control had to leave 4 and 16 validators no slower than 0.2.0 (5e03e78), and 150 processes no slower than 0.1.0
-(6cbc05c). The first target is met and the second is missed. [Performance](../docs/performance.md#one-machine) lists the runs, from
+(6cbc05c). The second target was missed at first, and is met since overloaded validators take certificates from peers. [Performance](../docs/performance.md#one-machine) lists the runs, from
 idle machines with 32 AMD EPYC virtual cores without AVX-512 IFMA.
 
 ## A suspicion that did not reproduce
@@ -12,7 +12,7 @@ against 1,348 to 1,378 ms for 0.2.0. The two commits were not compared under CPU
 
 ## The CPU time of 150 processes
 
-At 10 transfers/s, a view costs each validator 58 ms in 0.1.0, 93 ms in 0.2.0, and 78 to 80 ms now. The regression therefore precedes
+At 10 transfers/s, a view costs each validator 58 ms in 0.1.0, 93 ms in 0.2.0, and 78 to 80 ms at 13295f4. The regression therefore precedes
 the new flow control. The table gives CPU ms per validator and second by thread name, from two samples of `/proc/PID/task/*/stat`
 taken 10 s apart during `TMPDIR=/dev/shm scripts/measure-devnet 150 10 12`.
 
@@ -97,4 +97,48 @@ memory figures of this section.
 
 One later profile of ten validators in each release, on a busy machine with IFMA, puts most of the difference in the consensus threads: 3,896 samples against 2,304,
 over half of them in the kernel. A validator makes about 630 control writes per block, against 460, and sends three times as many statement messages. That is the price of
-making availability a reliable broadcast. Wider slots would save those packets and delay the tips; `statement-slots.md` has that trade. Nothing was changed.
+making availability a reliable broadcast. Wider slots would save those packets and delay the tips; `statement-slots.md` has that trade.
+
+## Taking certificates from peers
+
+That profile misled me, because it came from a machine with IFMA. On the idle Zen 3, samples of four validators over 10 s were:
+
+| Threads | 6cbc05c | Every validator combines | Eight combiners per round |
+|---|---|---|---|
+| Jobs at the quorum | 3,990 | 5,160 | 1,100 |
+| Late votes and other jobs | 1,100 | 1,040 | 1,800 |
+| Consensus | 1,940 | 3,370 | 3,280 |
+
+Share jobs were over half of the CPU time, and nearly all of the latency: all 150 start together, so an 18 ms job took 60 ms. The identity signatures that 0.1.0 skipped
+explain their growth. The arithmetic is near its floor (`share-verification.md`), but all 150 jobs compute the same 48 bytes.
+
+| Option | Verdict |
+|---|---|
+| Collectors combine for everyone, always | One more message delay in each of three rounds, on networks that have CPU time to spare. |
+| Check only the interpolated result, and the shares afterwards | An estimated 30% off the job, but unverified shares would enter certificates. |
+| Cancel the job when a peer's certificate arrives | Jobs that share cores all end together, and durability certificates were not broadcast. |
+| **An overloaded validator waits for one of eight combiners, for a bounded time** | Chosen. It changes nothing while a job takes under Δ / 3, or with at most eight validators. |
+
+| 150 processes, 10 transfers/s | p99 | CPU ms per view |
+|---|---|---|
+| 13295f4 | 1,292, 1,297, 1,275 | 78.4, 78.6, 74.4 |
+| With compressed statements, sorted recipients and 48-bit weights for late votes, while profiled | 1,324, 1,307, 1,286 | 83.2, 80.4, 77.7 |
+| With the wait, and recipients unsorted again, while profiled | 1,160, 1,166, 1,157 | 54.0, 57.4, 54.2 |
+| With the wait outlasting the mode, one run of 70 s | 1,147 | 52.4 |
+
+The third row was too good for its rule. The wait applied only in the overloaded mode, and the wait itself removes the contention that causes that mode. The validators were still
+overloaded only because their average job time decayed slowly from the start of the network. A longer run would have settled where jobs again take Δ / 3. So the average now follows
+each rare job more closely, and the wait lasts until one times out or jobs take under Δ / 8. A single slow validator among fast peers gets no durability certificate from them, so its wait ends with the mode.
+
+Single runs with 49 hostile processes at 100 transfers/s, against 809d822: `invalid-shares` had a p99 of 1,418 against 1,892, and `censor-stall` 2,961 against 3,224.
+
+The cost falls on validators that are slow on machines of their own, since no contention is removed there. With 16 simulated machines that are up to 50 times slower than nominal, the p50 rose from
+830 to 842 ms and the p99 stayed at 1,325. In 100 seeds of ten scenarios on such machines, three listed an honest proposer, with and without the change.
+
+The wait also hid the `bisection` weakening: its validators became overloaded and took certificates from peers, so views were only 4% slower. The weakening now turns the wait off.
+
+## What remains
+
+Half of Commonware's time would be 45 ms, against 56. The consensus thread is now half of a view. It makes about 700 control writes per block on this machine, where three
+rounds of votes need 447. One slot of reports adds 149, and health queries with their answers up to 55. The slot lets validators confirm the early flush in time to notice a censoring leader,
+so it stays. Sending health queries with a vote would save an estimated 1 ms, and was not built.
