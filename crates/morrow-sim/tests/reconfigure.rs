@@ -87,13 +87,14 @@ fn rate_cap_delays_only_a_lane_that_exceeds_it() {
             scenario.load.memo_bytes,
             scenario.load.busiest_bank_percent,
         ) = (16, 4_000, 100);
-        // With failover, the excess moves to other lanes before it has waited for long.
-        scenario.load.failover = false;
         scenario.changes.push(ScheduledChange {
             keeps_shares: true,
             max_lane_bytes_per_second,
             ..ScheduledChange::default()
         });
+        run_without_violation(&scenario);
+        // With failover, the excess moves to other lanes before it has waited for long.
+        scenario.load.failover = false;
         run_without_violation(&scenario)
             .latency_ms
             .get_percentiles()

@@ -63,12 +63,19 @@ fn unverified_interpolation_stalls() {
 
 #[test]
 fn bisection_slows_views() {
-    let (weakened, intact) =
-        compare_designs(&generate("invalid-shares", 1, 150, 5), Weakening::Bisection);
-    let [slow, fast] = [weakened, intact].map(|report| report.view_ms.get_percentiles().p50);
+    let mut scenario = generate("invalid-shares", 1, 150, 5);
+    let (weakened, intact) = compare_designs(&scenario, Weakening::Bisection);
+    // The weakening also sets `max_combining_delay` to 0, which must not be the cause.
+    scenario
+        .timing
+        .get_or_insert_default()
+        .max_combining_delay
+        .0 = 0;
+    let [slow, fast, control] = [weakened, intact, run_without_violation(&scenario)]
+        .map(|report| report.view_ms.get_percentiles().p50);
     assert!(
-        slow > 1.5 * fast,
-        "view_ms p50 is {slow} with bisection and {fast} without"
+        slow > 1.5 * fast.max(control),
+        "view_ms p50 is {slow} with bisection, and {fast} and {control} without"
     );
 }
 

@@ -195,6 +195,13 @@ fn absent_member_is_reported_and_finishes_later() {
     ] {
         assert_eq!(get_mode(&workspace.get_path(name)), mode, "{name}");
     }
+
+    // `finish` and `step` can be repeated without `secret.key`.
+    workspace.finish(0);
+    for index in [0, 3] {
+        assert!(!workspace.get_path(&format!("m{index}/secret.key")).exists());
+        assert_eq!(workspace.step(index, "")["stage"], "complete");
+    }
 }
 
 #[test]

@@ -6,9 +6,8 @@ use morrow_types::*;
 use crate::cluster::Cluster;
 use crate::messages::create_batch;
 
-/// Sends a batch at `phase_ms`, and then an empty cut at the tick. Returns that cut's vote count.
-fn censor_batch(cluster: &mut Cluster, phase_ms: u64) -> usize {
-    cluster.run_for(3000 + phase_ms);
+/// Sends a batch, and then an empty cut at the next tick. Returns that cut's vote count.
+fn censor_batch(cluster: &mut Cluster) -> usize {
     let batch = create_batch(6, 1, &[cluster.create_transfer()]);
     let id = batch.id;
     cluster.inject_to_all(6, Message::Batch(batch));
@@ -20,7 +19,8 @@ fn censor_batch(cluster: &mut Cluster, phase_ms: u64) -> usize {
 #[test]
 fn cut_that_omits_a_batch_past_the_inclusion_age_gets_no_vote() {
     let mut cluster = Cluster::start_all(7);
-    assert_eq!(censor_batch(&mut cluster, 50), 0);
+    cluster.run_for(3050);
+    assert_eq!(censor_batch(&mut cluster), 0);
     cluster.run_to_phase(600);
     assert_eq!(cluster.read_log(0).len(), 1);
 }
@@ -28,13 +28,14 @@ fn cut_that_omits_a_batch_past_the_inclusion_age_gets_no_vote() {
 #[test]
 fn block_that_omits_a_recent_batch_is_followed_at_once_by_one_extra_block() {
     let mut cluster = Cluster::start_all(7);
-    assert_eq!(censor_batch(&mut cluster, 800), 6);
+    cluster.run_for(3800);
+    let height = cluster.get_status(0).durable_height;
+    assert_eq!(censor_batch(&mut cluster), 6);
     // The next short tick is at 250.
     cluster.run_to_phase(200);
     assert_eq!(cluster.read_log(0).len(), 1);
-    let height = cluster.get_status(0).durable_height;
     cluster.run_to_phase(990);
-    assert_eq!(cluster.get_status(0).durable_height, height);
+    assert_eq!(cluster.get_status(0).durable_height, height.plus(2));
 }
 
 #[test]

@@ -138,6 +138,41 @@ mod tests {
     use crate::keys::Keys;
 
     #[test]
+    fn only_a_tip_that_an_ancestor_covers_is_exempt() {
+        let network = Keys::new(&Scenario::generate("honest", 0, 4, 1).unwrap()).network;
+        let mut checker = HolderChecker::new(&network);
+        // Returns the proposal's key, and whether its one tip needs holders.
+        let mut register_tip = |view, (parent_view, parent), lane, index| {
+            let root = BatchId::create_root(ValidatorIndex(lane));
+            let key = checker.register_proposal(&Proposal {
+                version: ProposalVersion::V3,
+                view: View(view),
+                parent_view,
+                parent,
+                timestamp_ms: 0,
+                witnessed_ms: 0,
+                seed: network.initial_seed,
+                cut: vec![BatchId { index, ..root }],
+            });
+            (key, checker.take_tips(key, |_| true).is_some())
+        };
+        let root = network.get_root();
+        let (first, _) = register_tip(1, root, 0, 5);
+        let (conflicting, _) = register_tip(1, root, 1, 5);
+        let (lower, _) = register_tip(2, first, 0, 3);
+        for (case, parent, lane, index, expected) in [
+            ("equal to the parent's tip", first, 0, 5, false),
+            ("below the grandparent's tip", lower, 0, 4, false),
+            ("above the parent's tip", first, 0, 6, true),
+            ("in another lane", first, 1, 5, true),
+            ("below a skipped view's tip", root, 0, 4, true),
+            ("below a conflicting tip", conflicting, 0, 4, true),
+        ] {
+            assert_eq!(register_tip(3, parent, lane, index).1, expected, "{case}");
+        }
+    }
+
+    #[test]
     fn ancestor_needs_holders_until_a_finalized_block_expires_it() {
         let network = Keys::new(&Scenario::generate("honest", 0, 4, 1).unwrap()).network;
         let create_batch = |parent, view| {

@@ -14,7 +14,7 @@ use crate::support::*;
 const RELOAD_FAILED: &str = "morrow_config_reload_failed";
 const CLIENT_FILE: &str = "clients/development.pem";
 
-async fn open_block_stream(connector: &Connector) -> Streaming<proto::BlockChunk> {
+pub async fn open_block_stream(connector: &Connector) -> Streaming<proto::BlockChunk> {
     let request = proto::StreamBlocksRequest {
         from_height: 1,
         to_height: None,
@@ -23,7 +23,7 @@ async fn open_block_stream(connector: &Connector) -> Streaming<proto::BlockChunk
     response.unwrap().into_inner()
 }
 
-async fn wait_until_closed(mut stream: Streaming<proto::BlockChunk>) {
+pub async fn wait_until_closed(mut stream: Streaming<proto::BlockChunk>) {
     let read_to_end = async { while let Ok(Some(_)) = stream.message().await {} };
     let result = tokio::time::timeout(TIMEOUT, read_to_end).await;
     result.expect("the validator closes the connection");

@@ -8,6 +8,7 @@ use morrow_types::{BlockChunk, MemberId};
 use rustix::process::Signal;
 use tokio::sync::watch;
 
+use super::certificates::{open_block_stream, wait_until_closed};
 use super::run_check;
 use super::tls_network::{TlsNetwork, YEAR};
 use crate::observer::OBSERVER;
@@ -125,7 +126,9 @@ async fn skipped_validator_refuses_every_client_that_may_belong_to_a_removed_mem
         network.run_members(ids, "skip --channel changes/1-1 --members 0");
     }
     let max_epoch = clients.start_readers().await;
+    let stream = open_block_stream(&clients.removed).await;
     network.read_output(&format!("{SUBMIT} --skip 0"));
+    wait_until_closed(stream).await;
     network.wait_for_metric(0, "morrow_epoch", 1.0);
     network.wait_for_more_blocks(0, 5);
     assert_eq!(*max_epoch.borrow(), 0);

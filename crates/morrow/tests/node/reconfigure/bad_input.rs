@@ -182,7 +182,9 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
         1,
         "already active",
     );
-    assert_refusal(&network, &approve, 1, "the network is in epoch 1");
+    for command in [&approve, "submit --directory . --channel a"] {
+        assert_refusal(&network, command, 1, "the network is in epoch 1");
+    }
     assert_eq!(network.read_change_status("a")["stage"], "superseded");
 }
 
