@@ -44,7 +44,8 @@ All had two gateways, an observer, the Python client and a change that replaced 
 **The stall.** A 12 s partition left 17 validators on one side and 32 on the other, one short of a quorum. Consensus resumed within 0.6 s of the healing, and went on at about
 three blocks a second. The second block held 80,467 transfers of the backlog. The larger side sequenced it 1.0 to 2.7 s after the healing. Eleven of the 13 honest validators of
 the smaller side took 6.1 to 8.2 s, presumably to obtain the batches, and the block stayed at 25 of 33 stored votes. The first new payment took 7.5 s. The limit was not changed.
-Changes to the fetching of late batches followed, but this run was not repeated with them.
+Changes to the fetching of late batches followed, but this run was not repeated with them. At 1157afc, three such partitions of 13 validators on one machine had
+gaps of at most 1.3 s. That run had no delay between the sides and no counterpart before the changes, so it does not show that the stall is gone.
 
 A second network was started by mistake on 13 of that run's machines, 35 s after the stall had ended. It disturbs only the timing of the wipe and of the last power loss.
 
@@ -53,9 +54,16 @@ A second network was started by mistake on 13 of that run's machines, 35 s after
 At 809d822, on a machine of its own, ten validators shared one core for 930 s at 191,136 offered transfers a second, of which 7,299 were acknowledged. The window stopped growing
 at 1.6 to 2.1 million keys. Mean memory went from 152 to 157 MiB between the first and the last third after that, with a peak of 186. So the shortened lifetime hid no leak.
 
+## Overloaded links
+
+With 20 Mbit/s links and 20 times their capacity offered, 21 transfers a second were acknowledged within 15 s at 809d822, and 23 at 1157afc, after the client's overload rules had been
+rewritten. The network ordered over ten times as many. The likely cause is that submissions queue in front of the link, where no validator can refuse them. This is not fixed.
+
 ## Wrong guesses
 
 - A wiped validator reported one missing block for 34 s. It had every block, and was waiting for a lease to end, which the documents did not mention. They do now.
 - A retention period did not free a full disk. The test had written under two segments, and a segment goes only once the second one after it has started.
   With three, the documented step works.
 - A stale write-ahead log was expected to break every restore of a state file. The code already handled all backups except a `cp` after a kill.
+- An upgrade from 0.2.0 with a pruned log, a running gateway and a pending change passed at 809d822, and left the gateway not ready at 1157afc. That was no regression:
+  the changelog had gained the step `reconcile --archive` or `--skip-pruned`. With either, all 300 references kept their receipts.
