@@ -33,3 +33,11 @@ queue. The simulator serves a chunk at once, and so cannot show it.
 
 That run is now the case `slow-sources` of `.ci/check-faults`. The core's queue of 64 answers for each peer, which the data budget
 drains, has no such deadline. It was not tested with enough requesters to fill it.
+
+## The same collapse in the queue of answers
+
+The peer budgets later put a second queue before the block server, and it had no deadline. One seed in about 170,000 showed the result (`overloaded-sources.toml`).
+Fifteen joiners and three founders downloaded blocks from sources with a data budget of 1 MB/s. They stayed 60 to 120 blocks behind, and the change had not activated 70 s after stabilization.
+
+I first computed that demand was near the sources' capacity, and meant to raise the rate of answers. The trace showed otherwise: a joiner that needed block 182 received it four times, between
+blocks 11, 57 and 103, which it had long had. That queue now drops a request after the same 5Δ, unless it is the peer's last. The run then ends 2.7 s after stabilization.

@@ -12,6 +12,7 @@ use morrow_types::{Envelope, MAX_CHUNK_BYTES, MAX_MEMBER_IDS, MemberId, Message,
 use super::cost::{MessageCost, get_answer_bytes, get_control_answer_cost};
 
 use crate::io::{FairQueue, MemberOutput, Output, TokenBucket};
+use crate::policy::delays::get_max_request_wait;
 use crate::policy::flow::{ANSWER_BURST, MAX_ANSWER_BACKLOG};
 
 /// The cost per second that one peer may cause.
@@ -47,7 +48,8 @@ pub(crate) struct PeerBudgets {
     /// Every message reads its sender's bucket, so the buckets are packed apart from `peers`.
     buckets: Vec<TokenBucket>,
     peers: Vec<AnswerState>,
-    answers: FairQueue<MemberOutput>,
+    /// Each with the time at which it entered this queue.
+    answers: FairQueue<(Duration, MemberOutput)>,
     /// Answers that wait for their recipient's budget, by the time at which it allows one.
     deferred_answers: BTreeMap<Duration, Vec<(MemberId, usize, MemberOutput)>>,
     answer_bucket: TokenBucket,
@@ -55,6 +57,7 @@ pub(crate) struct PeerBudgets {
     answer_rate: usize,
     answer_burst: Duration,
     max_backlog: Duration,
+    max_request_wait: Duration,
     epoch: u16,
 }
 
@@ -79,6 +82,7 @@ impl PeerBudgets {
             answer_rate: 0,
             answer_burst: Duration::ZERO,
             max_backlog: Duration::ZERO,
+            max_request_wait: Duration::ZERO,
             epoch: 0,
         };
         budgets.enter_epoch(network, data_budget);
@@ -90,6 +94,7 @@ impl PeerBudgets {
         self.answer_rate = data_budget as usize;
         self.answer_burst = network.get_delay(ANSWER_BURST.0);
         self.max_backlog = network.get_delay(MAX_ANSWER_BACKLOG.0);
+        self.max_request_wait = get_max_request_wait(network);
         self.epoch = network.get_epoch() as u16;
     }
 
@@ -137,7 +142,8 @@ impl PeerBudgets {
         let answer_count = &mut self.peers[to.as_usize()].answer_count;
         if *answer_count < MAX_QUEUED_ANSWERS {
             *answer_count += 1;
-            self.answers.push(to.as_usize(), byte_count as u64, answer);
+            self.answers
+                .push(to.as_usize(), byte_count as u64, (now, answer));
         }
         None
     }
@@ -164,12 +170,23 @@ impl PeerBudgets {
             .filter(|entry| *entry.key() <= now)
         {
             for (to, byte_count, answer) in entry.remove() {
-                self.answers.push(to.as_usize(), byte_count as u64, answer);
+                self.answers
+                    .push(to.as_usize(), byte_count as u64, (now, answer));
             }
         }
         while self.get_deadline() <= now {
-            let (_, answer) = self.answers.pop()?;
+            let (_, (queued_at, answer)) = self.answers.pop()?;
             let (to, byte_count) = measure_answer(&answer)?;
+            // The requester of a late block has asked others by now, and its newer requests would
+            // become late too. Its last one is always answered, so that no peer starves.
+            let answer_count = &mut self.peers[to.as_usize()].answer_count;
+            if matches!(answer, Output::ServeBlock { .. })
+                && now > queued_at + self.max_request_wait
+                && *answer_count > 1
+            {
+                *answer_count -= 1;
+                continue;
+            }
             let bucket = &mut self.buckets[to.as_usize()];
             // The other half stays free, so that no answer causes the loss of the next request.
             if try_charge(bucket, now, byte_count, REQUEST_BURST / 2) {
