@@ -106,3 +106,8 @@ The first 60,000 views found nothing. The attacker's target was then also the mu
 
 Late votes and the budgets of peers were only read. I found no way to charge an honest peer, and wrote no attacker beyond `flood-votes` and `flood-kinds`.
 By calculation, previews can delay a voter's inclusion check beyond 3.4Δ at n = 150 on links slower than 0.75Δ. The simulator has at most 64 sites, so I did not run that.
+
+## A later sweep: an honest member accused for a repeated cut
+
+One seed in about 95,000 (`repeated-candidate.toml`) gave a hostile rank both a candidate and a closure. The next member repeated the candidate, as it must. Nine validators
+finished verifying the closure first, checked the block as if it were new, and accused that member for its old cut. A repeated block now waits for its candidate.
