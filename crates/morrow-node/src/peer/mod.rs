@@ -18,6 +18,7 @@ mod liveness;
 mod mesh;
 #[cfg(test)]
 mod mesh_tests;
+mod pacer;
 mod registry;
 mod resolver;
 mod roster;
