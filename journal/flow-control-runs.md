@@ -22,7 +22,7 @@ validator's pacer was always ready for another try.
 A 12 s partition still lost no transfer. Both rules now also need a recent submission, because the earlier one had shed the rest of a single burst. The earlier rule stays for an excess of under 10%, so there are now two, and the new one has not been attacked. Clients still
 resend 7 million times, because a refusal takes too long to pace them.
 
-## Open leads
+## Leads from commit 1d01328
 
 `client-overload.md` and `slow-validators.md` follow up on the overload, the drift and the partition.
 
@@ -41,3 +41,31 @@ resend 7 million times, because a refusal takes too long to pace them.
 - The load generator signs a scheduled retry again. Once it followed block time, a retry could get another id than its original. The fault harness reported those transfers as forged.
 
 A sweep of about 72,000 seeds at commit 651ef51 had one more failure, and two seeds that exceeded 5 GB of memory. `simulated-floods.md` explains all three.
+
+## The whole matrix at 1157afc
+
+The changes of `slow-validators.md` and `client-overload.md`, with compressed reports, were measured together. 200,000/s on the default budget went from a p99 of 3,958 to 1,271,
+the healed partition from 5.5 s to 3.6, 200 ms blocks from 664 to 583, and catch-up from 9.9 to 12.4 times the live rate.
+
+**Overload became worse.** The one rule that replaced the two above acknowledged 223,000/s, but at a p99 of 16.2 s instead of 3.2. It shed 818,000 transfers, and left 405,000 without an outcome.
+The simulator predicted 3.5 s. The cause is not known.
+
+To save machine time, each behavior that only adds messages ran beside a leader attack. That found the worst attacks so far, which no simulation of a single behavior had shown.
+
+### Small packets
+
+`censor-deadline` with `repeat-shards` had a p99 of 3,007 over 45 s, and 6,408 over 300 s. A validator received only 14 MB/s, but made 20,000 bulk writes a second, because it forwards each small shard to 149 peers.
+The lanes' budgets charge too little for that. Simulated alone for 25 s at a light load, `repeat-shards` had a p99 of 1,110.
+
+| Option | Result |
+|---|---|
+| Charge a lane more for each coded batch | Not built. An honest coded lane would pay the same. |
+| **Limit the bulk channel to one partly filled write per 300 µs, with a burst of 200 ms** | Chosen. A prototype gave 3,320 writes a second, a p50 of 819 instead of 1,564, and a p99 of 1,723, over 25 s. At 200,000/s its p99 was 1,287 over 20 s, against 1,271 over 60 s. |
+
+The simulator does not model this pacing. One 300 s run was lost because two honest hosts joined the plan too late, which made 51 validators faulty. It was repeated.
+
+### Still failing
+
+- `flood-snapshots` fills one link with 123 MB/s, because each of 49 peers stays within its own budget. Not tried: reading less from a peer that sends unrequested data.
+- `morrow sim run --scenario chaos --seed 131006330 --validators 4` finalizes views but sequences no block after height 15. One validator was wiped twice and rolled back
+  without `--recover`, while the other three had disk errors. It is not fixed.

@@ -68,6 +68,8 @@ A steady 80,000/s without failover went from 818 to 994 over all of these change
   makes the 49 hostile lanes late, it fetches them, and the answers of 100 honest peers take the bandwidth from the owners' copies, which stay late.
   - I tried waiting for twice the delay that 66 lanes had recently had. It changed nothing, probably because a link is shared per connection, so honest lanes are never late.
   - Waiting for each lane's own delay was not built. Hostile owners would choose that delay, for any honest validator.
+  - A data budget of 40 MB/s, which those machines can carry, gives a p99 of 697 at 20,000/s, and 857 with flooding clients. It would not admit 200,000/s, so the default stays.
+    On 150 machines with the default, no validator fetched over 1.6 MB/s, and the worst bank had 1,763.
   - A remedy needs a sign of the validator's own congestion that hostile lanes cannot feign, or a way to cancel an owner's queued copy.
 - **`busy` on a healthy network** comes from the first second of a bank that starts at 10,000/s, while its window grows by one batch at a time. Applying the
   window's limit only once a transfer has waited, together with the shorter queue, took it from 876 answers to 469. The p99 is the same.

@@ -58,6 +58,10 @@ These are single runs at 150 validators and 20 transfers/s, at 74b84fb.
 
 At that size the first strategy had the short interval on for 31% of the time. Margins of 65 and 85 did not change that much (p99 1,506 and 1,496 over 400 s).
 
+With the agreed skip list, a search at 16 validators ended on silent leaders, with stalls of 3 s. At 150 validators the same strategy had a p99.9 of 1,902 ms over 300 s.
+The likely reason is that a small network often elects a failed leader again before its listing applies. A search at 46 validators also ended on `split-vote-silent`.
+Neither search includes the floods, which are slow to simulate, and on real machines their pairs with leader attacks were the worst.
+
 What else was tried:
 
 - `frame-leaders` beside silent leaders got honest committee members listed, and the p99 reached 3,866 ms at 16 validators. A nullification
