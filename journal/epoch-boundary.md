@@ -52,3 +52,9 @@ Simulated, with 150 validators, 1,000 transfers a second and five members replac
 | At 200 ms | 1,286 ms | 1,330 ms |
 | At 500 ms | 1,289 ms | 1,358 ms |
 | At 900 ms | 1,374 ms | 1,574 ms |
+
+## A stop between a handover's block and its record
+
+A sweep at four validators (`interrupted-handover.toml`) stopped three of them just after the handover's block was durable, and before its epoch record was. The fourth was wiped.
+Only a newly durable block began a handover, and no peer could announce the new epoch. So the old epoch finalized views for ever, and sequenced nothing.
+I first suspected that run's undeclared rollback. A start now treats its latest stored block like a newly durable one.

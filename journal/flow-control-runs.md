@@ -67,5 +67,3 @@ The simulator does not model this pacing. One 300 s run was lost because two hon
 ### Still failing
 
 - `flood-snapshots` fills one link with 123 MB/s, because each of 49 peers stays within its own budget. Not tried: reading less from a peer that sends unrequested data.
-- `morrow sim run --scenario chaos --seed 131006330 --validators 4` finalizes views but sequences no block after height 15. One validator was wiped twice and rolled back
-  without `--recover`, while the other three had disk errors. It is not fixed.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use morrow_types::{DurableBlock, EpochRecord, Handover, LogRecord, Restored, Transfer, View};
+use morrow_types::{CertifiedHeader, EpochRecord, Handover, LogRecord, Restored, Transfer, View};
 
 use super::epoch::Epoch;
 use super::follower::Follower;
@@ -17,14 +17,13 @@ use crate::status::Participation;
 use crate::validator::EpochStart;
 
 impl EpochManager {
-    /// Begins the handover if `block` activates a pending package.
-    pub(super) fn observe_block(&mut self, block: &DurableBlock) {
-        let certified = block.certified;
+    /// Begins the handover if the durable block with these fields activates a pending package.
+    pub(super) fn observe_block(&mut self, certified: CertifiedHeader, lane_indexes: &[u64]) {
         if let Some(pending) = self.epoch.packages.pending.get(&certified.header.proposal) {
             let configuration = Arc::clone(&pending.configuration);
             self.begin_handover(Arc::new(Handover {
                 certified,
-                lane_indexes: block.lane_indexes.clone(),
+                lane_indexes: lane_indexes.to_vec(),
                 configuration,
             }));
         }
