@@ -28,6 +28,8 @@ const SEND_INTERVAL: Duration = Duration::from_millis(1);
 /// It divides no usual block interval, so the samples cover every phase of a block.
 const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(23);
 const MIN_SIGNING_LEAD: Duration = Duration::from_millis(800);
+/// Slow signing delays the start by at most the lifetime of an id divided by this.
+const LIFETIME_PER_START_DELAY: u64 = 8;
 
 /// How to send a schedule, and what to record.
 pub struct LoadConfig {
@@ -114,12 +116,24 @@ async fn run_schedule(
         "--start-at passed {} ms before this process was ready",
         now_unix_ms - start_unix_ms
     );
-    let start = began_at + Duration::from_millis(start_unix_ms).saturating_sub(since_epoch);
+    let get_instant =
+        |unix_ms| began_at + Duration::from_millis(unix_ms).saturating_sub(since_epoch);
+    let earliest_start = get_instant(start_unix_ms);
     let presign = lead_time.max(config.presign);
     let signer = Signer::new(*clients[0].get_network(), config.seed, start_unix_ms);
     let (set_block_time, expiry) = (signer.create_block_time_setter(), Arc::new(Notify::new()));
     set_block_time(block_time_ms, Duration::ZERO);
-    let slices = signer.spawn(schedule, start, presign, thread_count)?;
+    // The ids keep their times, so a later start uses up that much of their lifetime.
+    let max_delay_ms = match config.start_at {
+        Some(_) => 0,
+        None => clients[0].get_network().parameters.transfer_lifetime_ms / LIFETIME_PER_START_DELAY,
+    };
+    let start_range = earliest_start..earliest_start + Duration::from_millis(max_delay_ms);
+    let (slices, start) = signer
+        .spawn(schedule, start_range, presign, thread_count)
+        .await?;
+    let start_unix_ms = start_unix_ms + (start - earliest_start).as_millis() as u64;
+    let start = get_instant(start_unix_ms);
     // Only an expiry starts a request, so an ordinary run measures no further traffic.
     let follow_block_time = async {
         loop {
@@ -172,7 +186,7 @@ async fn run_schedule(
     for client in clients {
         measurement.client += client.get_snapshot().await.statistics;
     }
-    let working_time = began_at.elapsed().min(start.elapsed() + presign);
+    let working_time = began_at.elapsed().min(earliest_start.elapsed() + presign);
     measurement.shards.push(ShardCost {
         index: config.shard.index,
         banks: config.own_banks.clone(),
