@@ -13,9 +13,11 @@ use super::Submitter;
 
 /// The backlog is compared with its previous size at most this many times per attempt timeout.
 const PERIODS_PER_TIMEOUT: u32 = 2;
-/// An overload lasts once the backlog has grown in this many consecutive periods. A step of the load
-/// can cause two while the lane's window grows, and so can the last blocks before a stall.
+/// An overload lasts once the backlog has grown in this many more periods than it has shrunk. A step
+/// of the load can cause two while the lane's window grows, and so can the last blocks before a stall.
 const MIN_GROWTH_PERIODS: u32 = 4;
+/// The count stops here, so that it soon falls after a long overload.
+const MAX_GROWTH_PERIODS: u32 = 6;
 /// In attempt timeouts, how long after a backlog the client still sends no copies.
 const SATURATION_MEMORY: u32 = 2;
 /// In units of Δ, how long a transfer may wait for capacity in a lasting overload.
@@ -31,6 +33,10 @@ pub struct Backlog {
     /// The transfers given up since then. They count as growth, or shedding would end the overload.
     pub shed_count: usize,
     growth_period_count: u32,
+    /// The growth in the previous period. A large block can shrink the backlog of an overload.
+    previous_growth: isize,
+    /// For this many more periods, a late block shows a slow network instead of a new stall.
+    slow_period_count: u32,
 }
 
 impl<C> Submitter<C> {
@@ -68,17 +74,27 @@ impl<C> Submitter<C> {
         if now < backlog.period_started_at + period {
             return;
         }
-        let has_grown = self.pending.len() + backlog.shed_count > backlog.initial_count
-            && self.was_blocked_within(now, period)
-            && !self.is_stalled(now);
+        let growth = (self.pending.len() + backlog.shed_count).cast_signed()
+            - backlog.initial_count.cast_signed();
+        let is_stalled = self.is_stalled(now);
+        let count = backlog.growth_period_count;
+        let has_grown = growth + backlog.previous_growth.max(0) > 0
+            && backlog.blocked_at >= Some(backlog.period_started_at);
+        let (growth_period_count, previous_growth) = match has_grown {
+            _ if is_stalled && backlog.slow_period_count == 0 => (0, 0),
+            true => (MAX_GROWTH_PERIODS.min(count + 1), growth),
+            false => (count.saturating_sub(1), 0),
+        };
         self.backlog = Backlog {
             blocked_at: backlog.blocked_at,
             period_started_at: now,
             initial_count: self.pending.len(),
             shed_count: 0,
-            growth_period_count: match has_grown {
-                true => backlog.growth_period_count.saturating_add(1),
-                false => 0,
+            growth_period_count,
+            previous_growth,
+            slow_period_count: match is_stalled {
+                true => MIN_GROWTH_PERIODS,
+                false => backlog.slow_period_count.saturating_sub(1),
             },
         };
     }

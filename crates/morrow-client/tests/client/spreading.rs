@@ -141,6 +141,23 @@ fn overload_of_many_lanes_is_shed_despite_late_refusals() {
     }
 }
 
+/// The lanes take 1,000 transfers a block, which is at most three quarters of the load.
+#[test]
+fn overload_is_shed_when_blocks_are_uneven_or_slow() {
+    let patterns: [(fn(u64) -> bool, u64); 2] = [
+        (|second| !second.is_multiple_of(3), 900),
+        (|second| second.is_multiple_of(3), 500),
+    ];
+    for (has_block, rate) in patterns {
+        let mut model = Model::with_shedding(4, true);
+        (model.lane_capacity, model.has_block) = (250, has_block);
+        model.run_load(60, rate, |_| 0);
+        model.finish();
+        assert!(!model.refusals_ms.is_empty(), "rate={rate}");
+        assert!(model.get_latency_ms(40, 0.99) <= 10_000, "rate={rate}");
+    }
+}
+
 #[test]
 fn small_lasting_excess_is_shed() {
     let mut model = create_model(16);

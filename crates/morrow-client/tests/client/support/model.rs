@@ -87,6 +87,8 @@ pub struct Model {
     /// How much later than at once a full lane answers `busy`.
     pub refusal_delay_ms: u64,
     pub commit_ms: u64,
+    /// Whether a block is cut at the start of this second.
+    pub has_block: fn(u64) -> bool,
     /// No block is cut in these milliseconds.
     pub stall_ms: Range<u64>,
     /// Whether each validator sends no heartbeat for 1.6 s of every 3 s, as a starved process does.
@@ -140,6 +142,7 @@ impl Model {
             refusal_delay_ms: 0,
             commit_ms: COMMIT_MS,
             relays: BTreeMap::new(),
+            has_block: |_| true,
             stall_ms: 0..0,
             has_heartbeat_gaps: false,
             submitter: Submitter::new(log.network, log.verifier.clone(), config, Duration::ZERO),
@@ -262,7 +265,10 @@ impl Model {
                 Output::Done { outcome, .. } => panic!("unexpected {outcome:?} at {now:?}"),
             }
         }
-        if self.now_ms.is_multiple_of(1000) && !self.stall_ms.contains(&self.now_ms) {
+        if self.now_ms.is_multiple_of(1000)
+            && (self.has_block)(self.now_ms / 1000)
+            && !self.stall_ms.contains(&self.now_ms)
+        {
             self.cut_block();
         }
         self.now_ms += STEP_MS;
