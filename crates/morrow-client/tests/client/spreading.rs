@@ -144,11 +144,11 @@ fn overload_of_many_lanes_is_shed_despite_late_refusals() {
 /// The lanes take 1,000 transfers a block, which is at most three quarters of the load.
 #[test]
 fn overload_is_shed_when_blocks_are_uneven_or_slow() {
-    let patterns: [(fn(u64) -> bool, u64); 2] = [
-        (|second| !second.is_multiple_of(3), 900),
-        (|second| second.is_multiple_of(3), 500),
+    let patterns: [fn(u64) -> bool; 2] = [
+        |second| !second.is_multiple_of(3),
+        |second| second.is_multiple_of(3),
     ];
-    for (has_block, rate) in patterns {
+    for (has_block, rate) in patterns.into_iter().zip([900, 500]) {
         let mut model = Model::with_shedding(4, true);
         (model.lane_capacity, model.has_block) = (250, has_block);
         model.run_load(60, rate, |_| 0);
