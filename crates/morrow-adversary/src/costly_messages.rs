@@ -52,7 +52,10 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         position: 0,
     },
     |factory| Message::BlockChunk(factory.forge_chunk()),
-    |factory| Message::BlockUnavailable(factory.draw_height()),
+    |factory| Message::BlockUnavailable {
+        height: factory.draw_height(),
+        held_height: factory.draw_height(),
+    },
     |factory| Message::RestartQuery {
         nonce: factory.draw_id(),
     },
@@ -79,6 +82,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |_| Message::GetHandover,
     |factory| Message::Handover(factory.forge_handover()),
     |factory| Message::Accusations(factory.create_accusations()),
+    |_| Message::GetEarlierHandover(1),
 ];
 
 /// Real values that a member has seen.

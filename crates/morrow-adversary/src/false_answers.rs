@@ -79,12 +79,17 @@ impl FalseAnswers {
     }
 
     fn forge_chunk(&self, member: &mut Member, height: Height, position: u32) -> Message {
+        // The next lower block is refused in the same way.
+        let refusal = Message::BlockUnavailable {
+            height,
+            held_height: height.minus(1),
+        };
         let Some(mut chunk) = self.chunk.clone() else {
-            return Message::BlockUnavailable(height);
+            return refusal;
         };
         chunk.first_position = position;
         match member.random.u8(..5) {
-            0 => return Message::BlockUnavailable(height),
+            0 => return refusal,
             // A real block, which leaves a gap unless it is the requested one.
             1 => {}
             2 => chunk.transfers = alter_amount(&chunk.transfers),

@@ -1,7 +1,9 @@
 //! A snapshot of a validator for operators.
 
+use std::sync::Arc;
+
 use morrow_crypto::Digest;
-use morrow_types::{Height, MemberId, Offense, View, get_fault_count};
+use morrow_types::{HealthClaim, Height, MemberId, Offense, View};
 use serde::Serialize;
 
 use crate::io::Timer;
@@ -18,8 +20,13 @@ pub struct PeerStatus {
     pub has_voted: bool,
     /// Whether its stored vote is held for the lowest block that is sequenced and not durable.
     pub has_stored: bool,
-    /// Whether it is active and its latest claim, which is unproven, says voting and whole.
+    /// Whether it is active and its latest claim, which is unproven, says voting and recovered.
     pub is_healthy: bool,
+    /// Whether its votes for most recent proposals have arrived in time.
+    pub is_timely: bool,
+    /// Its latest claim.
+    #[serde(skip)]
+    pub claim: Option<Arc<HealthClaim>>,
     /// Time since that claim arrived. A claim older than the connection may be from an earlier run.
     pub claim_age_ms: Option<u64>,
     /// Whether its turns as a proposer are skipped here.
@@ -177,9 +184,11 @@ pub struct Status {
     /// Whether the validator has synced the heights in those answers, is at the end of the log, and
     /// has a complete duplicate window.
     pub is_caught_up: bool,
-    /// Whether the validator is caught up and every retained block is synced on its disk. After a
+    /// Whether the validator is caught up and has synced every retained block and handover. After a
     /// loss of state, the leases of all batches that it may have reported must also have ended.
     pub is_whole: bool,
+    /// Whether it is whole, apart from blocks that a quorum has pruned and no reachable peer supplies.
+    pub is_recovered: bool,
     /// Whether it is caught up and lacks no block that a peer can supply. A follower can have this, but
     /// is never whole, because no quorum confirms its height.
     pub has_history: bool,
@@ -206,18 +215,6 @@ pub struct Status {
 }
 
 impl Status {
-    /// Returns whether `quorum` voting and whole validators remain if any one validator stops, and a
-    /// quorum also remains after any pending change.
-    pub fn is_safe_to_stop(&self, quorum: usize) -> bool {
-        let has_spare_member = |change: &PackageStatus| {
-            change.iter_absent_members(|_| false).count() < get_fault_count(change.members.len())
-        };
-        self.is_whole
-            && self.voting == VotingState::Voting
-            && self.healthy_peer_count >= quorum
-            && self.packages.iter().all(has_spare_member)
-    }
-
     /// Returns whether no reachable peer can supply a block that storage lacks, so that a client
     /// gains nothing by waiting for one.
     pub fn has_all_available_blocks(&self) -> bool {

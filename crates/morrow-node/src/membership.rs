@@ -8,18 +8,13 @@ use morrow_types::{Configuration, EpochRecord, Handover, MemberId, View};
 #[derive(Clone)]
 pub struct Membership {
     pub configuration: Arc<Configuration>,
-    /// Ascending. Epochs that the validator has skipped are absent.
+    /// Ascending. Epochs that the validator has skipped are absent until it has fetched them.
     pub handovers: Vec<Arc<Handover>>,
 }
 
 impl Membership {
     pub fn restore(genesis: &Arc<Configuration>, records: &[EpochRecord]) -> Self {
-        let handovers = Vec::from_iter(
-            records
-                .iter()
-                .filter_map(EpochRecord::get_handover)
-                .cloned(),
-        );
+        let handovers = EpochRecord::list_handovers(records);
         let configuration = handovers
             .last()
             .map_or(genesis, |handover| &handover.configuration)
@@ -28,6 +23,12 @@ impl Membership {
             configuration,
             handovers,
         }
+    }
+
+    pub fn insert_handover(&mut self, handover: Arc<Handover>) {
+        let is_earlier = |other: &Arc<Handover>| other.get_epoch() < handover.get_epoch();
+        let index = self.handovers.partition_point(is_earlier);
+        self.handovers.insert(index, handover);
     }
 
     /// Returns whether the block of `view` follows the handover that ends the known epoch.

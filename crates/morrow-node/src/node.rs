@@ -175,7 +175,6 @@ impl Starter<'_> {
             has_failed: metrics.config_reload_failed.clone(),
         };
         let snapshot = SnapshotCell::new(status, membership.clone(), registry.clone());
-        self.spawn_http(listeners.http, snapshot.clone(), registry);
 
         let (inputs, local_inputs) = InputSender::new(wakeup.clone());
         let reader = Reader {
@@ -185,6 +184,7 @@ impl Starter<'_> {
             monitor: Default::default(),
             logged_damage: Arc::default(),
         };
+        self.spawn_http(listeners.http, snapshot.clone(), registry, reader.clone());
         let cell = snapshot.clone();
         let set_stalled = move |is_stalled| cell.set_read_stalled(is_stalled);
         tokio::spawn(reader.monitor.clone().report_stalls(set_stalled));
@@ -261,8 +261,15 @@ impl Starter<'_> {
         Ok((registry, addresses))
     }
 
-    fn spawn_http(&self, listener: TcpListener, snapshot: SnapshotCell, registry: Arc<Registry>) {
+    fn spawn_http(
+        &self,
+        listener: TcpListener,
+        snapshot: SnapshotCell,
+        registry: Arc<Registry>,
+        reader: Reader,
+    ) {
         let reporter = Reporter {
+            reader,
             genesis: self.setup.genesis.clone(),
             keyring: self.setup.keyring.clone(),
             network: self.setup.network,

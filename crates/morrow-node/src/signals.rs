@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use morrow_core::{PackageStatus, Participation, PeerStatus, Status, VotingState};
-use morrow_types::{MemberId, Offense, get_fault_count};
+use morrow_types::{MemberId, Offense, RetainedHistory, get_fault_count};
 
 use crate::snapshot::Snapshot;
 
@@ -17,6 +17,7 @@ const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
 const WRITE_STALL: &str = "the disk does not complete writes";
 const READ_STALL: &str = "the disk does not complete reads";
+const LATE_VOTES: &str = "this validator has not voted in time for most recent proposals; check its clock, disk and links";
 const THREAD_STALL: &str = "the consensus thread is unresponsive";
 
 /// Returns the first reason whose condition holds.
@@ -131,8 +132,8 @@ impl Snapshot {
     }
 
     /// Safe to stop means that this validator is in service, and that a quorum stays in service
-    /// without any one validator, also after a pending change. In service means ready, voting and
-    /// whole. This is [`morrow_core::Status::is_safe_to_stop`], narrowed by what only the process
+    /// without any one validator, also after a pending change. In service means ready, voting in time and
+    /// recovered. This is [`morrow_core::Status::is_safe_to_stop`], narrowed by what only the process
     /// can measure.
     pub fn get_unsafe_reason(&self) -> Option<String> {
         let required_count = self.quorum + 1;
@@ -143,6 +144,10 @@ impl Snapshot {
             (count < required_count).then(|| {
                 let absent: Vec<u16> = absent.collect();
                 let reason = format!("{count} of {required_count} required validators are in service; out of service: {absent:?}");
+                let reason = match count + absent.len() < self.status.members.len() {
+                    true => format!("{reason}; some of the others get no timely votes from each other"),
+                    false => reason,
+                };
                 let mut faulty = absent;
                 faulty.retain(|id| is_proven_faulty(&self.status.peers[usize::from(*id)]));
                 match faulty.is_empty() {
@@ -155,6 +160,17 @@ impl Snapshot {
         current_reason.or_else(|| changes.find_map(|change| self.get_next_epoch_reason(change)))
     }
 
+    /// Safe to wipe means safe to stop, and that enough peers in service hold `history`.
+    pub fn get_unsafe_wipe_reason(&self, history: &RetainedHistory) -> Option<String> {
+        self.get_unsafe_reason().or_else(|| {
+            let is_in_service = |member| self.is_in_service(member);
+            let shortage = self.status.find_copy_shortage(history, is_in_service)?;
+            Some(format!(
+                "a wipe could lose data: {shortage}; for a stop that keeps the disk, use /safez?operation=restart"
+            ))
+        })
+    }
+
     /// Returns why the epoch of `change` could not spare a validator, if it could not. A member's
     /// claim to be prepared outlasts its connection, so a disconnected member counts as absent.
     fn get_next_epoch_reason(&self, change: &PackageStatus) -> Option<String> {
@@ -163,7 +179,13 @@ impl Snapshot {
             false => !self.registry.is_connected(id),
         };
         let absent = Vec::from_iter(change.iter_absent_members(is_lost).map(|id| id.0));
-        (absent.len() >= get_fault_count(change.members.len())).then(|| {
+        let is_staying = |id: MemberId| change.members.contains(&id) && self.is_in_service(id);
+        let unlinked_count = self
+            .iter_validators()
+            .filter(|id| is_staying(*id))
+            .count()
+            .saturating_sub(self.status.count_linked_validators(is_staying));
+        (absent.len() + unlinked_count >= get_fault_count(change.members.len())).then(|| {
             format!("a pending change can start an epoch that needs all of its other members; absent from it: {absent:?}")
         })
     }
@@ -193,9 +215,9 @@ impl Snapshot {
         self.iter_validators().filter(is_connected).count()
     }
 
+    /// A broken link between two of them lowers the count by one.
     pub fn count_validators_in_service(&self) -> usize {
-        let is_in_service = |index: &_| self.is_in_service(*index);
-        self.iter_validators().filter(is_in_service).count()
+        (self.status).count_linked_validators(|member| self.is_in_service(member))
     }
 
     /// A peer's own claim may be false, so it counts only together with a recent vote. Both must
@@ -213,11 +235,10 @@ impl Snapshot {
             .flatten();
         let claimed_at =
             (peer.claim_age_ms).map(|age| self.created_at - Duration::from_millis(age));
-        peer.is_healthy
+        self.status.is_in_service(index)
             && self.is_recent(voted_at)
             && (self.registry.get_connected_at(index))
                 .is_some_and(|time| Some(time) <= voted_at.min(claimed_at))
-            && !is_proven_faulty(peer)
     }
 
     /// Says which round lacks votes, and whose.
@@ -247,7 +268,13 @@ impl Snapshot {
         let twin = (self.status.has_twin).then_some("another process uses this validator's key");
         (twin.or(self.get_unready_reason()).map(str::to_owned))
             .or_else(|| self.get_abstention_reason())
-            .or_else(|| self.get_incomplete_reason())
+            .or_else(|| {
+                self.get_incomplete_reason()
+                    .filter(|_| !self.status.is_recovered)
+            })
+            .or_else(|| {
+                (!self.status.is_in_service(self.status.index)).then(|| LATE_VOTES.to_owned())
+            })
     }
 
     pub fn is_outdated(&self) -> bool {

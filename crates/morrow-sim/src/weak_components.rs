@@ -169,7 +169,16 @@ impl Machine for WeakMachine {
         let mut status = self.machine.get_status(now);
         if self.weakening == Weakening::RunningMeansWhole {
             (status.is_whole, status.voting) = (true, VotingState::Voting);
-            status.healthy_peer_count = status.members.len() - 1;
+            status.is_recovered = true;
+            let indexes = (0..status.members.len() as u16).map(morrow_types::ValidatorIndex);
+            let claim = Arc::new(morrow_types::HealthClaim {
+                timely_voters: indexes.collect(),
+                ..Default::default()
+            });
+            for peer in &mut status.peers {
+                (peer.is_healthy, peer.is_timely) = (true, true);
+                peer.claim = Some(Arc::clone(&claim));
+            }
         }
         status
     }

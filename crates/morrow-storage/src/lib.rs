@@ -14,6 +14,7 @@ mod error;
 mod file_disk;
 mod frame;
 mod index;
+mod inventory;
 mod layout;
 mod log_file;
 mod lookup;

@@ -110,7 +110,12 @@ impl ValidatorSet {
 
     /// Returns the members that are not in `other`.
     pub fn subtract(self, other: Self) -> Self {
-        let words: [u64; _] = std::array::from_fn(|index| self.words[index] & !other.words[index]);
+        Self::from_words(std::array::from_fn(|index| {
+            self.words[index] & !other.words[index]
+        }))
+    }
+
+    fn from_words(words: [u64; MAX_MEMBER_IDS.div_ceil(64)]) -> Self {
         let count = words.iter().map(|word| word.count_ones() as u16).sum();
         Self { words, count }
     }
@@ -150,6 +155,30 @@ impl ValidatorSet {
             words[word_index] &= words[word_index] - 1;
             Some(ValidatorIndex((word_index * 64 + bit_index) as u16))
         })
+    }
+}
+
+impl BorshSerialize for ValidatorSet {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let last_index = self.words.iter().rposition(|word| *word != 0);
+        BorshSerialize::serialize(
+            &self.words[..last_index.map_or(0, |index| index + 1)],
+            writer,
+        )
+    }
+}
+
+impl BorshDeserialize for ValidatorSet {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut words = Self::default().words;
+        let word_count = u32::deserialize_reader(reader)? as usize;
+        let describe_excess = || format!("a validator set of {word_count} words is too long");
+        for word in
+            (words.get_mut(..word_count)).ok_or_else(|| std::io::Error::other(describe_excess()))?
+        {
+            *word = u64::deserialize_reader(reader)?;
+        }
+        Ok(Self::from_words(words))
     }
 }
 

@@ -67,7 +67,7 @@ const PACKAGE_TAG: u8 = 2;
 pub enum EpochRecord {
     /// A verified package.
     Package(Arc<Package>) = PACKAGE_TAG,
-    /// A verified handover. Epochs ascend, with a gap after a long absence.
+    /// A verified handover. One that was fetched late follows those of later epochs.
     Handover(Arc<Handover>) = HANDOVER_TAG,
 }
 
@@ -93,6 +93,14 @@ impl BorshDeserialize for EpochRecord {
 }
 
 impl EpochRecord {
+    /// Returns the handovers in `records`, by ascending epoch.
+    pub fn list_handovers(records: &[Self]) -> Vec<Arc<Handover>> {
+        let mut handovers = Vec::from_iter(records.iter().filter_map(Self::get_handover).cloned());
+        handovers.sort_by_key(|handover| handover.get_epoch());
+        handovers.dedup_by_key(|handover| handover.get_epoch());
+        handovers
+    }
+
     /// Returns the handover, if the record is one.
     pub fn get_handover(&self) -> Option<&Arc<Handover>> {
         match self {

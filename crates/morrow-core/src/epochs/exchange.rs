@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use morrow_types::{
-    Channel, Envelope, EpochRecord, EpochStatus, Handover, MemberId, Message, Package,
+    Channel, Envelope, EpochRecord, EpochStatus, Handover, Inventory, MemberId, Message, Package,
 };
 
 use super::manager::EpochManager;
@@ -149,8 +149,22 @@ impl EpochManager {
         }
     }
 
+    /// Asks `from` for an earlier handover that its `inventory` lists, if storage lacks one.
+    pub(super) fn request_earlier_handover(&mut self, from: Sender, inventory: &Inventory) {
+        let (network, now) = (&self.epoch.network, self.now.monotonic);
+        let (epoch, interval) = (network.get_epoch(), get_heartbeat_period(network));
+        let source = (from.member, inventory);
+        if let Some(request) = self.handovers.poll_request(source, epoch, now, interval) {
+            self.epoch.exchange.asked.insert(from);
+            self.send_message(from.member, request);
+        }
+    }
+
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
-        if self.epoch.exchange.asked.remove(&from) && self.transition.is_none() {
+        if self.epoch.exchange.asked.remove(&from)
+            && self.transition.is_none()
+            && self.handovers.get(handover.get_epoch()).is_none()
+        {
             self.start_job(Priority::Block, move |worker| {
                 worker.work.certificate_count = 1;
                 let is_valid = handover.verify(worker.network, worker.verifier).is_ok();

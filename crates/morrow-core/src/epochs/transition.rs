@@ -29,12 +29,27 @@ impl EpochManager {
         }
     }
 
+    /// Begins the verified `handover`, or only stores it if its epoch has ended.
+    pub(super) fn add_handover(&mut self, handover: Arc<Handover>) {
+        match handover.get_epoch() < self.epoch.network.get_epoch() {
+            true => self.store_handover(&handover),
+            false => self.begin_handover(handover),
+        }
+    }
+
+    fn store_handover(&mut self, handover: &Arc<Handover>) {
+        if self.handovers.get(handover.get_epoch()).is_none() {
+            let write_count = self.write_epoch_record(EpochRecord::Handover(Arc::clone(handover)));
+            self.handovers.insert(Arc::clone(handover), write_count);
+        }
+    }
+
     /// `handover` must be verified.
     pub(super) fn begin_handover(&mut self, handover: Arc<Handover>) {
         if self.transition.is_some() || handover.get_epoch() <= self.epoch.network.get_epoch() {
             return;
         }
-        self.write_epoch_record(EpochRecord::Handover(Arc::clone(&handover)));
+        self.store_handover(&handover);
         let mut next = Epoch::new(
             &self.setup.network,
             Some(handover),

@@ -4,6 +4,7 @@
 //! polls its peers, and its height is *confirmed* once it has synced the heights that a quorum gave
 //! in answer to a recent query.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{HealthClaim, Height, Network, ValidatorIndex};
@@ -22,10 +23,10 @@ pub(crate) struct HealthPeriods {
 }
 
 /// An answer is dated by its query, because it can be delayed for any time.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct PeerHealth {
     /// With its time of arrival.
-    claim: Option<(Duration, HealthClaim)>,
+    claim: Option<(Duration, Arc<HealthClaim>)>,
     answered_at: Option<Duration>,
     /// The latest query whose answer named a height that is synced here.
     confirmed_at: Option<Duration>,
@@ -113,15 +114,15 @@ impl HealthMonitor {
         self.confirmed_at >= Some(self.get_valid_from(now))
     }
 
-    pub fn get_claim(&self, peer: ValidatorIndex) -> Option<HealthClaim> {
-        self.peers[peer.as_usize()].claim.map(|(_, claim)| claim)
+    pub fn get_claim(&self, peer: ValidatorIndex) -> Option<&Arc<HealthClaim>> {
+        Some(&self.peers[peer.as_usize()].claim.as_ref()?.1)
     }
 
     pub fn get_claim_time(&self, peer: ValidatorIndex) -> Option<Duration> {
-        self.peers[peer.as_usize()].claim.map(|(time, _)| time)
+        Some(self.peers[peer.as_usize()].claim.as_ref()?.0)
     }
 
-    pub fn record_claim(&mut self, peer: ValidatorIndex, claim: HealthClaim) {
+    pub fn record_claim(&mut self, peer: ValidatorIndex, claim: Arc<HealthClaim>) {
         self.peers[peer.as_usize()].claim = Some((self.input_at.monotonic, claim));
     }
 
@@ -174,8 +175,14 @@ impl HealthMonitor {
         let Some((queried_at, sent)) = &self.last_query else {
             return Duration::ZERO;
         };
-        let get_flags =
-            |claim: &HealthClaim| (claim.is_recovering, claim.is_whole, claim.is_voting);
+        let get_flags = |claim: &HealthClaim| {
+            (
+                claim.is_recovering,
+                claim.is_whole,
+                claim.is_recovered,
+                claim.is_voting,
+            )
+        };
         if get_flags(sent) != get_flags(claim) {
             return *queried_at + self.periods.retry / 10;
         }
@@ -183,6 +190,10 @@ impl HealthMonitor {
             return *queried_at + self.periods.retry;
         };
         let heartbeat = self.periods.heartbeat;
+        // Peers can cause these changes, so they must not raise the rate of queries any further.
+        if (sent.timely_voters, &sent.inventory) != (claim.timely_voters, &claim.inventory) {
+            return *queried_at + heartbeat;
+        }
         (confirmed_at + heartbeat * POLL_HEARTBEATS)
             .min(self.local.next_block_at + heartbeat)
             .max(*queried_at + heartbeat)

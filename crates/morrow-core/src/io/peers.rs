@@ -97,6 +97,13 @@ impl Peers {
             || self.has_offense(peer, Offense::InvalidIdentity)
     }
 
+    /// Returns the peers whose own votes prove that they are faulty.
+    pub fn get_proven_faulty(&self) -> ValidatorSet {
+        let is_faulty =
+            |peer: &_| self.is_suspect(*peer) || self.has_offense(*peer, Offense::ConflictingVotes);
+        self.offenders.iter().filter(is_faulty).collect()
+    }
+
     /// A penalty expires, so that the input of a repaired validator is accepted again.
     pub fn is_penalized(&self, peer: ValidatorIndex, offense: Offense, now: Duration) -> bool {
         self.has_offense(peer, offense)

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{DataRecord, DurableBlock, Height};
+use morrow_types::{DataRecord, DurableBlock, Height, ValidatorIndex};
 
 use super::downloads::Downloads;
 use super::history::History;
@@ -109,6 +109,20 @@ impl BlockSync {
         }
     }
 
+    /// Returns whether the block at `height` is being downloaded.
+    pub fn receive_refusal(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        held_height: Height,
+    ) -> bool {
+        let is_requested = self.downloads.receive_unavailable(from, height);
+        if is_requested {
+            self.history.record_held_height(from, height, held_height);
+        }
+        is_requested
+    }
+
     /// Writes an older block if storage lacks it.
     pub(super) fn store_history(&mut self, io: &mut Io, block: Arc<DurableBlock>) {
         let header = block.certified.header;
@@ -139,12 +153,14 @@ impl BlockSync {
         let time_ms = tip
             .clock
             .get_retention_time_ms(tip.timestamp_ms, retention_ms);
+        let tip_clock = &tip.clock;
         let (network, tip) = (&io.network, (tip.height, time_ms));
         if let Some((height, _)) = self
             .oldest_known
             .take_if(|block| network.is_past_retention(*block, tip, retention_ms))
         {
-            self.history.expire_through(height);
+            let pinned = tip_clock.early_ranges.iter_heights(0).collect();
+            self.history.expire_through(height, &pinned);
         }
     }
 }

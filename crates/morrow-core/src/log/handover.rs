@@ -40,6 +40,7 @@ impl Log {
     /// Continues with the peers and parameters of `io`. No job may be running, and no write unsynced.
     pub fn enter_epoch(&mut self, io: &Io) {
         self.sync.downloads = Downloads::new(&io.network);
+        self.sync.history.clear_refusals();
         self.sync.set_block_period(io.get_block_interval());
         if let Some(window) = &mut self.window {
             window.expire(
@@ -57,5 +58,34 @@ impl Log {
             self.get_durable_height(),
             io.network.get_handover_height(),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use morrow_crypto::Model;
+    use morrow_types::{Genesis, Height, Parameters, Restored, ValidatorIndex};
+
+    use super::*;
+    use crate::io::Now;
+
+    #[test]
+    fn refusals_of_the_previous_members_do_not_count() {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let (network, index) = (genesis.to_network(), ValidatorIndex(0));
+        let mut io = Io::new(network, index, [0; 32], Duration::ZERO, Now::default());
+        let mut log = Log::new(&mut io, &mut Restored::default(), None, Default::default());
+        let history = &mut log.sync.history;
+        history.add_missing(Height(1)..=Height(1));
+        for peer in (1..4).map(ValidatorIndex) {
+            history.record_held_height(peer, Height(1), Height(0));
+        }
+        history.record_refusals(Height(1), 3);
+        assert_eq!(history.count_unavailable(&network), 1);
+        log.enter_epoch(&io);
+        log.sync.history.abandon_refused(3);
+        assert_eq!(log.sync.history.count_missing(), 1);
     }
 }

@@ -1,18 +1,58 @@
 //! The blocks below the durable height that storage lacks, and whether peers can supply them.
+//!
+//! A missing range is fetched downward. A peer that refuses its last block names the highest lower
+//! block that it holds, which is fetched next and splits the range. A peer's store can have any
+//! gaps, so only such an answer shows that the peer lacks a whole range.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use morrow_types::{Height, Network};
+use morrow_types::{Height, Inventory, Network, ValidatorIndex};
 use rangemap::RangeInclusiveSet;
+
+/// A block stays in the fetch list for this many failures in a row, so that its backoff applies.
+const FAILURES_PER_TURN: u32 = 4;
+
+/// The highest block that one peer claims, up to the end of a missing range.
+#[derive(Default)]
+struct HeldClaim {
+    height: u64,
+    /// How often the peer has not supplied the block that it named.
+    failure_count: u32,
+}
+
+/// The answers to the requests for the last block of a missing range.
+#[derive(Default)]
+struct Refusals {
+    claims: BTreeMap<ValidatorIndex, HeldClaim>,
+    /// How often every reachable peer was asked.
+    round_count: u32,
+    /// How many peers refused in the latest of those rounds.
+    peer_count: usize,
+}
+
+impl Refusals {
+    /// Returns whether `peer_count` peers have just refused, and hold nothing from `first_height` on.
+    fn excludes_range(&self, first_height: u64, peer_count: usize) -> bool {
+        let lower_claims = (self.claims.values()).filter(|claim| claim.height < first_height);
+        self.peer_count >= peer_count && lower_claims.count() >= peer_count
+    }
+
+    fn iter_claims_from(&self, first_height: u64) -> impl Iterator<Item = &HeldClaim> {
+        (self.claims.values()).filter(move |claim| claim.height >= first_height)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct History {
+    /// What storage last reported.
+    pub inventory: Arc<Inventory>,
     missing: RangeInclusiveSet<u64>,
     /// The data log counts of fetched blocks that are not yet synced.
     unsynced: VecDeque<u64>,
-    /// For the ends of missing ranges that no reachable peer supplied, how many peers refused.
-    refusal_counts: BTreeMap<u64, usize>,
+    /// By the last height of a missing range.
+    refusals: BTreeMap<u64, Refusals>,
     pruned_count: u64,
 }
 
@@ -27,11 +67,14 @@ impl History {
     }
 
     /// Counts the missing blocks that no reachable peer supplied, and that a quorum lacks. This
-    /// validator is one of that quorum, and the others have refused the block.
+    /// validator is one of that quorum. Each other peer gets one attempt to supply a block that it
+    /// names, so that false claims cannot delay the result for long.
     pub fn count_unavailable(&self, network: &Network) -> u64 {
-        self.iter_refused(network.quorum - 1)
-            .map(count_heights)
-            .sum()
+        let unavailable = self.iter_refused().filter(|(range, refusals)| {
+            refusals.excludes_range(*range.start(), network.quorum - 1)
+                && (refusals.iter_claims_from(*range.start())).all(|claim| claim.failure_count > 0)
+        });
+        unavailable.map(|(range, _)| count_heights(range)).sum()
     }
 
     /// Returns whether every missing block is unavailable, so that waiting would add none.
@@ -44,12 +87,18 @@ impl History {
     }
 
     pub fn has_refusals(&self) -> bool {
-        !self.refusal_counts.is_empty()
+        !self.refusals.is_empty()
+    }
+
+    /// Call when the members change, because only the refusals of current members count.
+    pub(super) fn clear_refusals(&mut self) {
+        self.refusals.clear();
     }
 
     pub fn add_missing(&mut self, heights: RangeInclusive<Height>) {
         if !heights.is_empty() {
             self.missing.insert(heights.start().0..=heights.end().0);
+            (self.refusals).retain(|height, _| !self.missing.contains(&(height + 1)));
         }
     }
 
@@ -67,54 +116,120 @@ impl History {
         self.unsynced.retain(|count| *count > synced_count);
     }
 
-    /// Stops fetching the blocks up to `height`, which are past this validator's retention.
-    pub(super) fn expire_through(&mut self, height: Height) {
-        self.remove_missing(0..=height.0);
+    /// Stops fetching the blocks up to `height`, which are past this validator's retention. Storage
+    /// keeps the `pinned` ones in any case.
+    pub(super) fn expire_through(&mut self, height: Height, pinned: &RangeInclusiveSet<u64>) {
+        for heights in pinned.gaps(&(0..=height.0)) {
+            self.remove_missing(heights);
+        }
     }
 
     fn remove_missing(&mut self, heights: RangeInclusive<u64>) {
-        (self.refusal_counts).retain(|height, _| !heights.contains(height));
+        (self.refusals).retain(|height, _| !heights.contains(height));
         self.missing.remove(heights);
+    }
+
+    /// Returns the last height and the refusals of the missing range with `height`.
+    fn get_refusals_mut(&mut self, height: u64) -> Option<(u64, &mut Refusals)> {
+        let last_height = *self.missing.get(&height)?.end();
+        Some((last_height, self.refusals.entry(last_height).or_default()))
+    }
+
+    /// Records that `peer` has refused `height`, and holds no block between `held_height` and it.
+    pub(super) fn record_held_height(
+        &mut self,
+        peer: ValidatorIndex,
+        Height(height): Height,
+        Height(held_height): Height,
+    ) {
+        if let Some((last_height, refusals)) = self.get_refusals_mut(height) {
+            let claim = match height == last_height {
+                true => Some(refusals.claims.entry(peer).or_default()),
+                false => (refusals.claims.get_mut(&peer)).filter(|claim| claim.height == height),
+            };
+            if let Some(claim) = claim {
+                // A changed claim counts too, or a peer could avoid every attempt.
+                let has_failed =
+                    claim.height == height || ![0, held_height].contains(&claim.height);
+                claim.failure_count = claim.failure_count.saturating_add(has_failed.into());
+                claim.height = held_height.min(height);
+            }
+        }
     }
 
     /// Records that every reachable peer was asked for `height`, and that `peer_count` refused.
     pub(super) fn record_refusals(&mut self, Height(height): Height, peer_count: usize) {
-        let range = self.missing.get(&height);
-        if range.is_some_and(|range| [*range.start(), *range.end()].contains(&height)) {
-            self.refusal_counts.insert(height, peer_count);
+        let Some((last_height, refusals)) = self.get_refusals_mut(height) else {
+            return;
+        };
+        if height == last_height {
+            refusals.round_count = refusals.round_count.saturating_add(1);
+            refusals.peer_count = peer_count;
+        }
+        for claim in (refusals.claims.values_mut()).filter(|claim| claim.height == height) {
+            claim.failure_count = claim.failure_count.saturating_add(1);
         }
     }
 
-    /// Retention removes a prefix, so the last block decides. The first is checked too, because a
-    /// peer that keeps all history also refuses a block that is damaged.
-    fn iter_refused(&self, peer_count: usize) -> impl Iterator<Item = &RangeInclusive<u64>> {
-        let is_refused = move |height| self.refusal_counts.get(height) >= Some(&peer_count);
-        (self.missing.iter())
-            .filter(move |range| is_refused(range.start()) && is_refused(range.end()))
+    /// Iterates, highest first, over the missing ranges whose last block no reachable peer supplied.
+    fn iter_refused(&self) -> impl Iterator<Item = (&RangeInclusive<u64>, &Refusals)> {
+        (self.refusals.iter().rev())
+            .filter(|(_, refusals)| refusals.round_count > 0)
+            .filter_map(|(height, refusals)| Some((self.missing.get(height)?, refusals)))
     }
 
-    /// Counts the blocks that `peer_count` peers refused as pruned instead of missing.
+    /// Counts the blocks that `peer_count` peers lack as pruned instead of missing.
     pub fn abandon_refused(&mut self, peer_count: usize) {
-        for range in Vec::from_iter(self.iter_refused(peer_count).cloned()) {
+        let excluded = (self.iter_refused())
+            .filter(|(range, refusals)| refusals.excludes_range(*range.start(), peer_count));
+        for range in Vec::from_iter(excluded.map(|(range, _)| range.clone())) {
             self.pruned_count += count_heights(&range);
             self.remove_missing(range);
         }
     }
 
-    /// Returns up to `count` heights to fetch. Each range is fetched downward until a block is
-    /// refused, then upward until another is. Both stay in the list, because a peer may return.
+    /// Returns up to `count` heights to fetch, those with the fewest failures first. Refused ones
+    /// stay in the list, because a peer may return.
     pub(super) fn list_next_heights(&self, count: usize) -> Vec<Height> {
-        let mut heights = Vec::new();
-        for range in self.missing.iter().rev().take(count) {
-            let (start, end) = (*range.start(), *range.end());
-            if self.refusal_counts.contains_key(&end) {
-                let is_start_refused = self.refusal_counts.contains_key(&start);
-                heights.push(end);
-                heights.extend((start..end).take(if is_start_refused { 1 } else { count }));
-            } else {
-                heights.extend((start..=end).rev().take(count));
-            }
+        let is_new = |range: &&RangeInclusive<u64>| {
+            (self.refusals.get(range.end())).is_none_or(|refusals| refusals.round_count == 0)
+        };
+        let new_ranges = self.missing.iter().rev().filter(is_new);
+        let new_heights = new_ranges.flat_map(|range| range.clone().rev());
+        let mut candidates = Vec::from_iter(new_heights.take(count).map(|height| (0, height)));
+        for (range, refusals) in self.iter_refused() {
+            let claims = refusals.iter_claims_from(*range.start());
+            candidates.extend(claims.map(|claim| (claim.failure_count, claim.height)));
+            candidates.push((refusals.round_count, *range.end()));
         }
-        heights.into_iter().take(count).map(Height).collect()
+        candidates.sort_by_key(|(failure_count, _)| failure_count.div_ceil(FAILURES_PER_TURN));
+        let mut listed = BTreeSet::new();
+        let heights = candidates.into_iter().map(|(_, height)| Height(height));
+        (heights.filter(|height| listed.insert(*height)).take(count)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expiry_keeps_pinned_blocks_in_the_fetch_list() {
+        let mut history = History::default();
+        history.add_missing(Height(1)..=Height(9));
+        history.expire_through(Height(8), &RangeInclusiveSet::from_iter([3..=4]));
+        assert_eq!(history.list_next_heights(12), [9, 4, 3].map(Height));
+    }
+
+    #[test]
+    fn refused_ranges_do_not_keep_lower_ones_from_being_fetched() {
+        let mut history = History::default();
+        for height in [10, 20, 30].map(Height) {
+            history.add_missing(height..=height);
+        }
+        for height in [20, 30].map(Height) {
+            history.record_refusals(height, 2);
+        }
+        assert_eq!(history.list_next_heights(2), [10, 30].map(Height));
     }
 }

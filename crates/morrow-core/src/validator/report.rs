@@ -1,5 +1,6 @@
 //! Builds the status snapshot.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_crypto::Digest;
@@ -39,6 +40,7 @@ impl Validator {
             .map(|subject| self.tally.get_voters(&subject));
         let budgets = self.lanes.get_table().get_budgets();
         let ordered_indexes = self.lanes.get_table().list_ordered_indexes();
+        let own_claim = Arc::new(self.create_claim());
         let peer_statuses = io.network.iter_validators().map(|peer| PeerStatus {
             silent_ms: io
                 .peers
@@ -51,7 +53,12 @@ impl Validator {
             is_healthy: is_network_height_known
                 && self
                     .get_peer_claim(peer)
-                    .is_some_and(|claim| claim.is_voting && claim.is_whole),
+                    .is_some_and(|claim| claim.is_voting && claim.is_recovered),
+            is_timely: own_claim.timely_voters.contains(peer),
+            claim: match peer == io.index {
+                true => Some(Arc::clone(&own_claim)),
+                false => self.get_peer_claim(peer).cloned(),
+            },
             claim_age_ms: self.health.get_claim_time(peer).map(get_age_ms),
             is_skipped: self.consensus.is_listed(peer),
             offenses: io.peers.get_offenses(peer),
@@ -97,6 +104,7 @@ impl Validator {
             is_network_height_known,
             is_caught_up: self.is_caught_up(clocks),
             is_whole: missing_block_count == 0,
+            is_recovered: self.is_recovered(clocks),
             has_history: self.has_history(clocks),
             missing_block_count,
             unavailable_block_count: history.count_unavailable(&io.network),

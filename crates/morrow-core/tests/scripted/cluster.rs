@@ -30,6 +30,8 @@ pub struct Process {
     pub storage: Opened,
     log_counts: (u64, u64),
     data_counts: (u64, u64),
+    /// The end time and the count of each running sync of the vote log.
+    log_syncs: VecDeque<(Duration, u64)>,
 }
 
 pub struct Node {
@@ -39,6 +41,8 @@ pub struct Node {
     pub events: Vec<Event>,
     pub is_log_held: bool,
     pub is_data_held: bool,
+    /// How long after a sync of the vote log the validator learns of it.
+    pub log_sync_time: Duration,
     /// The error of the wall clock.
     pub clock_error_ms: i64,
     /// Whether the next start has `--accept-lost-votes`.
@@ -117,6 +121,7 @@ impl Cluster {
                 events: Vec::new(),
                 is_log_held: false,
                 is_data_held: false,
+                log_sync_time: Duration::ZERO,
                 clock_error_ms: 0,
                 accepts_lost_votes: false,
             }
@@ -201,6 +206,7 @@ impl Cluster {
             storage,
             log_counts: (0, 0),
             data_counts: (0, 0),
+            log_syncs: VecDeque::new(),
         });
     }
 
@@ -408,13 +414,16 @@ impl Cluster {
         if !node.is_log_held && process.log_counts.0 > process.log_counts.1 {
             process.storage.vote_log.sync().unwrap();
             process.log_counts.1 = process.log_counts.0;
-            inputs.push(Input::LogSynced {
-                count: process.log_counts.0,
-            });
+            (process.log_syncs).push_back((self.time + node.log_sync_time, process.log_counts.0));
+        }
+        while let Some((_, count)) = process.log_syncs.pop_front_if(|sync| sync.0 <= self.time) {
+            inputs.push(Input::LogSynced { count });
         }
         if !node.is_data_held && process.data_counts.0 > process.data_counts.1 {
             process.storage.data_log.sync().unwrap();
             process.data_counts.1 = process.data_counts.0;
+            let inventory = process.storage.reader.get_inventory();
+            inputs.push(Input::Inventory(inventory.into()));
             inputs.push(Input::DataSynced {
                 count: process.data_counts.0,
             });
@@ -481,11 +490,11 @@ impl Cluster {
                 height,
                 position,
             } => {
-                let chunk = process.storage.reader.read_chunk(height, position).unwrap();
-                let message = chunk.map_or(Message::BlockUnavailable(height), |chunk| {
-                    Message::BlockChunk(Arc::new(chunk))
-                });
-                self.send(index, Some(to.as_usize()), message);
+                let reader = &process.storage.reader;
+                let chunk = reader.read_chunk(height, position).unwrap();
+                let answer =
+                    Envelope::from_stored_chunk(height, chunk, reader.find_held_height(height));
+                self.send(index, Some(to.as_usize()), answer.message);
             }
             Output::Durable { block, receipts } => {
                 for (ticket, position) in receipts {

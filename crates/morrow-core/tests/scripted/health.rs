@@ -22,7 +22,7 @@ fn assert_not_current(status: &Status) {
     );
 }
 
-fn wipe_and_start(cluster: &mut Cluster, index: usize) {
+pub fn wipe_and_start(cluster: &mut Cluster, index: usize) {
     cluster.cut_power(index);
     cluster.nodes[index].disk.wipe();
     cluster.start(index);
@@ -192,18 +192,33 @@ fn healthy_peer_count_follows_a_crash_and_a_wipe() {
 
 /// Runs for 20 s, in which the validators below `pruner_count` refuse the blocks up to height 40.
 fn run_with_pruned_history(cluster: &mut Cluster, pruner_count: usize) {
-    let get_pruned_height = move |from, message: &Message| match message {
-        Message::BlockChunk(chunk) if from < pruner_count => {
-            Some(chunk.certified.header.height).filter(|height| *height <= Height(40))
-        }
-        _ => None,
+    run_with_refusals(cluster, move |from, height| {
+        (from < pruner_count && height <= 40).then_some(0)
+    });
+}
+
+/// Runs for 20 s. A validator refuses a height if `get_held_height` returns a value for the two.
+fn run_with_refusals(
+    cluster: &mut Cluster,
+    get_held_height: impl Fn(usize, u64) -> Option<u64> + Copy + 'static,
+) {
+    let to_refusal = move |from, message: &Message| {
+        let Message::BlockChunk(chunk) = message else {
+            return None;
+        };
+        let height = chunk.certified.header.height;
+        let held_height = Height(get_held_height(from, height.0)?);
+        Some(Message::BlockUnavailable {
+            height,
+            held_height,
+        })
     };
-    cluster.set_filter(move |from, _, message| get_pruned_height(from, message).is_none());
+    cluster.set_filter(move |from, _, message| to_refusal(from, message).is_none());
     for _ in 0..2000 {
         cluster.run_for(10);
         for (from, to, message) in std::mem::take(&mut cluster.sent) {
-            if let Some(height) = get_pruned_height(from, &message) {
-                cluster.inject(from, to.unwrap(), Message::BlockUnavailable(height));
+            if let Some(refusal) = to_refusal(from, &message) {
+                cluster.inject(from, to.unwrap(), refusal);
             }
         }
     }
@@ -249,4 +264,40 @@ fn history_that_only_a_stopped_peer_holds_stays_missing_until_it_returns() {
     run_with_pruned_history(&mut cluster, 6);
     assert_eq!(get_block_counts(&cluster, 0), [0, 0, 0]);
     assert!(has_every_block(&cluster, 0, Height(150)));
+}
+
+#[test]
+fn blocks_between_the_gaps_of_one_peer_are_fetched() {
+    let mut cluster = start_with_long_history(4);
+    wipe_and_start(&mut cluster, 0);
+    // Validator 1 holds heights 5 to 9 and 20 to 29. It finds 30 to 32 damaged only when it reads them.
+    run_with_refusals(&mut cluster, |from, height| match (from, height) {
+        (_, 41..) | (1, 5..=9 | 20..=29) => None,
+        (1, 30..) => Some(32.min(height - 1)),
+        (1, 10..) => Some(9),
+        _ => Some(0),
+    });
+    let storage = &cluster.nodes[0].process.as_ref().unwrap().storage;
+    let expected = [(1, 4), (10, 19), (30, 40)].map(|(first, last)| Height(first)..=Height(last));
+    assert_eq!(storage.reader.get_missing(), expected);
+    assert_eq!(cluster.get_status(0).pruned_block_count, 25);
+}
+
+#[test]
+fn stopped_or_lying_peer_does_not_keep_a_wiped_validator_out_of_service() {
+    for is_stopped in [true, false] {
+        let mut cluster = start_with_long_history(7);
+        if is_stopped {
+            cluster.cut_power(6);
+        }
+        wipe_and_start(&mut cluster, 0);
+        for _ in 0..3 {
+            // Validator 6 claims each block that it refuses.
+            run_with_refusals(&mut cluster, |from, height| {
+                (height <= 40).then_some(if from == 6 { height } else { 0 })
+            });
+        }
+        assert_eq!(get_block_counts(&cluster, 0), [40, 40, 0]);
+        assert!((0..2).all(|index| cluster.get_status(index).is_in_service(MemberId(0))));
+    }
 }

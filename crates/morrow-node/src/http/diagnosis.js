@@ -113,7 +113,7 @@ function diagnoseStall({ status, quorum, view_in_epoch }, validators) {
 function diagnoseMargin(report, validators) {
   // An offender is one of the f tolerated faults, even while it votes.
   const isCorrect = ({ is_in_service, isFailed, offenses }) => is_in_service && !isFailed && offenses.length === 0;
-  const serviceCount = validators.filter(isCorrect).length;
+  const serviceCount = Math.min(validators.filter(isCorrect).length, report.in_service_count);
   const margin = Math.max(0, serviceCount - report.quorum);
   const isLocal = validators.some((validator) => validator.isSelf && !validator.is_in_service);
   const isRemote = validators.some((validator) => validator.isFailed || validator.offenses.length > 0);

@@ -6,7 +6,7 @@ mod report;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{Html, IntoResponse};
@@ -85,9 +85,33 @@ async fn get_readiness(State(reporter): State<Arc<Reporter>>) -> impl IntoRespon
     create_probe_response("ready", reporter.snapshot.get().get_unready_reason())
 }
 
-async fn get_stop_safety(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
-    let reason = reporter.snapshot.get().get_unsafe_reason();
+/// Without an operation it answers for a wipe, which needs the most.
+async fn get_stop_safety(
+    State(reporter): State<Arc<Reporter>>,
+    RawQuery(query): RawQuery,
+) -> impl IntoResponse {
+    let reason = match query.as_deref() {
+        Some("operation=restart") => reporter.snapshot.get().get_unsafe_reason(),
+        None | Some("" | "operation=wipe") => find_unsafe_wipe_reason(&reporter).await,
+        Some(_) => {
+            let message = "unknown query, expected operation=restart or operation=wipe\n";
+            return (StatusCode::BAD_REQUEST, message.to_owned());
+        }
+    };
     create_probe_response("safe to stop one validator", reason.as_deref())
+}
+
+async fn find_unsafe_wipe_reason(reporter: &Reporter) -> Option<String> {
+    // A stalled disk fails this check, and must not be read.
+    if let Some(reason) = reporter.snapshot.get().get_unsafe_reason() {
+        return Some(reason);
+    }
+    let reader = reporter.reader.clone();
+    let read_history = move || reader.read(|blocks| blocks.read_retained_history());
+    match tokio::task::spawn_blocking(read_history).await {
+        Ok(Some(history)) => reporter.snapshot.get().get_unsafe_wipe_reason(&history),
+        _ => Some("the stored blocks cannot be read".to_owned()),
+    }
 }
 
 fn create_probe_response(success: &str, failure: Option<&str>) -> (StatusCode, String) {

@@ -12,6 +12,7 @@ use crate::keyring::FileKeyring;
 use crate::metrics::Metrics;
 use crate::peer::Registry;
 use crate::snapshot::{Snapshot, SnapshotCell};
+use crate::storage::Reader;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -22,6 +23,7 @@ pub struct Reporter {
     pub snapshot: SnapshotCell,
     pub registry: Arc<Registry>,
     pub metrics: Arc<Metrics>,
+    pub reader: Reader,
 }
 
 impl Reporter {
@@ -79,6 +81,7 @@ impl Reporter {
             "abstention": snapshot.get_abstention_reason(),
             "incomplete_reason": snapshot.get_incomplete_reason(),
             "unsafe_reason": snapshot.get_unsafe_reason(),
+            "in_service_count": snapshot.count_validators_in_service(),
             "has_local_fault": has_local_fault(&snapshot),
             "silence_timeout_ms": get_inactivity_timeout(&network).as_millis() as u64,
             "first_height": self.metrics.first_height.get(),
@@ -142,8 +145,8 @@ impl Reporter {
             ("healthy", "1 if /healthz succeeds.", snapshot.get_unhealthy_reason().is_none().into()),
             ("voting", "1 if consensus votes have recently left for a quorum.", snapshot.get_abstention_reason().is_none().into()),
             ("whole", "1 if the validator is caught up and no block is missing.", snapshot.get_incomplete_reason().is_none().into()),
-            ("safe_to_stop", "1 if /safez succeeds: any one validator may be taken down.", snapshot.get_unsafe_reason().is_none().into()),
-            ("validators_in_service", "Validators that are ready, voting and whole, including this one.", snapshot.count_validators_in_service() as f64),
+            ("safe_to_stop", "1 if /safez?operation=restart succeeds: any one validator may be stopped.", snapshot.get_unsafe_reason().is_none().into()),
+            ("validators_in_service", "Validators that are ready, have their blocks and get timely votes from each other, including this one.", snapshot.count_validators_in_service() as f64),
             ("disk_stalled", "1 if the disk does not complete a write or a read.", snapshot.is_disk_stalled().into()),
             ("sync_wait_seconds", "Time that the oldest unsynced write has waited.", snapshot.activity.sync_wait.as_secs_f64()),
             ("twin", "1 if another process uses this validator's key.", status.has_twin.into()),

@@ -51,7 +51,8 @@ impl BlockServer {
                 let chunk = (reader.read(|blocks| blocks.read_chunk(height, position))).flatten();
                 let byte_count = chunk.as_ref().map_or(0, |c| c.transfers.as_bytes().len());
                 let sender = if chunk.is_some() { &bulk } else { &control };
-                let message = Envelope::from_stored_chunk(height, chunk);
+                let held_height = reader.blocks.find_held_height(height);
+                let message = Envelope::from_stored_chunk(height, chunk, held_height);
                 sender.send(Destination::Peer(to), message);
                 sender.flush();
                 reader.inputs.send(Input::BlockServed { to, byte_count });

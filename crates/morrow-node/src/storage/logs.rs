@@ -84,12 +84,14 @@ pub fn spawn_data_log(
     let sync_seconds = metrics.sync_seconds.with_label_values(&["data"]);
     let first_height = metrics.first_height.clone();
     first_height.set(get_first_stored_height(&blocks).0 as i64);
+    inputs.send(Input::Inventory(blocks.get_inventory().into()));
     let thread = supervisor.spawn("data-log", ThreadClass::Data, move || {
         let commit = |log: &mut DataLog, group: &[DataRecord]| {
             group.iter().try_for_each(|record| log.append(record))?;
             log.sync()
         };
         let report = |_: &mut DataLog, count| {
+            inputs.send(Input::Inventory(blocks.get_inventory().into()));
             inputs.send(Input::DataSynced { count });
             first_height.set(get_first_stored_height(&blocks).0 as i64);
             let height = blocks.get_height();

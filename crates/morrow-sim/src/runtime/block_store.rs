@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use morrow_storage::{BlockReader, DataLog, Options, Resolution, StorageError};
-use morrow_types::{BlockChunk, DataRecord, Height, Network, Transfer, ValidatorIndex};
+use morrow_types::{BlockChunk, DataRecord, Height, Inventory, Network, Transfer, ValidatorIndex};
 use rangemap::RangeInclusiveSet;
 
 use super::temporary_disk::TemporaryDisk;
@@ -154,6 +154,24 @@ impl BlockStore {
         StoredBlocks {
             first_height,
             heights,
+        }
+    }
+
+    pub fn find_held_height(&self, max_height: Height) -> Height {
+        match self {
+            Self::Private(_, reader) => reader.find_held_height(max_height),
+            Self::Shared(view) => {
+                let run = view.heights.overlapping(0..=max_height.0).next_back();
+                max_height.min(Height(run.map_or(0, |run| *run.end())))
+            }
+        }
+    }
+
+    pub fn get_inventory(&self) -> Inventory {
+        match self {
+            Self::Private(_, reader) => reader.get_inventory(),
+            // The shared store holds the blocks of all validators, so this one claims none.
+            Self::Shared(_) => Inventory::default(),
         }
     }
 

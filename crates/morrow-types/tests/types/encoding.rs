@@ -44,7 +44,10 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
         })),
         Message::Batch(batch),
         create_chunk(fixture, 4, transfers),
-        Message::BlockUnavailable(Height(3)),
+        Message::BlockUnavailable {
+            height: Height(3),
+            held_height: Height(1),
+        },
         Message::HealthAnswer {
             claim: Arc::default(),
             query_run_id: [2; 16],

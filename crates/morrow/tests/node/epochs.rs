@@ -114,7 +114,7 @@ impl Operators {
     }
 
     /// Submits `configuration`, and sends transfers until it is active at all of its members.
-    async fn activate_under_load(&mut self, configuration: Arc<Configuration>) {
+    pub async fn activate_under_load(&mut self, configuration: Arc<Configuration>) {
         self.activate_without_members(configuration, &[]).await;
     }
 

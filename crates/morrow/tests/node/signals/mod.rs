@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod disk;
+mod history;
 mod peers;
 mod process;
 mod recovery;

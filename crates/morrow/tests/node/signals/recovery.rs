@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use crate::support::*;
 
-fn restart_with_empty_disk(network: &mut TestNetwork, index: usize) {
+pub fn restart_with_empty_disk(network: &mut TestNetwork, index: usize) {
     network.stop_validator(index, Signal::KILL);
     fs::remove_dir_all(network.get_path(index, "data")).unwrap();
     network.spawn(index, network.create_validator_command(index));

@@ -1,0 +1,177 @@
+//! A stop or a wipe that the status allows halts nothing and loses nothing.
+
+use morrow_core::DataKind;
+use morrow_storage::{BlockReader, SenderIndexer};
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_member};
+use crate::health::wipe_and_start;
+
+fn count_safe_validators(cluster: &Cluster) -> usize {
+    let is_safe =
+        |index: &usize| (cluster.get_status(*index)).is_safe_to_stop(cluster.network.quorum);
+    (0..cluster.nodes.len()).filter(is_safe).count()
+}
+
+#[track_caller]
+fn wait_until_safe(cluster: &mut Cluster) {
+    cluster.run_until(|cluster| count_safe_validators(cluster) == cluster.nodes.len());
+}
+
+/// `run_second` runs one second with a fault, under which blocks continue only with validator 0.
+fn assert_fault_forbids_stop(run_second: impl Fn(&mut Cluster)) {
+    let mut cluster = Cluster::start_all(4);
+    wait_until_safe(&mut cluster);
+    cluster.run_for(5000);
+    (0..30).for_each(|_| run_second(&mut cluster));
+    let height = cluster.get_status(0).durable_height;
+    for second in 0..30 {
+        run_second(&mut cluster);
+        assert_eq!(count_safe_validators(&cluster), 0, "second {second}");
+    }
+    assert!(cluster.get_status(0).durable_height > height.plus(15));
+    cluster.heal();
+    cluster.nodes[2].clock_error_ms = 0;
+    wait_until_safe(&mut cluster);
+}
+
+#[test]
+fn wrong_clock_of_a_needed_peer_forbids_a_stop() {
+    for error_ms in [-60_000, 60_000] {
+        assert_fault_forbids_stop(|cluster| {
+            // A running validator ignores a forward step.
+            if std::mem::replace(&mut cluster.nodes[2].clock_error_ms, error_ms) != error_ms {
+                cluster.cut_power(2);
+                cluster.start(2);
+            }
+            cluster.run_for(1000);
+        });
+    }
+}
+
+#[test]
+fn slow_disk_of_a_needed_peer_forbids_a_stop() {
+    assert_fault_forbids_stop(|cluster| {
+        cluster.nodes[2].log_sync_time = std::time::Duration::from_millis(700);
+        cluster.run_for(1000);
+        cluster.nodes[2].log_sync_time = std::time::Duration::ZERO;
+    });
+}
+
+#[test]
+fn broken_link_between_needed_peers_forbids_a_stop() {
+    assert_fault_forbids_stop(|cluster| {
+        cluster.set_filter(|from, to, _| ![(1, 2), (2, 1)].contains(&(from, to)));
+        cluster.run_for(1000);
+    });
+}
+
+#[test]
+fn broken_link_costs_one_validator_of_the_margin() {
+    let mut cluster = Cluster::start_all(7);
+    wait_until_safe(&mut cluster);
+    cluster.set_filter(|from, to, _| ![(1, 2), (2, 1)].contains(&(from, to)));
+    cluster.run_for(20_000);
+    let status = cluster.get_status(0);
+    assert_eq!(
+        status.count_linked_validators(|id| status.is_in_service(id)),
+        6
+    );
+    assert_eq!(count_safe_validators(&cluster), 7);
+}
+
+#[test]
+fn offender_does_not_count_at_a_validator_that_has_lost_its_evidence() {
+    let mut cluster = Cluster::start_all(4);
+    wait_until_safe(&mut cluster);
+    let view = cluster.get_status(0).view.plus(1);
+    for proposal in [1, 2].map(|byte| morrow_crypto::Digest([byte; 32])) {
+        let vote = cluster.sign_vote(3, Subject::Notarize { view, proposal });
+        (0..3).for_each(|to| cluster.inject(3, to, Message::Vote(vote.clone())));
+    }
+    cluster.run_until(|cluster| cluster.get_status(1).offenders == [to_member(3)]);
+    wipe_and_start(&mut cluster, 0);
+    cluster.run_until(|cluster| cluster.get_status(0).is_whole);
+    cluster.run_for(10_000);
+    assert!(!cluster.get_status(0).is_safe_to_stop(3));
+}
+
+fn get_reader(cluster: &Cluster, index: usize) -> &BlockReader {
+    let process = cluster.nodes[index].process.as_ref().unwrap();
+    &process.storage.reader
+}
+
+/// Runs four validators with these retention periods, in seconds, for `run_seconds`.
+fn run_with_retention(periods: [Option<u64>; 4], run_seconds: u64) -> Cluster {
+    let parameters = Parameters {
+        transfer_lifetime_ms: 20_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    for (index, period) in periods.into_iter().enumerate() {
+        cluster.storage_options.retention_ms = period.map(|seconds| seconds * 1000);
+        // Each validator prunes at other heights.
+        cluster.storage_options.manifest_interval_blocks = 17 + 4 * index;
+        cluster.storage_options.sender_run_blocks = 4;
+        cluster.start(index);
+    }
+    cluster.run_for(run_seconds * 1000 + 500);
+    assert_eq!(count_safe_validators(&cluster), 4);
+    cluster
+}
+
+fn list_shortages(cluster: &Cluster) -> [Option<DataKind>; 4] {
+    std::array::from_fn(|index| {
+        let history = get_reader(cluster, index).read_retained_history().unwrap();
+        let status = cluster.get_status(index);
+        let shortage = status.find_copy_shortage(&history, |id| status.is_in_service(id));
+        shortage.map(|shortage| shortage.kind)
+    })
+}
+
+#[test]
+fn wipe_needs_an_honest_peer_that_keeps_every_block() {
+    let (short, blocks) = (Some(40), Some(DataKind::Blocks));
+    for (periods, run_seconds, expected) in [
+        ([short; 4], 120, [None; 4]),
+        ([None, short, short, short], 120, [blocks, None, None, None]),
+        // The peers could prune before the wiped validator has fetched the blocks.
+        ([None, short, short, short], 30, [blocks, None, None, None]),
+        (
+            [None, None, short, short],
+            120,
+            [blocks, blocks, None, None],
+        ),
+        ([None, None, None, short], 120, [None; 4]),
+    ] {
+        let cluster = run_with_retention(periods, run_seconds);
+        assert_eq!(list_shortages(&cluster), expected, "{periods:?}");
+    }
+}
+
+#[test]
+fn longer_retention_of_peers_does_not_replace_their_pruned_blocks() {
+    let mut cluster = run_with_retention([None, Some(40), Some(40), Some(40)], 120);
+    cluster.storage_options.retention_ms = None;
+    for index in 1..4 {
+        cluster.cut_power(index);
+        cluster.start(index);
+        wait_until_safe(&mut cluster);
+    }
+    assert_eq!(list_shortages(&cluster)[0], Some(DataKind::Blocks));
+}
+
+#[test]
+fn wipe_needs_a_quorum_of_peers_with_the_index_of_pruned_blocks() {
+    for (indexer_count, expected) in [(4, None), (3, Some(DataKind::SenderIndex))] {
+        let mut cluster = run_with_retention([Some(40); 4], 10);
+        for _ in 0..11 {
+            cluster.run_for(10_000);
+            for index in 0..indexer_count {
+                let mut indexer = SenderIndexer::new(get_reader(&cluster, index));
+                indexer.update_index().unwrap();
+            }
+        }
+        assert_eq!(list_shortages(&cluster)[0], expected);
+    }
+}

@@ -1,0 +1,60 @@
+//! Summaries of which heights are stored and indexed.
+
+use std::ops::{Range, RangeInclusive};
+
+use morrow_types::{Height, Inventory, RangeList, RetainedHistory};
+use rangemap::RangeInclusiveSet;
+
+use crate::BlockReader;
+use crate::error::Result;
+use crate::retention::find_first_retained;
+
+fn to_range(heights: &RangeInclusive<u64>) -> Range<u64> {
+    *heights.start()..heights.end().saturating_add(1)
+}
+
+impl BlockReader {
+    /// Returns the highest height up to `max_height` whose block is not missing, pruned or known to
+    /// be damaged, or 0.
+    pub fn find_held_height(&self, max_height: Height) -> Height {
+        let run = self.store.get_catalog().find_previous_run(max_height.0);
+        Height(run.map_or(0, |run| *run.end()))
+    }
+
+    /// Returns the inventory without its handovers. It reads no file.
+    pub fn get_inventory(&self) -> Inventory {
+        let catalog = self.store.get_catalog();
+        let mut heights = catalog.held.clone();
+        heights.insert(catalog.height + 1..=u64::MAX);
+        drop(catalog);
+        let blocks = RangeList::from_ascending(heights.iter().map(to_range));
+        heights.extend(self.store.senders.list_run_heights());
+        Inventory {
+            retention_ms: self.store.options.retention_ms,
+            blocks,
+            indexed: RangeList::from_ascending(heights.iter().map(to_range)),
+            ..Inventory::default()
+        }
+    }
+
+    /// Leaves out the blocks that are past the retention period and not yet pruned, because each
+    /// validator prunes at other moments.
+    pub fn read_retained_history(&self) -> Result<RetainedHistory> {
+        let (store, Height(height)) = (&self.store, self.get_height());
+        let mut blocks = store.get_catalog().held.clone();
+        if let Some(loaded) = store.read_block(height, |entry| store.load_head(height, entry))?
+            && let Some(expired_height) = find_first_retained(store, &loaded.head.lane_indexes)?
+        {
+            blocks.remove(0..=expired_height);
+        }
+        let mut indexed = RangeInclusiveSet::from_iter(store.senders.list_run_heights());
+        for heights in blocks.iter() {
+            indexed.remove(heights.clone());
+        }
+        Ok(RetainedHistory {
+            retention_ms: store.options.retention_ms,
+            blocks: blocks.iter().map(to_range).collect(),
+            indexed: indexed.iter().map(to_range).collect(),
+        })
+    }
+}

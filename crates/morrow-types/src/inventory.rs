@@ -1,0 +1,72 @@
+//! What a validator's disk holds, as it tells its peers.
+
+use std::io::{self, Read};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The limit on the ranges of a [`RangeList`].
+const MAX_RANGE_COUNT: usize = 16;
+
+/// A bounded number of ranges of heights or of epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct RangeList(Vec<Range<u64>>);
+
+impl RangeList {
+    /// Keeps the highest of `ranges`, which must be ascending and not adjacent.
+    pub fn from_ascending(ranges: impl DoubleEndedIterator<Item = Range<u64>>) -> Self {
+        Self(ranges.rev().take(MAX_RANGE_COUNT).collect())
+    }
+
+    /// Returns whether every value of `range` is listed.
+    pub fn contains_range(&self, range: &Range<u64>) -> bool {
+        let is_superset = |other: &Range<u64>| other.start <= range.start && range.end <= other.end;
+        range.is_empty() || self.0.iter().any(is_superset)
+    }
+
+    /// Returns whether `value` is listed.
+    pub fn contains(&self, value: u64) -> bool {
+        self.0.iter().any(|range| range.contains(&value))
+    }
+
+    /// Returns the ranges, highest first.
+    pub fn as_slice(&self) -> &[Range<u64>] {
+        &self.0
+    }
+}
+
+impl BorshDeserialize for RangeList {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)? as usize;
+        if count > MAX_RANGE_COUNT {
+            let message = format!("a list has {count} ranges, expected at most {MAX_RANGE_COUNT}");
+            return Err(io::Error::other(message));
+        }
+        let ranges = (0..count).map(|_| Range::deserialize_reader(reader));
+        ranges.collect::<io::Result<_>>().map(Self)
+    }
+}
+
+/// What peers can fetch from a validator. It may list too little, and the default lists nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inventory {
+    /// The retention period. `None` keeps every block.
+    pub retention_ms: Option<u64>,
+    /// The heights of the synced blocks, and all heights above them, so that a new block changes nothing.
+    pub blocks: RangeList,
+    /// Those heights, and the heights of the pruned blocks that the sender index covers.
+    pub indexed: RangeList,
+    /// The epochs whose handovers are synced.
+    pub handovers: RangeList,
+}
+
+/// The history that a validator would have to fetch again after a wipe. No list is truncated.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RetainedHistory {
+    /// The retention period. `None` keeps every block.
+    pub retention_ms: Option<u64>,
+    /// The heights of the stored blocks within that period.
+    pub blocks: Vec<Range<u64>>,
+    /// The other heights that the sender index covers.
+    pub indexed: Vec<Range<u64>>,
+}

@@ -1,0 +1,50 @@
+//! A wipe that `/safez` allows loses no history.
+
+use std::sync::Arc;
+
+use morrow_types::{Configuration, Genesis};
+
+use super::recovery::restart_with_empty_disk;
+use crate::epochs::Operators;
+use crate::support::*;
+
+#[test]
+fn validator_with_the_longest_retention_may_restart_but_not_wipe() {
+    let mut network = TestNetwork::initialize(&[]);
+    for index in 1..VALIDATOR_COUNT {
+        network.edit_config(index, |config| config.retention_hours = "1".parse().ok());
+    }
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.wait_for_probe_failure(0, "/safez", "0 of 2 required peers keep all blocks");
+    let get_code = |path| network.get_http(0, path).unwrap().0;
+    wait_until("a restart is safe", || {
+        get_code("/safez?operation=restart") == 200
+    });
+    assert_eq!(get_code("/safez?operation=reboot"), 400);
+    network.wait_until_safe_to_stop(1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wiped_validator_fetches_earlier_handovers_and_restarts_in_the_latest_epoch() {
+    let mut operators = Operators::start_network();
+    for _ in 0..3 {
+        let change = operators.current.create_change();
+        let threshold = operators.current.threshold.clone();
+        (operators.activate_under_load(Arc::new(Configuration { change, threshold }))).await;
+    }
+    restart_with_empty_disk(&mut operators.network, 0);
+    operators.network.wait_until_safe_to_stop(0);
+    for index in 0..VALIDATOR_COUNT {
+        (operators.network).stop_validator(index, rustix::process::Signal::KILL);
+    }
+    let command = operators.network.create_validator_command(0);
+    operators.network.spawn(0, command);
+    operators.network.wait_for_metric(0, "morrow_epoch", 3.0);
+    operators.network.start_validators(1..VALIDATOR_COUNT);
+    let (genesis, verifier) = Genesis::load(&operators.network.get_genesis_path()).unwrap();
+    let (network, connector) = (genesis.to_network(), operators.connect(0));
+    for epoch in [Some(1), Some(2), None] {
+        let handover = connector.get_handover(epoch, &network, &verifier).await;
+        assert_eq!(handover.unwrap().unwrap().get_epoch(), epoch.unwrap_or(3));
+    }
+}
