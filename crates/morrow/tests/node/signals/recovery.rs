@@ -99,7 +99,10 @@ fn wiped_validator_reports_history_that_its_peers_have_pruned() {
 
     restart_with_empty_disk(&mut network, 3);
     network.wait_for_log(3, "every peer has pruned");
-    network.wait_until_safe_to_stop(3);
+    // Only one peer may hold its oldest blocks, which allows a restart and no wipe.
+    for name in ["morrow_whole", "morrow_safe_to_stop"] {
+        network.wait_for_metric(3, name, 1.0);
+    }
     let pruned_count = network.get_metric(3, "morrow_peer_pruned_blocks");
     assert_eq!(pruned_count as u64, first_height - 1);
     assert_eq!(network.run_status_command(3)["first_height"], first_height);
