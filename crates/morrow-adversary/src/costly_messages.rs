@@ -83,6 +83,13 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |factory| Message::Handover(factory.forge_handover()),
     |factory| Message::Accusations(factory.create_accusations()),
     |_| Message::GetEarlierHandover(1),
+    |factory| Message::ClockQuery {
+        nonce: factory.draw_id(),
+    },
+    |factory| Message::ClockAnswer {
+        nonce: factory.draw_id(),
+        witnessed_ms: u64::MAX,
+    },
 ];
 
 /// Real values that a member has seen.

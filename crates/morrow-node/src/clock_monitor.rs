@@ -28,7 +28,11 @@ impl ClockMonitor {
     /// `block` must be at the end of the log: an older one says nothing about the present.
     pub fn observe_block(&mut self, metrics: &Metrics, unix_ms: u64, block: &DurableBlock) {
         let clock = ClockState::decode(&self.network, &block.lane_indexes);
-        report_lag(metrics, clock.lag_ms / 1000);
+        // A hostile leader can cause this much lag under correct clocks.
+        let max_lag_ms =
+            self.network.get_clock_tolerance_ms() + self.network.parameters.clock_skew_ms;
+        let is_tolerated = (0..=max_lag_ms.cast_signed()).contains(&clock.lag_ms);
+        report_lag(metrics, if is_tolerated { 0 } else { clock.lag_ms / 1000 });
         let clock_ms = clock.get_network_clock_ms(block.certified.header.timestamp_ms);
         self.offsets_ms
             .push_front(unix_ms.wrapping_sub(clock_ms).cast_signed());

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
-use morrow_types::{CertifiedHeader, Height, MAX_TRANSFER_BYTES, TransferKey};
+use morrow_types::{CertifiedHeader, ClockState, Height, MAX_TRANSFER_BYTES, Network, TransferKey};
 
 use crate::frame::Location;
 
@@ -51,6 +51,11 @@ impl BlockHead {
         let header = &head.certified.header;
         let page_count = (header.transfer_count as usize).div_ceil(PAGE_TRANSFERS);
         (is_valid_height(header.height.0) && head.pages.len() == page_count).then_some(head)
+    }
+
+    pub fn get_retention_time_ms(&self, network: &Network) -> u64 {
+        ClockState::decode(network, &self.lane_indexes)
+            .get_retention_time_ms(self.certified.header.timestamp_ms)
     }
 }
 

@@ -219,6 +219,7 @@ fn read_window_block(store: &Store, height: u64) -> Result<Option<(BlockHead, Wi
         let block = WindowBlock {
             height: header.height,
             timestamp_ms: header.timestamp_ms,
+            retention_time_ms: head.get_retention_time_ms(&store.network),
             keys,
         };
         Ok((head, block))

@@ -26,21 +26,26 @@ pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result
     };
     let height = store.get_catalog().height;
     // Damage that retention finds would never reach the driver, so it is left to the next reader.
-    let read_timestamp = |height| {
-        let entry = store.peek_entries(height..=height)?.pop().flatten();
-        Ok(entry.map(|entry| entry.timestamp_ms))
+    let read_time_ms = |height| -> Result<Option<u64>> {
+        let Some(entry) = store.peek_entries(height..=height)?.pop().flatten() else {
+            return Ok(None);
+        };
+        let head = ignore_damage(store.read_head(height, entry))?;
+        Ok(head.map(|head| head.get_retention_time_ms(&store.network)))
     };
-    let Some(timestamp_ms) = read_timestamp(height)? else {
+    let Some(entry) = store.peek_entries(height..=height)?.pop().flatten() else {
         return Ok(None);
     };
     let clock = ClockState::decode(&store.network, lane_indexes);
-    let timestamp_ms = clock.get_retention_time_ms(timestamp_ms, retention_ms);
     let network = store.get_catalog().epoch_network.unwrap_or(store.network);
-    let tip = (Height(height), timestamp_ms);
+    let tip = (
+        Height(height),
+        clock.get_retention_time_ms(entry.timestamp_ms),
+    );
     store.find_last_block(|height| {
         let is_old =
             |block_ms| network.is_past_retention((Height(height), block_ms), tip, retention_ms);
-        Ok(read_timestamp(height)?.is_some_and(is_old))
+        Ok(read_time_ms(height)?.is_some_and(is_old))
     })
 }
 

@@ -17,11 +17,17 @@ struct EarlyRange {
     last_created_ms: u64,
 }
 
+impl EarlyRange {
+    fn is_expired(&self, network: &Network, timestamp_ms: u64) -> bool {
+        network.get_id_age(self.last_created_ms, timestamp_ms) == IdAge::Expired
+    }
+}
+
 /// Ascending, disjoint ranges of heights that cover every block with an unexpired early id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EarlyRanges {
     ranges: Vec<EarlyRange>,
-    /// The timestamp of the highest covered block, or 0 if there is none.
+    /// The timestamp of the highest covered block, or 0 if no range may grow.
     last_block_ms: u64,
 }
 
@@ -86,10 +92,17 @@ impl EarlyRanges {
         }
     }
 
+    /// Call before [`Self::expire`]. If the last range expires, the one before it must not grow,
+    /// because the blocks between them may be pruned.
+    pub(crate) fn close_expired_range(&mut self, network: &Network, timestamp_ms: u64) {
+        if (self.ranges.last()).is_some_and(|range| range.is_expired(network, timestamp_ms)) {
+            self.last_block_ms = 0;
+        }
+    }
+
     pub(crate) fn expire(&mut self, network: &Network, timestamp_ms: u64) {
-        self.ranges.retain(|range| {
-            network.get_id_age(range.last_created_ms, timestamp_ms) != IdAge::Expired
-        });
+        self.ranges
+            .retain(|range| !range.is_expired(network, timestamp_ms));
         if self.ranges.is_empty() {
             self.last_block_ms = 0;
         }

@@ -108,8 +108,8 @@ impl Network {
     }
 
     /// Returns whether `block` is older than both `retention_ms` and the duplicate window at `tip`.
-    /// Each is a height and a timestamp. The blocks in between must fill the period too, so that
-    /// clocks that run fast age nothing. See [`crate::ClockState::get_retention_time_ms`] for steps.
+    /// Each is a height and its [retention time](crate::ClockState::get_retention_time_ms). The
+    /// blocks in between must fill the period too, so that a network that stalls ages nothing.
     pub fn is_past_retention(
         &self,
         block: (Height, u64),

@@ -10,6 +10,7 @@ use crate::{BatchId, Network, ValidatorIndex, View, hash_value};
 /// Precedes a proposal of version 2. Version 1 starts with its view, which is never this high.
 const VERSION_2_TAG: u64 = u64::MAX;
 const VERSION_3_TAG: u64 = u64::MAX - 1;
+const VERSION_4_TAG: u64 = u64::MAX - 2;
 /// The lane of the only tip in a handover's cut, whose digest is the next configuration's.
 const HANDOVER_LANE: ValidatorIndex = ValidatorIndex(u16::MAX);
 
@@ -23,8 +24,10 @@ pub enum ProposalVersion {
     /// From a data directory of format version 2, and it gets no new vote either. Leases expire,
     /// and `seed(view)` shuffles the lanes.
     V2,
-    /// Adds `witnessed_ms`.
+    /// From a data directory of format version 3, and it gets no new vote either. Adds `witnessed_ms`.
     V3,
+    /// Block time follows `witnessed_ms` alone, which includes the steps that fit the step budget.
+    V4,
 }
 
 /// A leader's block: a cut through the lanes. It carries no transfer.
@@ -40,7 +43,7 @@ pub struct Proposal {
     pub parent: Digest,
     /// The proposer's clock in Unix milliseconds.
     pub timestamp_ms: u64,
-    /// That clock without any forward step that the proposer's monotonic clock did not witness.
+    /// That clock without the forward steps that the proposer distrusts; see [`crate::ClockWitness`].
     /// Block time is at least this. It is 0 before version 3.
     pub witnessed_ms: u64,
     /// `seed(parent_view)`. A parent that only a descendant finalizes takes its lane order from here.
@@ -82,7 +85,9 @@ impl Proposal {
     pub fn get_expired_index(&self, network: &Network) -> u64 {
         match self.version {
             ProposalVersion::V1 => 0,
-            ProposalVersion::V2 | ProposalVersion::V3 => network.get_expired_index(self.view),
+            ProposalVersion::V2 | ProposalVersion::V3 | ProposalVersion::V4 => {
+                network.get_expired_index(self.view)
+            }
         }
     }
 }
@@ -93,6 +98,7 @@ impl BorshSerialize for Proposal {
             ProposalVersion::V1 => {}
             ProposalVersion::V2 => VERSION_2_TAG.serialize(writer)?,
             ProposalVersion::V3 => (VERSION_3_TAG, self.witnessed_ms).serialize(writer)?,
+            ProposalVersion::V4 => (VERSION_4_TAG, self.witnessed_ms).serialize(writer)?,
         }
         (
             self.view,
@@ -109,6 +115,10 @@ impl BorshSerialize for Proposal {
 impl BorshDeserialize for Proposal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, (witnessed_ms, view)) = match u64::deserialize_reader(reader)? {
+            VERSION_4_TAG => (
+                ProposalVersion::V4,
+                BorshDeserialize::deserialize_reader(reader)?,
+            ),
             VERSION_3_TAG => (
                 ProposalVersion::V3,
                 BorshDeserialize::deserialize_reader(reader)?,

@@ -126,6 +126,8 @@ pub struct WindowBlock {
     pub height: Height,
     /// The block's timestamp.
     pub timestamp_ms: u64,
+    /// Its [retention time](crate::ClockState::get_retention_time_ms).
+    pub retention_time_ms: u64,
     /// The keys of its transfers.
     pub keys: Vec<TransferKey>,
 }

@@ -79,7 +79,12 @@ impl BodyInput {
 
     /// Orders the transfers that are within their lifetime and not in the window.
     pub fn build_body(mut self, network: &Network) -> BodyOutput {
-        let (timestamp_ms, clock) = (self.timestamp_ms, &self.clock);
+        let (timestamp_ms, mut clock) = (self.timestamp_ms, std::mem::take(&mut self.clock));
+        if self.version == ProposalVersion::V4
+            && !ClockState::has_early_capacity(timestamp_ms, |range| self.window.count_keys(range))
+        {
+            clock.lag_ms = 0;
+        }
         self.window.expire(network, timestamp_ms);
         let has_capacity =
             self.version == ProposalVersion::V1 || !self.window.is_full(network, timestamp_ms);

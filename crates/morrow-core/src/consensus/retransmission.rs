@@ -185,7 +185,7 @@ impl Consensus {
             if proposal.parent == *parent {
                 let lane_seed = match proposal.version {
                     ProposalVersion::V1 => proposal.seed,
-                    ProposalVersion::V2 | ProposalVersion::V3 => seed,
+                    ProposalVersion::V2 | ProposalVersion::V3 | ProposalVersion::V4 => seed,
                 };
                 let finality = Finality {
                     proposal,

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{DataRecord, DurableBlock, Height, ValidatorIndex};
+use morrow_types::{ClockState, DataRecord, DurableBlock, Height, ValidatorIndex};
 
 use super::downloads::Downloads;
 use super::history::History;
@@ -30,7 +30,7 @@ pub(crate) struct BlockSync {
     pub(super) window_height: Height,
     /// The timestamp of the block above `window_height`.
     pub(super) window_timestamp_ms: u64,
-    /// The height and timestamp of a block that bounds the age of the missing ones below it.
+    /// The height and retention time of a block that bounds the age of the missing ones below it.
     oldest_known: Option<(Height, u64)>,
     pub history: History,
     /// The data log counts of fetched blocks that are not yet synced.
@@ -105,7 +105,6 @@ impl BlockSync {
                 false => height.minus(1),
             };
             self.window_timestamp_ms = timestamp_ms;
-            self.record_old_block(height, timestamp_ms);
         }
     }
 
@@ -126,16 +125,20 @@ impl BlockSync {
     /// Writes an older block if storage lacks it.
     pub(super) fn store_history(&mut self, io: &mut Io, block: Arc<DurableBlock>) {
         let header = block.certified.header;
+        let clock = ClockState::decode(&io.network, &block.lane_indexes);
         if self.history.is_missing(header.height) {
             let write_count = io.write_data(DataRecord::Block(block));
             self.history.record_write(header.height, write_count);
             self.unsynced.push_back(write_count);
         }
-        self.record_old_block(header.height, header.timestamp_ms);
+        self.record_old_block(
+            header.height,
+            clock.get_retention_time_ms(header.timestamp_ms),
+        );
     }
 
-    fn record_old_block(&mut self, height: Height, timestamp_ms: u64) {
-        let block = (height, timestamp_ms);
+    pub(super) fn record_old_block(&mut self, height: Height, retention_time_ms: u64) {
+        let block = (height, retention_time_ms);
         self.oldest_known = Some(self.oldest_known.map_or(block, |oldest| oldest.min(block)));
     }
 
@@ -149,11 +152,9 @@ impl BlockSync {
         let Some(retention_ms) = self.retention_ms else {
             return;
         };
-        self.record_old_block(tip.height, tip.timestamp_ms);
-        let time_ms = tip
-            .clock
-            .get_retention_time_ms(tip.timestamp_ms, retention_ms);
         let tip_clock = &tip.clock;
+        let time_ms = tip.clock.get_retention_time_ms(tip.timestamp_ms);
+        self.record_old_block(tip.height, time_ms);
         let (network, tip) = (&io.network, (tip.height, time_ms));
         if let Some((height, _)) = self
             .oldest_known

@@ -6,7 +6,7 @@ use std::time::Duration;
 use morrow_crypto::Digest;
 use morrow_types::{
     BatchId, BlockBody, ClockState, Finality, HashedBatch, Height, LogHeader, Network,
-    ProposalVersion, ValidatorIndex, View, hash_lane_indexes,
+    ValidatorIndex, View, hash_lane_indexes,
 };
 
 use crate::body::{BodyInput, BodyOutput, DuplicateWindow, Placement};
@@ -95,20 +95,8 @@ impl SequenceTask {
         let network = worker.network;
         let (height, mut clock) = (self.previous.height.plus(1), self.previous.clock);
         let (proposal, previous_ms) = (&self.finality.proposal, self.previous.timestamp_ms);
-        let timestamp_ms = match proposal.version {
-            // Its ancestors have version 1 too, so `clock` is the default and adds no id rule.
-            ProposalVersion::V1 => proposal.timestamp_ms.max(previous_ms.saturating_add(1)),
-            ProposalVersion::V2 | ProposalVersion::V3 => {
-                let count_keys = |created_ms| self.window.count_keys(created_ms);
-                clock.advance(
-                    network,
-                    previous_ms,
-                    proposal.timestamp_ms,
-                    proposal.witnessed_ms,
-                    count_keys,
-                )
-            }
-        };
+        let count_keys = |created_ms| self.window.count_keys(created_ms);
+        let timestamp_ms = clock.advance(network, previous_ms, proposal, count_keys);
 
         let input = BodyInput {
             version: proposal.version,

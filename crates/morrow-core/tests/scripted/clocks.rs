@@ -117,12 +117,60 @@ fn one_restart_during_a_wrong_step_does_not_confirm_it() {
 }
 
 #[test]
-fn restart_of_more_than_f_validators_confirms_a_correct_step() {
+fn one_validator_cannot_confirm_a_wrong_step_after_a_stall() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [YEAR_MS; 4]);
+    cluster.cut_power(3);
+    cluster.start(3);
+    cluster.set_filter(|from, _, message| from == 3 || !matches!(message, Message::Propose { .. }));
+    cluster.run_for(90_000);
+    cluster.heal();
+    cluster.run_for(30_000);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn restart_of_less_than_a_quorum_does_not_confirm_a_wrong_step() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [YEAR_MS; 4]);
+    for index in 2..4 {
+        cluster.cut_power(index);
+        cluster.start(index);
+    }
+    cluster.run_for(90_000);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn blocks_continue_while_half_of_the_clocks_are_behind() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [0, 0, -HOUR_MS, -HOUR_MS]);
+    order_transfer(&mut cluster, 0);
+    let height = cluster.get_status(0).durable_height;
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > height.plus(20));
+    set_clock_errors(&mut cluster, [0; 4]);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_start_of_a_quorum_under_clocks_ahead_expires_ids_of_the_true_time() {
+    let mut cluster = start_cluster(None);
+    restart_all(&mut cluster, HOUR_MS);
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(60_000);
+    let transfer = create_transfer(&mut cluster, 0);
+    let answer = get_answer(&mut cluster, 0, &transfer);
+    assert_ne!(answer, Answer::Expired, "known issue");
+}
+
+#[test]
+fn restart_of_a_quorum_confirms_a_correct_step() {
     let mut cluster = Cluster::new(4, Parameters::default());
     restart_all(&mut cluster, -YEAR_MS);
     set_clock_errors(&mut cluster, [0; 4]);
     let early_receipt = order_transfer(&mut cluster, 0);
-    for index in 2..4 {
+    for index in 1..4 {
         cluster.cut_power(index);
         cluster.start(index);
     }

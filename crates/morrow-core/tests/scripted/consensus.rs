@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, to_index, to_member};
 fn create_first_proposal(cluster: &Cluster, offset_ms: u64) -> Proposal {
     let (timestamp_ms, network) = (cluster.get_now().unix_ms + offset_ms, cluster.network);
     Proposal {
-        version: ProposalVersion::V3,
+        version: ProposalVersion::V4,
         view: View(1),
         parent_view: View(0),
         parent: network.id,
@@ -91,10 +91,11 @@ fn certificate_needs_exactly_a_quorum() {
 
 #[test]
 fn proposal_with_any_wrong_field_gets_no_vote() {
-    let changes: [fn(&mut Proposal); 9] = [
+    let changes: [fn(&mut Proposal); 10] = [
         |_| {},
         |proposal| proposal.version = ProposalVersion::V1,
         |proposal| proposal.version = ProposalVersion::V2,
+        |proposal| proposal.version = ProposalVersion::V3,
         |proposal| proposal.witnessed_ms -= 60_000,
         |proposal| proposal.parent = Digest::ZERO,
         |proposal| proposal.parent_view = View(1),

@@ -37,9 +37,8 @@ fn assert_fault_forbids_stop(run_second: impl Fn(&mut Cluster)) {
 
 #[test]
 fn wrong_clock_of_a_needed_peer_forbids_a_stop() {
-    for error_ms in [-60_000, 60_000] {
+    for error_ms in [-60_000, -3_600_000] {
         assert_fault_forbids_stop(|cluster| {
-            // A running validator ignores a forward step.
             if std::mem::replace(&mut cluster.nodes[2].clock_error_ms, error_ms) != error_ms {
                 cluster.cut_power(2);
                 cluster.start(2);
@@ -47,6 +46,21 @@ fn wrong_clock_of_a_needed_peer_forbids_a_stop() {
             cluster.run_for(1000);
         });
     }
+}
+
+#[test]
+fn peer_that_started_with_its_clock_ahead_carries_a_stop() {
+    let mut cluster = Cluster::start_all(4);
+    wait_until_safe(&mut cluster);
+    cluster.nodes[2].clock_error_ms = 60_000;
+    cluster.cut_power(2);
+    cluster.start(2);
+    cluster.run_for(30_000);
+    wait_until_safe(&mut cluster);
+    cluster.cut_power(0);
+    let height = cluster.get_status(1).durable_height;
+    cluster.run_for(30_000);
+    assert!(cluster.get_status(1).durable_height > height.plus(15));
 }
 
 #[test]

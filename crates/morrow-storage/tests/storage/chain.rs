@@ -86,7 +86,7 @@ pub fn create_finality(version: ProposalVersion, view: u64) -> Finality {
         parent_view: View(view).minus(1),
         parent: Digest([4; 32]),
         timestamp_ms: START_MS + view,
-        witnessed_ms: if version == ProposalVersion::V3 {
+        witnessed_ms: if matches!(version, ProposalVersion::V3 | ProposalVersion::V4) {
             START_MS
         } else {
             0
@@ -153,7 +153,7 @@ impl Chain {
             clock: ClockState::default(),
             serial: 0,
             dealing: None,
-            proposal_version: ProposalVersion::V3,
+            proposal_version: ProposalVersion::V4,
         }
     }
 
@@ -179,12 +179,17 @@ impl Chain {
 
     /// Makes block time follow a confirmed clock step of `step_ms`.
     pub fn add_jump(&mut self, step_ms: u64) {
-        let mut proposal_ms = self.now_ms + step_ms;
-        while self.now_ms < proposal_ms {
-            proposal_ms += 1000;
-            self.now_ms =
-                (self.clock).advance(&self.network, self.now_ms, proposal_ms, 0, |_| usize::MAX);
-        }
+        self.now_ms += step_ms;
+        self.advance_clock(step_ms);
+    }
+
+    fn advance_clock(&mut self, elapsed_ms: u64) {
+        let proposal = Proposal {
+            timestamp_ms: self.now_ms,
+            witnessed_ms: self.now_ms,
+            ..Proposal::clone(&create_finality(ProposalVersion::V4, 1).proposal)
+        };
+        (self.clock).advance(&self.network, self.now_ms - elapsed_ms, &proposal, |_| 0);
     }
 
     /// Orders the unordered batches. It drops the third transfer of each, as if a duplicate.
@@ -194,17 +199,16 @@ impl Chain {
         let previous = self.blocks.last().map(|block| block.certified.header);
         let height = previous.map_or(1, |header| header.height.0 + 1);
         let last_created_ms = body.iter().map(|t| t.get_id().get_created_ms()).max();
-        let (network, clock) = (&self.network, &mut self.clock);
         // Block time is given, so this only expires ranges.
-        clock.advance(network, self.now_ms - 1, self.now_ms, 0, |_| 0);
-        clock.early_ranges.record_block(
-            network,
+        self.advance_clock(1);
+        self.clock.early_ranges.record_block(
+            &self.network,
             Height(height),
             self.now_ms,
             last_created_ms.unwrap_or(0),
         );
         let mut lane_indexes = self.lane_indexes.clone();
-        clock.encode(&mut lane_indexes);
+        self.clock.encode(&mut lane_indexes);
         let finality = create_finality(self.proposal_version, height);
         let header = LogHeader {
             height: Height(height),

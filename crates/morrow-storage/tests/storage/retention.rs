@@ -283,3 +283,15 @@ fn jump_of_block_time_ages_no_block_at_four_blocks_per_interval() {
         Height(70_000 / interval_ms - 1)
     );
 }
+
+#[test]
+fn recurring_outages_do_not_stop_retention() {
+    let mut opened = open_disk(&create_disk(), create_options(1_000_000)).unwrap();
+    let mut chain = Chain::new(create_network());
+    for outage_ms in [86_400_000, 200_000, 200_000, 200_000] {
+        chain.add_jump(outage_ms);
+        write_records(&mut opened, &chain.add_blocks(60, 1, 10_000));
+    }
+    // The last 100 of the 240 blocks fill the period.
+    assert_eq!(opened.reader.get_first_height(), Height(139));
+}

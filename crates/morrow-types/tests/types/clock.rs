@@ -1,11 +1,9 @@
-//! Block time over hours of blocks, with wrong clocks and hostile leaders.
+//! Block time of proposals before version 4, over hours of blocks with wrong clocks and hostile leaders.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use morrow_types::{
-    ClockState, ClockWitness, Height, IdAge, MAX_CLOCK_STATE_WORDS, Network, Proposal,
-    ProposalVersion, View,
+    ClockState, Height, IdAge, MAX_CLOCK_STATE_WORDS, Network, Proposal, ProposalVersion, View,
 };
 use proptest::prelude::*;
 
@@ -13,6 +11,24 @@ use crate::fixture::{CREATED_MS, Fixture};
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
+
+pub fn create_proposal(
+    network: &Network,
+    version: ProposalVersion,
+    timestamp_ms: u64,
+    witnessed_ms: u64,
+) -> Proposal {
+    Proposal {
+        version,
+        view: View(2),
+        parent_view: View(1),
+        parent: network.id,
+        timestamp_ms,
+        witnessed_ms,
+        seed: network.initial_seed,
+        cut: Vec::new(),
+    }
+}
 
 /// The sequencer's use of [`ClockState`], with one block each second of the true time `now_ms`.
 struct Log {
@@ -43,9 +59,10 @@ impl Log {
         (self.now_ms, self.height) = (self.now_ms + 1000, self.height.plus(1));
         let (network, previous_ms) = (&self.network, self.block_ms);
         let proposal_ms = self.now_ms.saturating_add_signed(error_ms);
+        let proposal = create_proposal(network, ProposalVersion::V2, proposal_ms, 0);
         self.block_ms = self
             .clock
-            .advance(network, previous_ms, proposal_ms, 0, |range| {
+            .advance(network, previous_ms, &proposal, |range| {
                 let counts = self.key_counts.range(range.start() / 1000..);
                 counts
                     .take_while(|(second, _)| **second <= range.end() / 1000)
@@ -171,12 +188,10 @@ fn witnessed_time_ends_any_lag_at_once_and_ages_no_block() {
     log.add_blocks(400, 0, 1);
     // Without a witnessed time, the next block would advance by the minimum of 1 ms.
     let lagging_ms = log.block_ms + 1;
-    log.block_ms = (log.clock).advance(&log.network, log.block_ms, log.now_ms, log.now_ms, |_| 0);
+    let proposal = create_proposal(&log.network, ProposalVersion::V3, log.now_ms, log.now_ms);
+    log.block_ms = (log.clock).advance(&log.network, log.block_ms, &proposal, |_| 0);
     assert_eq!((log.get_error_ms(), log.clock.lag_ms), (0, 0));
-    assert_eq!(
-        log.clock.get_retention_time_ms(log.block_ms, DAY_MS as u64),
-        lagging_ms
-    );
+    assert_eq!(log.clock.get_retention_time_ms(log.block_ms), lagging_ms);
     // The latest early ids have not expired, so their blocks stay in the window.
     assert_eq!(log.clock.early_ranges.find_highest(log.height), log.height);
     log.add_blocks(301, 0, 1);
@@ -187,49 +202,6 @@ fn witnessed_time_ends_any_lag_at_once_and_ages_no_block() {
         ),
         (0, Height(0))
     );
-}
-
-/// All times are offsets from `CREATED_MS`, at which the voter started.
-fn is_accepted(
-    [elapsed_ms, wall_ms, block_ms]: [i64; 3],
-    [timestamp_ms, witnessed_ms]: [i64; 2],
-) -> bool {
-    let (network, to_time) = (Fixture::new().network, |offset_ms| {
-        CREATED_MS.strict_add_signed(offset_ms)
-    });
-    let proposal = Proposal {
-        version: ProposalVersion::V3,
-        view: View(2),
-        parent_view: View(1),
-        parent: network.id,
-        timestamp_ms: to_time(timestamp_ms),
-        witnessed_ms: to_time(witnessed_ms),
-        seed: network.initial_seed,
-        cut: Vec::new(),
-    };
-    let elapsed = Duration::from_millis(elapsed_ms as u64);
-    ClockWitness::new(Duration::ZERO, CREATED_MS)
-        .read_clocks(&network, elapsed, to_time(wall_ms), to_time(block_ms))
-        .accepts_proposal(&network, &proposal)
-}
-
-#[test]
-fn voter_bounds_both_times_of_a_proposal_also_after_an_outage() {
-    for clocks in [[0, 0, -1000], [0, 0, -DAY_MS]] {
-        assert!(is_accepted(clocks, [-30_000; 2]) && is_accepted(clocks, [2000; 2]));
-        for times in [[0, -30_001], [-DAY_MS; 2], [2001, 0], [0, 1]] {
-            assert!(!is_accepted(clocks, times), "{times:?}");
-        }
-    }
-}
-
-#[test]
-fn voter_accepts_its_own_step_only_once_block_time_confirms_it_or_blocks_stop() {
-    assert!(is_accepted([0, DAY_MS, 0], [DAY_MS, 30_000]));
-    assert!(!is_accepted([0, DAY_MS, 30_000], [DAY_MS, 30_001]));
-    assert!(!is_accepted([30_000, DAY_MS, 0], [DAY_MS; 2]));
-    assert!(is_accepted([30_001, DAY_MS, 0], [DAY_MS; 2]));
-    assert!(is_accepted([0, DAY_MS, DAY_MS - 1000], [DAY_MS; 2]));
 }
 
 proptest! {
@@ -271,7 +243,10 @@ fn first_block_follows_only_the_clock_that_its_leader_has_witnessed() {
         (ahead_ms, ahead_ms),
         (0, ahead_ms),
     ] {
-        let actual = ClockState::default().advance(&network, 0, ahead_ms, witnessed_ms, |_| 0);
-        assert_eq!(actual, expected, "witnessed_ms={witnessed_ms}");
+        for version in [ProposalVersion::V3, ProposalVersion::V4] {
+            let proposal = create_proposal(&network, version, ahead_ms, witnessed_ms);
+            let actual = ClockState::default().advance(&network, 0, &proposal, |_| 0);
+            assert_eq!(actual, expected, "witnessed_ms={witnessed_ms}");
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of the public interface, with real signatures.
 
 mod clock;
+mod clock_witness;
 mod encoding;
 mod epochs;
 mod evidence;

@@ -1,0 +1,69 @@
+//! Asks peers for their witnessed times when a proposal's time disagrees with this validator's.
+//!
+//! One leader's word moves no bound, because it may be hostile. The answers of f + 1 peers do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use morrow_types::{Message, PeerTimes, Proposal, ValidatorIndex};
+
+use crate::io::{DeltaPercent, Io};
+
+/// The least time between two queries.
+const QUERY_INTERVAL: DeltaPercent = DeltaPercent(2000);
+/// An answer counts for this long after its query, so a corrected clock is soon forgotten.
+const ANSWER_LIFETIME: DeltaPercent = DeltaPercent(5000);
+
+#[derive(Default)]
+pub(crate) struct PeerClocks {
+    /// The nonce and the send time of the latest query.
+    query: Option<([u8; 16], Duration)>,
+    /// Each peer's latest witnessed time, with the send time of the query that it answered.
+    answers: BTreeMap<ValidatorIndex, (u64, Duration)>,
+}
+
+impl PeerClocks {
+    /// Returns whether the times of `proposal` deserve a vote. Answers can turn `false` into `true`.
+    pub fn check_times(&mut self, io: &mut Io, proposal: &Proposal) -> bool {
+        if io.clock.accepts_proposal(&io.network, proposal, None) {
+            return true;
+        }
+        if (self.query).is_none_or(|(_, sent_at)| io.now >= sent_at + io.get_delay(QUERY_INTERVAL))
+        {
+            let nonce = io.draw_bytes();
+            self.query = Some((nonce, io.now));
+            io.broadcast(Message::ClockQuery { nonce });
+        }
+        (io.clock).accepts_proposal(&io.network, proposal, self.get_peer_times(io))
+    }
+
+    /// Returns whether the answer is the first of its sender to the latest query.
+    pub fn receive_answer(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: [u8; 16],
+        witnessed_ms: u64,
+    ) -> bool {
+        let Some((_, sent_at)) = self.query.filter(|(expected, _)| *expected == nonce) else {
+            return false;
+        };
+        let previous = self.answers.insert(from, (witnessed_ms, sent_at));
+        previous.is_none_or(|(_, previous_sent_at)| previous_sent_at != sent_at)
+    }
+
+    fn get_peer_times(&self, io: &Io) -> Option<PeerTimes> {
+        // A peer read its clock at some time since the query, however long its answer took.
+        let (mut minimums, mut maximums): (Vec<_>, Vec<_>) = (self.answers.values())
+            .map(|(time_ms, sent_at)| (*time_ms, io.now - *sent_at))
+            .filter(|(_, age)| *age < io.get_delay(ANSWER_LIFETIME))
+            .map(|(time_ms, age)| (time_ms, time_ms.saturating_add(age.as_millis() as u64)))
+            .unzip();
+        minimums.sort_unstable();
+        maximums.sort_unstable();
+        let hostile_count = io.network.get_honest_threshold() - 1;
+        Some(PeerTimes {
+            low_ms: *maximums.get(hostile_count)?,
+            high_ms: *minimums.iter().nth_back(hostile_count)?,
+        })
+    }
+}
