@@ -177,6 +177,7 @@ groups:
           summary: An approved change is past its activation time. The status page names the members that are not prepared.
       - alert: MorrowRetiredShare
         expr: morrow_retired_keys == 1
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: A secret of an earlier sharing is not erased. The log names the file and the remedy. Delete nothing while the member lacks its share.

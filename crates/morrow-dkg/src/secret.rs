@@ -8,6 +8,8 @@ use crate::hash_to_scalar;
 #[cfg(test)]
 pub(crate) use crate::tests::random::create_generator;
 
+const LINE_PREFIX: &[u8] = b"morrow-dkg-secret-1:";
+
 /// The seed of a member's identity key and decryption keys. Its polynomial is not derived from it.
 #[derive(Clone)]
 pub struct MemberSecret(Zeroizing<[u8; 32]>);
@@ -21,6 +23,19 @@ impl MemberSecret {
     /// Wraps stored bytes.
     pub fn from_bytes(bytes: Zeroizing<[u8; 32]>) -> Self {
         Self(bytes)
+    }
+
+    /// Reverses [`Self::format_line`].
+    pub fn parse_line(line: &[u8]) -> Option<Self> {
+        let mut bytes = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(line.trim_ascii().strip_prefix(LINE_PREFIX)?, &mut *bytes).ok()?;
+        Some(Self(bytes))
+    }
+
+    /// Returns the secret as one line of a key file.
+    pub fn format_line(&self) -> Zeroizing<Vec<u8>> {
+        let digits = Zeroizing::new(hex::encode(self.as_bytes()));
+        Zeroizing::new([LINE_PREFIX, digits.as_bytes(), b"\n"].concat())
     }
 
     /// Returns the bytes to store.

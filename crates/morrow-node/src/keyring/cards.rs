@@ -5,18 +5,24 @@
 //! cards/card-EPOCH-ID.key       unused, and written in EPOCH
 //! cards/used-EPOCH-CHANGE.key   bound to the change with digest CHANGE, which starts EPOCH
 //! epochs/DIGEST/card.key        has yielded the share beside it
+//! used-cards/card-EPOCH-ID      the name to which that card was renamed
 //! ```
+//!
+//! A restored backup brings back a card's first path, so `used-cards/` takes precedence over it.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use morrow_dkg::CardState;
+use anyhow::{Context, Result};
+use morrow_crypto::SigningKey;
+use morrow_dkg::{CardState, MemberSecret};
+use morrow_types::read_text_file;
 
 use super::shares::{get_share_directory, list_share_directories, read_configuration};
 use super::{get_share_label, list_directory};
-use crate::Config;
+use crate::{Config, create_public_file, read_sealed_file};
 
 const CARD_DIRECTORY_NAME: &str = "cards";
+const USE_DIRECTORY_NAME: &str = "used-cards";
 const FINISHED_CARD_FILE_NAME: &str = "card.key";
 
 /// The file of a card's secret.
@@ -28,6 +34,35 @@ pub struct CardFile {
 }
 
 impl CardFile {
+    /// Durably records that this unused card becomes `bound`. Fails if it already has a record.
+    pub fn record_use(&self, config: &Config, bound: &Self) -> Result<()> {
+        let name = bound.path.file_name().unwrap_or_default();
+        create_public_file(&self.get_use_path(config), name.as_encoded_bytes())
+    }
+
+    /// Reads the identity key, which is the second line of the file.
+    pub(super) fn read_identity(&self, config: &Config) -> Result<SigningKey> {
+        let text = read_sealed_file(&self.path, config.sealing.as_ref())?;
+        let seed = (text.split(|&byte| byte == b'\n').nth(1))
+            .and_then(MemberSecret::parse_line)
+            .with_context(|| format!("{} is not a card's secret", self.path.display()))?;
+        Ok(SigningKey::from_seed(*seed.as_bytes()))
+    }
+
+    fn get_use_path(&self, config: &Config) -> PathBuf {
+        let directory = config.key_file.with_file_name(USE_DIRECTORY_NAME);
+        directory.join(self.path.file_stem().unwrap_or_default())
+    }
+
+    fn apply_recorded_use(mut self, config: &Config) -> Result<Self> {
+        let path = self.get_use_path(config);
+        if !matches!(path.try_exists(), Ok(false)) {
+            self.state = parse_state(read_text_file(&path)?.trim().as_ref())
+                .with_context(|| format!("{} does not name a used card", path.display()))?;
+        }
+        Ok(self)
+    }
+
     /// Returns the label under which a file at this path is sealed.
     pub fn get_sealing_label(&self) -> String {
         match &self.state {
@@ -79,7 +114,9 @@ pub(super) fn get_card_directory(config: &Config) -> PathBuf {
 pub(super) fn list_unfinished_cards(config: &Config) -> Result<Vec<CardFile>> {
     let paths = list_directory(&get_card_directory(config))?.into_iter();
     let parse_path = |path: PathBuf| parse_state(&path).map(|state| CardFile { path, state });
-    Ok(paths.filter_map(parse_path).collect())
+    (paths.filter_map(parse_path))
+        .map(|card| card.apply_recorded_use(config))
+        .collect()
 }
 
 fn parse_state(path: &Path) -> Option<CardState> {

@@ -1,20 +1,24 @@
 //! Erases the secrets of earlier epochs and of failed attempts.
 //!
 //! Only paths and public files decide what is erased, so a secret that no longer unseals is too.
+//! But a member erases nothing until the keys that it still needs load from the disk.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use morrow_crypto::SigningKey;
 use morrow_dkg::{CardState, ShareStatus};
-use morrow_types::{Configuration, MemberId};
+use morrow_types::{Configuration, EpochMember, MemberId};
 use rustix::fs::{Access, access};
 
 use super::cards::{get_card_directory, list_unfinished_cards};
 use super::shares::{
     KEY_FILE_NAME, get_epochs_directory, list_share_directories, read_configuration,
+    read_first_epoch, require_configuration,
 };
 use super::{MemberKeys, StoredIdentity, get_key_directory, list_directory, process_all};
 use crate::{Config, read_secret_file};
@@ -60,30 +64,41 @@ pub fn check_write_access(config: &Config) -> Result<()> {
 /// Returns the secrets that stay only because one of them may yield the member's missing share.
 pub fn erase_retired_secrets(
     config: &Config,
-    genesis: &Configuration,
+    genesis: &Arc<Configuration>,
     current: &Configuration,
     member: MemberId,
     keys: &mut MemberKeys,
 ) -> Result<Vec<PathBuf>> {
+    let load_result = (keys.load_new_files(config, genesis)).and(keys.load_card_identities(config));
     let status = match (current.change.find_member(member), keys.find_share(current)) {
         (None, _) => ShareStatus::NotMember,
-        (Some(_), Some(share)) => ShareStatus::Held {
-            first_epoch: share.configuration.change.epoch,
-        },
-        (Some(entry), None) => {
-            let key = keys
-                .find_identity(entry.identity)
-                .or_else(|| keys.list_identities().pop());
-            if let Some(key) = key.filter(|_| keys.identity.is_none()) {
-                let identity = StoredIdentity { member, key };
-                identity.save(config)?;
-                keys.identity = Some(identity);
+        (Some(_), Some(share)) => {
+            (share.check_file(config))
+                .context("the current share would not load after a restart")?;
+            ShareStatus::Held {
+                first_epoch: share.configuration.change.epoch,
             }
+        }
+        (Some(entry), None) => {
+            if keys.find_identity(entry.identity).is_none() || may_store_share(config, current)? {
+                load_result
+                    .context("a file that does not load may hold this member's current keys")?;
+            }
+            retain_identity(config, entry, keys)?;
             ShareStatus::Missing
         }
     };
-    let mut result =
-        erase_cards(config, current, status).and(erase_later_shares(config, current, status));
+    // A directory without an epoch file is from an earlier release, and so older than one that has it.
+    let retires_undated_shares = match keys.find_share(current) {
+        Some(share) => read_first_epoch(&share.path.with_file_name(""))?.is_some(),
+        None => current.change.has_departed(member),
+    };
+    let mut result = erase_cards(config, current, status).and(erase_later_shares(
+        config,
+        current,
+        status,
+        retires_undated_shares,
+    ));
     if current.retires_sharing(genesis) {
         result = result.and(delete_secret(&config.key_file));
     }
@@ -92,6 +107,7 @@ pub fn erase_retired_secrets(
         keys.identity = None;
         result = result.and(delete_secret(&StoredIdentity::describe_file(config).0));
     }
+    keys.card_identities.retain(|path, _| path.exists());
     (keys.shares).retain(|share| !current.retires_sharing(&share.configuration));
     result
         .and(finish_erasures(config))
@@ -100,6 +116,39 @@ pub fn erase_retired_secrets(
         ShareStatus::Missing => list_deferred_secrets(config, current),
         _ => Ok(Vec::new()),
     }
+}
+
+/// Returns whether a key file exists that no public file assigns to another sharing than `current`.
+fn may_store_share(config: &Config, current: &Configuration) -> Result<bool> {
+    Ok(list_share_directories(config)?.iter().any(|directory| {
+        directory.join(KEY_FILE_NAME).exists()
+            && !require_configuration(directory)
+                .is_ok_and(|other| other.threshold != current.threshold)
+    }))
+}
+
+/// Stores the identity key of `entry` apart from the shares and cards that are about to be erased.
+fn retain_identity(config: &Config, entry: &EpochMember, keys: &mut MemberKeys) -> Result<()> {
+    let retained = keys.identity.as_ref().map(|identity| identity.key.clone());
+    // Without the listed key, the file still records the member id, which a start needs.
+    let Some(key) = (keys.find_identity(entry.identity).or(retained.clone()))
+        .or_else(|| keys.list_identities().pop())
+    else {
+        return Ok(());
+    };
+    let is_same_key = |other: SigningKey| other.public_key() == key.public_key();
+    if retained.is_some_and(is_same_key)
+        && StoredIdentity::load(config)?.is_some_and(|stored| is_same_key(stored.key))
+    {
+        return Ok(());
+    }
+    let identity = StoredIdentity {
+        member: entry.id,
+        key,
+    };
+    identity.save(config)?;
+    keys.identity = Some(identity);
+    Ok(())
 }
 
 fn list_deferred_secrets(config: &Config, current: &Configuration) -> Result<Vec<PathBuf>> {
@@ -141,14 +190,30 @@ fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) ->
     process_all(cards, |card| delete_secret(&card.path))
 }
 
-fn erase_later_shares(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
+fn erase_later_shares(
+    config: &Config,
+    current: &Configuration,
+    status: ShareStatus,
+    retires_undated_shares: bool,
+) -> Result<()> {
     process_all(list_share_directories(config)?, |directory| {
         // `finish` writes the configuration before the key file, so this test must come first.
-        let is_in_progress = !directory.join(KEY_FILE_NAME).exists() && !is_abandoned(&directory);
-        let is_retired = match read_configuration(&directory)? {
-            Some(configuration) => CardState::Finished(configuration).is_retired(current, status),
-            // Nothing can load a share without its configuration, but it may be the missing one.
-            None => !is_in_progress && status != ShareStatus::Missing,
+        let has_key_file = directory.join(KEY_FILE_NAME).exists();
+        let is_retired = match (
+            read_configuration(&directory)?,
+            read_first_epoch(&directory)?,
+        ) {
+            (Some(configuration), _) => {
+                CardState::Finished(configuration).is_retired(current, status)
+            }
+            (None, _) if status == ShareStatus::Missing => false,
+            // The current share has just loaded with its configuration, so this is another one.
+            (None, Some(epoch)) if has_key_file => epoch <= current.change.epoch,
+            (None, None) if has_key_file => {
+                retires_undated_shares
+                    || current.retires_sharing(&*require_configuration(&directory)?)
+            }
+            (None, epoch) => epoch <= Some(current.change.epoch) && is_abandoned(&directory),
         };
         match is_retired {
             true => mark_retired(&directory),
@@ -193,7 +258,7 @@ fn delete_secret(path: &Path) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use morrow_crypto::{Bls, Digest, SigningKey};
+    use morrow_crypto::{Bls, Digest};
     use morrow_types::{Genesis, Parameters};
 
     use super::*;
@@ -250,11 +315,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let config = create_config(directory.path());
         let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
-        let genesis = Configuration::from_genesis(&genesis);
+        let genesis = Arc::new(Configuration::from_genesis(&genesis));
         let (member, key) = (MemberId(4), SigningKey::from_seed([4; 32]));
         StoredIdentity { member, key }.save(&config).unwrap();
         for (next_member_id, is_kept) in [(4, true), (5, false)] {
-            let mut current = genesis.clone();
+            let mut current = (*genesis).clone();
             current.change.next_member_id = MemberId(next_member_id);
             erase_retired_secrets(
                 &config,

@@ -4,6 +4,7 @@
 //! retires, the identity key must outlive it: the validator connects with it, and it may be the
 //! member's admin key.
 
+use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use morrow_crypto::SigningKey;
 use morrow_types::MemberId;
 use zeroize::Zeroizing;
 
+use super::get_key_directory;
 use crate::keys::decode_secret;
 use crate::{Config, create_sealed_file, read_sealed_file};
 
@@ -52,11 +54,15 @@ impl StoredIdentity {
             .with_context(|| format!("{} is not {FORMAT_PREFIX}ID:SEED", path.display()))
     }
 
+    /// Creates the file, or replaces it atomically.
     pub(super) fn save(&self, config: &Config) -> Result<()> {
         let (path, label) = Self::describe_file(config);
         let seed = Zeroizing::new(hex::encode(&Zeroizing::new(self.key.to_seed())[..]));
         let text =
             Zeroizing::new([FORMAT_PREFIX, &self.member.to_string(), ":", &seed, "\n"].concat());
-        create_sealed_file(&path, config.sealing.as_ref(), label, text.as_bytes())
+        let staged = path.with_file_name(format!(".tmp{:x}", rand::random::<u64>()));
+        create_sealed_file(&staged, config.sealing.as_ref(), label, text.as_bytes())?;
+        fs::rename(&staged, &path).with_context(|| format!("cannot replace {}", path.display()))?;
+        Ok(File::open(get_key_directory(config)?)?.sync_all()?)
     }
 }

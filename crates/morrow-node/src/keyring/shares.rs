@@ -1,19 +1,25 @@
 //! Stores and loads a member's shares.
 
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey, hash_parts};
+use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey};
 use morrow_storage::create_directory;
 use morrow_types::{Configuration, MemberId, read_text_file};
 
+use super::cards::list_unfinished_cards;
 use super::{StoredIdentity, list_directory, process_all};
 use crate::keys::GENESIS_SHARE_LABEL;
-use crate::{Config, ValidatorKeys, create_public_file, read_secret_file};
+use crate::{Config, ValidatorKeys, create_public_file};
 
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 const CONFIGURATION_FILE_NAME: &str = "configuration.json";
+/// Followed by the share's first epoch, it names an empty file.
+const EPOCH_FILE_PREFIX: &str = "epoch-";
 pub(super) const KEY_FILE_NAME: &str = "validator.key";
 
 /// The contents of a key file, checked against the configuration that introduced its share.
@@ -26,8 +32,6 @@ pub struct StoredShare {
     pub member: MemberId,
     /// The identity key and the share.
     pub keys: ValidatorKeys,
-    /// The digest of the file's bytes when they were last found to hold `keys`.
-    file_digest: Option<Digest>,
 }
 
 /// The key files of one member that have been loaded. A joiner has none before its first share.
@@ -37,9 +41,15 @@ pub struct MemberKeys {
     pub shares: Vec<StoredShare>,
     /// Present while the member lacks its current share.
     pub identity: Option<StoredIdentity>,
+    /// By the path of an unfinished card. A member that is skipped before its `finish` has its new
+    /// identity key nowhere else.
+    pub(super) card_identities: BTreeMap<PathBuf, SigningKey>,
 }
 
 impl StoredShare {
+    /// Beside a joiner's first share: the configuration that its change replaces.
+    pub const PARENT_FILE_NAME: &str = "parent-configuration.json";
+
     /// Checks that `keys` belong to a member of `configuration`.
     fn new(path: PathBuf, configuration: Arc<Configuration>, keys: ValidatorKeys) -> Result<Self> {
         let (identity, change) = (keys.identity.public_key(), &configuration.change);
@@ -61,26 +71,33 @@ impl StoredShare {
             configuration,
             member,
             keys,
-            file_digest: None,
         };
         share.create_signer(&share.configuration)?;
         Ok(share)
     }
 
-    /// Fails unless the file still holds the keys. It is unsealed only if its bytes have changed.
-    pub(super) fn check_file(&mut self, config: &Config) -> Result<()> {
-        let file_digest = Some(hash_file(&self.path)?);
-        if file_digest != self.file_digest {
-            let keys = ValidatorKeys::load(&self.path, config.sealing.as_ref())?;
-            let stored = Self::new(self.path.clone(), self.configuration.clone(), keys);
-            ensure!(
-                stored.is_ok_and(|stored| stored.member == self.member),
-                "{} holds another share",
-                self.path.display()
-            );
-            self.file_digest = file_digest;
-        }
+    /// Fails unless a restart would load this share. It always unseals the key file, because the
+    /// wrapping key can be lost while the file stays the same.
+    pub(super) fn check_file(&self, config: &Config) -> Result<()> {
+        let configuration = match self.path == config.key_file {
+            true => self.configuration.clone(),
+            false => require_configuration(&self.path.with_file_name(""))?,
+        };
+        let keys = ValidatorKeys::load(&self.path, config.sealing.as_ref())?;
+        let stored = Self::new(self.path.clone(), configuration, keys);
+        ensure!(
+            stored.is_ok_and(|stored| {
+                stored.member == self.member && stored.configuration == self.configuration
+            }),
+            "{} holds another share, or is beside another configuration",
+            self.path.display()
+        );
         Ok(())
+    }
+
+    /// Reads [`Self::PARENT_FILE_NAME`], if it exists.
+    pub(super) fn read_parent(&self) -> Result<Option<Arc<Configuration>>> {
+        read_configuration_file(&self.path.with_file_name(Self::PARENT_FILE_NAME))
     }
 
     pub(super) fn create_signer(&self, configuration: &Configuration) -> Result<ShareSigner<Bls>> {
@@ -99,17 +116,19 @@ impl MemberKeys {
     /// Adds every valid key file that is not yet loaded, and returns the error of the first invalid one.
     pub fn load_new_files(&mut self, config: &Config, genesis: &Arc<Configuration>) -> Result<()> {
         let mut result = self.load_share(config, config.key_file.clone(), || {
-            Ok(Some((genesis.clone(), config.genesis.clone())))
+            Ok((genesis.clone(), config.genesis.clone()))
         });
         if self.identity.is_none() {
             let loaded = StoredIdentity::load(config);
             result = result.and(loaded.map(|identity| self.identity = identity));
         }
+        // An abandoned card's wrapping key may be destroyed, which must not fail `--check`.
+        if let Err(error) = self.load_card_identities(config) {
+            tracing::debug!("{error:#}");
+        }
         result.and(process_all(list_share_directories(config)?, |directory| {
             self.load_share(config, directory.join(KEY_FILE_NAME), || {
-                let Some(configuration) = read_configuration(&directory)? else {
-                    return Ok(None);
-                };
+                let configuration = require_configuration(&directory)?;
                 let public_path = directory.join(CONFIGURATION_FILE_NAME);
                 let (network, expected) = (configuration.change.network, genesis.change.network);
                 ensure!(
@@ -117,9 +136,19 @@ impl MemberKeys {
                     "{} is for network {network}, expected {expected}",
                     public_path.display()
                 );
-                Ok(Some((configuration, public_path)))
+                Ok((configuration, public_path))
             })
         }))
+    }
+
+    /// Adds the identity key of every unfinished card, and returns the first error.
+    pub(super) fn load_card_identities(&mut self, config: &Config) -> Result<()> {
+        process_all(list_unfinished_cards(config)?, |card| {
+            if let Entry::Vacant(entry) = self.card_identities.entry(card.path.clone()) {
+                entry.insert(card.read_identity(config)?);
+            }
+            Ok(())
+        })
     }
 
     /// Returns the member id in the key files.
@@ -138,11 +167,15 @@ impl MemberKeys {
         (self.list_identities().into_iter()).find(|key| key.public_key() == identity)
     }
 
-    /// Returns the identity keys, from the oldest to the newest.
+    /// Returns the identity keys: those of cards, and then the others from the oldest to the newest.
     pub(super) fn list_identities(&self) -> Vec<SigningKey> {
-        let mut keys = Vec::from_iter(self.identity.iter().map(|identity| identity.key.clone()));
+        let mut keys = Vec::from_iter(self.card_identities.values().cloned());
+        keys.extend(self.identity.iter().map(|identity| identity.key.clone()));
         keys.extend(self.shares.iter().map(|share| share.keys.identity.clone()));
-        keys.dedup_by_key(|key| key.public_key());
+        let mut public_keys = BTreeSet::new();
+        keys.reverse();
+        keys.retain(|key| public_keys.insert(key.public_key()));
+        keys.reverse();
         keys
     }
 
@@ -151,7 +184,7 @@ impl MemberKeys {
         &mut self,
         config: &Config,
         path: PathBuf,
-        read_public_file: impl FnOnce() -> Result<Option<(Arc<Configuration>, PathBuf)>>,
+        read_public_file: impl FnOnce() -> Result<(Arc<Configuration>, PathBuf)>,
     ) -> Result<()> {
         let name = path.display();
         if self.shares.iter().any(|share| share.path == path)
@@ -159,10 +192,7 @@ impl MemberKeys {
         {
             return Ok(());
         }
-        let Some((configuration, public_path)) = read_public_file()? else {
-            return Ok(());
-        };
-        let file_digest = hash_file(&path).ok();
+        let (configuration, public_path) = read_public_file()?;
         let keys = ValidatorKeys::load(&path, config.sealing.as_ref())?;
         let share = StoredShare::new(path.clone(), configuration, keys)
             .with_context(|| format!("{name} does not match {}", public_path.display()))?;
@@ -171,10 +201,7 @@ impl MemberKeys {
             member == expected,
             "{name} is for member {member}, expected {expected}"
         );
-        self.shares.push(StoredShare {
-            file_digest,
-            ..share
-        });
+        self.shares.push(share);
         (self.shares).sort_by_key(|share| share.configuration.change.epoch);
         Ok(())
     }
@@ -202,14 +229,22 @@ pub fn save_epoch_keys(
         directory.join(KEY_FILE_NAME),
         directory.join(CONFIGURATION_FILE_NAME),
     );
-    let mut share = StoredShare::new(
+    let share = StoredShare::new(
         key_path.clone(),
         Arc::new(configuration.clone()),
         keys.clone(),
     )?;
     create_directory(&directory, 0o700)?;
-    // The configuration says when the secrets beside it retire, so it is written first.
-    if !public_path.exists() {
+    // The public files say when the secrets beside them retire, so they are written first.
+    if read_first_epoch(&directory)?.is_none() {
+        let name = format!("{EPOCH_FILE_PREFIX}{}", configuration.change.epoch);
+        create_public_file(&directory.join(name), [])?;
+    }
+    if !require_configuration(&directory).is_ok_and(|stored| *stored == *configuration) {
+        if public_path.exists() {
+            fs::remove_file(&public_path)
+                .with_context(|| format!("cannot replace {}", public_path.display()))?;
+        }
         create_public_file(
             &public_path,
             serde_json::to_string_pretty(configuration)? + "\n",
@@ -232,10 +267,6 @@ pub fn save_epoch_keys(
     Ok(directory)
 }
 
-fn hash_file(path: &Path) -> Result<Digest> {
-    Ok(hash_parts(&[&read_secret_file(path)?]))
-}
-
 pub(super) fn get_epochs_directory(config: &Config) -> PathBuf {
     config.key_file.with_file_name(EPOCHS_DIRECTORY_NAME)
 }
@@ -253,13 +284,34 @@ pub(super) fn list_share_directories(config: &Config) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Returns `None` if the creation of the share's `directory` was interrupted.
+/// Returns the first epoch of the share in `directory`. Releases before 0.4.0 did not record it.
+pub(super) fn read_first_epoch(directory: &Path) -> Result<Option<u64>> {
+    Ok(list_directory(directory)?.iter().find_map(|path| {
+        let name = path.file_name()?.to_str()?;
+        name.strip_prefix(EPOCH_FILE_PREFIX)?.parse().ok()
+    }))
+}
+
+/// Like [`read_configuration`], and fails if the file is missing.
+pub(super) fn require_configuration(directory: &Path) -> Result<Arc<Configuration>> {
+    read_configuration(directory)?.with_context(|| {
+        format!(
+            "{} is missing; copy it from another member, or delete its directory if that change was abandoned",
+            directory.join(CONFIGURATION_FILE_NAME).display()
+        )
+    })
+}
+
+/// Returns `None` if the file is missing, as after an interrupted creation of the share's `directory`.
 pub(super) fn read_configuration(directory: &Path) -> Result<Option<Arc<Configuration>>> {
-    let path = directory.join(CONFIGURATION_FILE_NAME);
+    read_configuration_file(&directory.join(CONFIGURATION_FILE_NAME))
+}
+
+fn read_configuration_file(path: &Path) -> Result<Option<Arc<Configuration>>> {
     if matches!(path.try_exists(), Ok(false)) {
         return Ok(None);
     }
-    serde_json::from_str(&read_text_file(&path)?)
+    serde_json::from_str(&read_text_file(path)?)
         .map(Some)
         .with_context(|| format!("invalid configuration in {}", path.display()))
 }

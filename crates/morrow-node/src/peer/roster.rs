@@ -8,13 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
 use morrow_core::{PeerTable, Sender};
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_types::{Configuration, MAX_MEMBER_IDS, MemberId, Message};
+use morrow_types::{Configuration, MAX_MEMBER_IDS, MemberId, Message, get_fault_count};
 use tokio::sync::watch;
 
 /// How long a contested identity stays connected, in units of Δ. It can prove a handover in three.
 const CONTESTED_DELAY_BOUNDS: u32 = 50;
+/// How often a peer must refuse each own identity before that counts. One failure can be a crash.
+const MIN_REFUSALS_PER_IDENTITY: usize = 3;
 
 struct Grant {
     member: MemberId,
@@ -172,6 +175,31 @@ impl Roster {
         self.state.borrow().is_isolated()
     }
 
+    /// Returns the configuration of the current epoch.
+    pub fn get_configuration(&self) -> Arc<Configuration> {
+        self.state.borrow().table.configuration.clone()
+    }
+
+    /// Fails if the current epoch lists this member, no quorum is connected, and more than f peers
+    /// refuse all its identities. One of those is honest and in another epoch. That epoch can be an
+    /// earlier one after a wipe, so this is a reason to report the share and not to erase it.
+    pub fn check_own_admission(&self) -> Result<()> {
+        let state = self.state.borrow();
+        let change = &state.table.configuration.change;
+        let min_count = MIN_REFUSALS_PER_IDENTITY * state.own_identities.len();
+        let is_refusing =
+            |id: &MemberId| self.refusal_counts[id.as_usize()].load(Ordering::Relaxed) >= min_count;
+        ensure!(
+            change.find_member(self.member).is_none()
+                || !state.is_isolated()
+                || change.iter_member_ids().filter(is_refusing).count()
+                    <= get_fault_count(change.members.len()),
+            "more than f members of epoch {} are reachable and refuse this validator's identity key, so it has probably missed a change. If the other members confirm its removal, delete its key directory",
+            change.epoch
+        );
+        Ok(())
+    }
+
     /// Returns Δ of the current epoch.
     pub fn get_delay_bound(&self) -> Duration {
         self.state.borrow().get_delay_bound()
@@ -304,6 +332,20 @@ mod tests {
         assert!(roster.admit_identity(&contested).is_none());
         drop(first);
         assert!(!roster.admit_identity(&contested).unwrap().is_revoked());
+    }
+
+    #[test]
+    fn repeated_refusals_by_more_than_f_peers_are_reported() {
+        let (roster, ..) = create_roster();
+        for peer in [1, 2] {
+            for _ in 0..MIN_REFUSALS_PER_IDENTITY {
+                assert!(roster.check_own_admission().is_ok());
+                roster.record_dial(MemberId(peer), false);
+            }
+        }
+        assert!(roster.check_own_admission().is_err());
+        roster.record_dial(MemberId(1), true);
+        assert!(roster.check_own_admission().is_ok());
     }
 
     #[test]

@@ -1,0 +1,198 @@
+//! What a validator's keyring erases, keeps and reports when its files are lost or restored.
+
+use morrow_crypto::SigningKey;
+use morrow_dkg::{CardState, MemberSecret};
+use morrow_types::Parameters;
+use tempfile::TempDir;
+
+use super::*;
+use crate::{NetworkLayout, SealingConfig, ValidatorKeys, create_secret_file};
+
+/// The key directory of member 0. Each seed selects one sharing and one set of identity keys.
+struct KeyDirectory {
+    directory: TempDir,
+    config: Config,
+    genesis: Genesis,
+}
+
+fn deal_keys(seed: u8) -> (Genesis, ValidatorKeys) {
+    let (genesis, keys) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [seed; 32]);
+    (
+        genesis,
+        ValidatorKeys::new(keys.identities[0].clone(), keys.shares[0].clone()),
+    )
+}
+
+impl KeyDirectory {
+    fn create() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = NetworkLayout::new(4, 7000, None).unwrap().create_config(0);
+        config.key_file = directory.path().join("validator.key");
+        let script = format!(
+            "test ! -e {}/$MORROW_KEY_LABEL.lost && base64 -d",
+            directory.path().display()
+        );
+        config.sealing = Some(SealingConfig {
+            seal_command: vec!["base64".into()],
+            unseal_command: vec!["sh".into(), "-c".into(), script],
+            timeout_seconds: None,
+        });
+        let (genesis, keys) = deal_keys(0);
+        keys.save(&config.key_file, None, "share-0").unwrap();
+        Self {
+            directory,
+            config,
+            genesis,
+        }
+    }
+
+    fn load_keyring(&self) -> FileKeyring {
+        FileKeyring::load(&self.config, &self.genesis).unwrap()
+    }
+
+    fn create_configuration(&self, epoch: u8) -> Configuration {
+        let mut configuration = Configuration::from_genesis(&deal_keys(epoch).0);
+        configuration.change.network = self.genesis.to_network().id;
+        configuration.change.epoch = epoch.into();
+        configuration.change.reshares = true;
+        configuration
+    }
+
+    /// Returns a resharing in which member 0 keeps its identity key of the previous epoch.
+    fn create_missed_configuration(&self, epoch: u8) -> Configuration {
+        let mut configuration = self.create_configuration(epoch);
+        configuration.change.members[0].identity = deal_keys(epoch - 1).1.identity.public_key();
+        configuration
+    }
+
+    fn save_share(&self, epoch: u8) -> (Configuration, PathBuf) {
+        let configuration = self.create_configuration(epoch);
+        let path = save_epoch_keys(&self.config, &configuration, &deal_keys(epoch).1).unwrap();
+        (configuration, path)
+    }
+
+    fn save_card(&self, state: CardState, identity: &SigningKey) -> CardFile {
+        let path = get_card_path(&self.config, &state, &[]);
+        let line = MemberSecret::from_bytes(identity.to_seed().into()).format_line();
+        create_secret_file(&path, line.repeat(2)).unwrap();
+        CardFile { path, state }
+    }
+
+    /// Deleting the returned file restores the wrapping key.
+    fn lose_wrapping_key(&self, configuration: &Configuration) -> PathBuf {
+        let path = self
+            .directory
+            .path()
+            .join(get_share_label(configuration) + ".lost");
+        fs::write(&path, []).unwrap();
+        path
+    }
+
+    #[track_caller]
+    fn assert_retained_identity(&self, current: &Configuration) {
+        let stored = StoredIdentity::load(&self.config).unwrap().unwrap();
+        assert_eq!(stored.key.public_key(), current.change.members[0].identity);
+    }
+}
+
+const BOUND_STATE: CardState = CardState::Bound {
+    epoch: 1,
+    change: Digest::ZERO,
+};
+
+#[test]
+fn lost_wrapping_key_or_configuration_ends_the_preparation() {
+    let directory = KeyDirectory::create();
+    let (next, path) = directory.save_share(1);
+    let keyring = directory.load_keyring();
+    let marker = directory.lose_wrapping_key(&next);
+    assert!(!keyring.is_prepared(&next));
+    fs::remove_file(marker).unwrap();
+    assert!(keyring.is_prepared(&next));
+
+    fs::write(path.join("configuration.json"), "damaged").unwrap();
+    assert!(!keyring.is_prepared(&next));
+    directory.save_share(1);
+    assert!(keyring.is_prepared(&next));
+}
+
+#[test]
+fn retired_share_stays_and_is_reported_until_its_replacement_loads() {
+    let directory = KeyDirectory::create();
+    let (current, _) = directory.save_share(1);
+    let running = directory.load_keyring();
+    let marker = directory.lose_wrapping_key(&current);
+    for keyring in [&running, &directory.load_keyring()] {
+        keyring.erase_retired_keys(&current);
+        assert!(directory.config.key_file.exists() && keyring.has_retired_keys());
+    }
+    fs::remove_file(marker).unwrap();
+    running.repeat_failed_erasure();
+    assert!(!directory.config.key_file.exists() && !running.has_retired_keys());
+}
+
+#[test]
+fn current_and_pending_shares_survive_the_loss_of_their_public_files() {
+    for (epoch, has_epoch_file) in [(1, true), (1, false), (2, true), (2, false)] {
+        let directory = KeyDirectory::create();
+        let (current, current_path) = directory.save_share(1);
+        let keyring = directory.load_keyring();
+        let (_, path) = directory.save_share(epoch);
+        fs::remove_file(path.join("configuration.json")).unwrap();
+        if !has_epoch_file {
+            // Earlier releases wrote the file beside no share.
+            for (epoch, path) in BTreeMap::from([(1, &current_path), (epoch, &path)]) {
+                fs::remove_file(path.join(format!("epoch-{epoch}"))).unwrap();
+            }
+        }
+        keyring.erase_retired_keys(&current);
+        assert!(path.join("validator.key").exists(), "epoch {epoch}");
+    }
+}
+
+#[test]
+fn retained_identity_is_replaced_by_the_current_one() {
+    let directory = KeyDirectory::create();
+    directory
+        .load_keyring()
+        .erase_retired_keys(&directory.create_missed_configuration(1));
+    let (second, path) = directory.save_share(2);
+    let marker = directory.lose_wrapping_key(&second);
+    let (keyring, third) = (
+        directory.load_keyring(),
+        directory.create_missed_configuration(3),
+    );
+    keyring.erase_retired_keys(&third);
+    assert!(path.exists());
+
+    fs::remove_file(marker).unwrap();
+    keyring.erase_retired_keys(&third);
+    assert!(!path.exists());
+    directory.assert_retained_identity(&third);
+}
+
+#[test]
+fn identity_that_only_a_card_holds_is_retained() {
+    let directory = KeyDirectory::create();
+    let keyring = directory.load_keyring();
+    let card = directory.save_card(BOUND_STATE, &deal_keys(1).1.identity);
+    let current = directory.create_missed_configuration(2);
+    keyring.erase_retired_keys(&current);
+    assert!(!card.path.exists());
+    directory.assert_retained_identity(&current);
+}
+
+#[test]
+fn share_is_reported_between_the_handover_and_its_erasure() {
+    let directory = KeyDirectory::create();
+    let (current, _) = directory.save_share(1);
+    let keyring = directory.load_keyring();
+    assert!(!keyring.has_retired_keys());
+    keyring.roster.set_table(Arc::new(morrow_core::PeerTable {
+        configuration: Arc::new(current.clone()),
+        guests: Vec::new(),
+    }));
+    assert!(keyring.has_retired_keys());
+    keyring.erase_retired_keys(&current);
+    assert!(!keyring.has_retired_keys());
+}
