@@ -5,6 +5,7 @@
 //! card.json
 //! roster.json
 //! messages/      bundles of the member's own messages and of those that justify them
+//! restored       exists once the channel has held an own message that `messages/` lacked
 //! finished       the path of the validator directory, once its vote log has been created
 //! ```
 
@@ -15,13 +16,14 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_dkg::{Card, MemberSecret, Message, MessageSet, Participant, Roster};
 use morrow_node::{create_secret_file, read_secret_file};
 use morrow_storage::create_directory;
-use zeroize::Zeroizing;
+use morrow_types::ValidatorIndex;
 
+use crate::channel::Channel;
 use crate::files::{delete_file, format_json};
 use crate::genesis::{load_card, load_roster};
 
@@ -30,9 +32,9 @@ pub const CARD_FILE_NAME: &str = "card.json";
 const SECRET_FILE_NAME: &str = "secret.key";
 const ROSTER_FILE_NAME: &str = "roster.json";
 const FINISHED_FILE_NAME: &str = "finished";
+const RESTORED_FILE_NAME: &str = "restored";
 const MESSAGE_DIRECTORY_NAME: &str = "messages";
 const BUNDLE_EXTENSION: &str = "bundle";
-const SECRET_PREFIX: &[u8] = b"morrow-dkg-secret-1:";
 
 /// Holds an exclusive lock, because two concurrent steps could sign conflicting messages.
 pub struct MemberDirectory {
@@ -72,7 +74,7 @@ impl MemberDirectory {
     pub fn load_or_create_secret(&self) -> Result<MemberSecret> {
         let path = self.path.join(SECRET_FILE_NAME);
         if !path.exists() && !self.is_finished() {
-            create_secret_file(&path, &*format_secret(&MemberSecret::generate()))?;
+            create_secret_file(&path, &*MemberSecret::generate().format_line())?;
         }
         self.load_secret()
     }
@@ -112,6 +114,11 @@ impl MemberDirectory {
 
     pub fn is_finished(&self) -> bool {
         self.path.join(FINISHED_FILE_NAME).exists()
+    }
+
+    /// Returns whether this directory is known to be an outdated copy of the member's state.
+    pub fn is_restored(&self) -> bool {
+        self.path.join(RESTORED_FILE_NAME).exists()
     }
 
     pub fn mark_finished(&self, output_directory: &Path) -> Result<()> {
@@ -176,6 +183,18 @@ impl MemberState {
         Ok(member)
     }
 
+    /// Stores the messages of `own_index` that only `channel` has, as after a restore from a backup.
+    pub fn adopt_messages(&mut self, channel: &Channel, own_index: ValidatorIndex) -> Result<()> {
+        let is_forgotten = |message: &&Message| {
+            message.get_author() == own_index && !self.stored.contains_key(&message.get_digest())
+        };
+        let messages = Vec::from_iter(channel.iter_messages().filter(is_forgotten).cloned());
+        if !messages.is_empty() && !self.directory.is_restored() {
+            create_secret_file(&self.directory.path.join(RESTORED_FILE_NAME), [])?;
+        }
+        self.store_messages(messages)
+    }
+
     /// Stores durably, all or nothing, and adds to the message set.
     pub fn store_messages(&mut self, mut messages: Vec<Message>) -> Result<()> {
         messages.retain(|message| !self.stored.contains_key(&message.get_digest()));
@@ -203,16 +222,8 @@ impl MemberState {
     }
 }
 
-pub fn format_secret(secret: &MemberSecret) -> Zeroizing<Vec<u8>> {
-    let digits = Zeroizing::new(hex::encode(secret.as_bytes()));
-    Zeroizing::new([SECRET_PREFIX, digits.as_bytes(), b"\n"].concat())
-}
-
 /// Parses `text`, the contents of `path`.
 pub fn parse_secret(path: &Path, text: &[u8]) -> Result<MemberSecret> {
-    let mut bytes = Zeroizing::new([0; 32]);
-    (text.trim_ascii().strip_prefix(SECRET_PREFIX))
-        .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok())
-        .ok_or_else(|| anyhow!("{} is not a ceremony secret", path.display()))?;
-    Ok(MemberSecret::from_bytes(bytes))
+    MemberSecret::parse_line(text)
+        .with_context(|| format!("{} is not a ceremony secret", path.display()))
 }

@@ -35,12 +35,7 @@ fn sign_messages(
     channel: &Channel,
     options: StepOptions,
 ) -> Result<Report> {
-    // After a restore from a backup, the channel can hold messages that the directory lacks.
-    let index = participant.get_index();
-    let own_messages = channel
-        .iter_messages()
-        .filter(|message| message.get_author() == index);
-    state.store_messages(own_messages.cloned().collect())?;
+    state.adopt_messages(channel, participant.get_index())?;
 
     let progress = state
         .message_set

@@ -6,7 +6,7 @@ use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Resharing, ResharingCard, ResharingError};
+use crate::{Resharing, ResharingCard, ResharingError, compute_sharing_digest};
 
 /// A change with everything that a holder of genesis needs to check it. Not yet validated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +50,28 @@ impl ProposedChange {
     /// Returns the card in the name of `member`.
     pub fn find_card(&self, member: MemberId) -> Option<&ResharingCard> {
         (self.iter_cards()).find_map(|(id, card)| (id == member).then_some(card))
+    }
+
+    /// Checks that each new key is in a fresh card whose identity key has signed it. A member whose
+    /// identity key is in its card then knows that the admin key is its own too.
+    ///
+    /// It must precede approving and dealing. [`ChangeFile::verify`] omits it, because a late member
+    /// still needs a channel whose cards have no `identity_signature`.
+    pub fn check_new_keys(&self) -> Result<(), ResharingError> {
+        let sharing = compute_sharing_digest(&self.current);
+        let get_keys = |member: &EpochMember| (member.identity, member.admin_key);
+        for member in &self.change.members {
+            if self.current.change.find_member(member.id).map(get_keys) == Some(get_keys(member)) {
+                continue;
+            }
+            let card = (self.find_card(member.id))
+                .filter(|card| card.sharing == sharing)
+                .ok_or(ResharingError::KeysWithoutCard(member.id))?;
+            if !card.is_signed_by_identity() {
+                return Err(ResharingError::UnsignedKeys(member.id));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the next members that need a new share and have no fresh card.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use morrow_crypto::{Digest, G1, Group, PublicShare, Scalar, SecretShare, SigningKey};
 use morrow_types::{
-    AdminSignature, Change, ChangeError, Configuration, EpochMember, ValidatorIndex,
+    AdminSignature, Change, ChangeError, Configuration, EpochMember, MemberId, ValidatorIndex,
     get_fault_count,
 };
 use zeroize::Zeroizing;
@@ -42,6 +42,12 @@ pub enum ResharingError {
         "the card of {0} is repeated, or its network, id or keys differ from those in the change"
     )]
     UnexpectedCard(String),
+    #[error("the change gives member {0} new keys without a fresh card of that member")]
+    KeysWithoutCard(MemberId),
+    #[error(
+        "the card of member {0} has a new key and no identity_signature, so it is altered or from a release before 0.4.0; that member must write a new card"
+    )]
+    UnsignedKeys(MemberId),
     #[error("{count} of the next members have no fresh card, above the limit of f = {limit}")]
     TooFewCards { count: usize, limit: usize },
     #[error("the identity key and the share are not those of a current member")]

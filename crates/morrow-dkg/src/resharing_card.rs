@@ -1,13 +1,13 @@
 //! The card with which a member takes part in a resharing.
 
-use morrow_crypto::{Digest, PublicKey, Signature, SignedMessage, verify_signature};
+use morrow_crypto::{Digest, PublicKey, Signature, SignedMessage, SigningKey, verify_signature};
 use morrow_types::{Configuration, MemberId, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Card, FORMAT_VERSION, RosterError, compute_sharing_digest, hash_value};
 
-/// A [`Card`] that the member's next admin key has signed. An approved change lists that key, so
-/// whoever assembles the cards cannot substitute an encryption key.
+/// A [`Card`] that the member's next admin key and next identity key have both signed, so whoever
+/// assembles the cards can keep neither key in a card that it alters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ResharingCard {
@@ -23,12 +23,15 @@ pub struct ResharingCard {
     pub admin_key: PublicKey,
     /// A plain Ed25519 signature over [`Self::get_signed_bytes`].
     pub admin_signature: Signature,
+    /// The signature of `keys.identity` over the same fields. Cards before release 0.4.0 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity_signature: Option<Signature>,
     /// The format version, the next identity key, the address and the encryption key.
     pub keys: Card,
 }
 
 impl ResharingCard {
-    /// Returns a card for the next resharing after `current`. The caller sets `admin_signature`.
+    /// Returns a card for the next resharing after `current`. The caller adds the signatures.
     pub fn new(
         current: &Configuration,
         member: Option<MemberId>,
@@ -42,6 +45,7 @@ impl ResharingCard {
             is_spare: false,
             admin_key,
             admin_signature: Signature([0; 64]),
+            identity_signature: None,
             keys,
         }
     }
@@ -62,7 +66,21 @@ impl ResharingCard {
         ))
     }
 
-    /// Checks the fields and both signatures.
+    /// Sets `identity_signature`. `identity` is the private key of `keys.identity`.
+    pub fn sign_with_identity(&mut self, identity: &SigningKey) {
+        self.identity_signature = Some(identity.sign(&self.get_identity_message()));
+    }
+
+    /// Returns whether the identity key has signed every field of this valid card.
+    pub(crate) fn is_signed_by_identity(&self) -> bool {
+        self.identity_signature.is_some() || self.admin_key == self.keys.identity
+    }
+
+    fn get_identity_message(&self) -> Vec<u8> {
+        encode(&("morrow/v1/member-card-identity", self.get_signed_bytes()))
+    }
+
+    /// Checks the fields and every signature that the card has.
     pub fn validate(&self) -> Result<(), RosterError> {
         if self.keys.format_version != FORMAT_VERSION {
             return Err(RosterError::Version(self.keys.format_version));
@@ -72,6 +90,12 @@ impl ResharingCard {
             key: self.admin_key,
             signature: self.admin_signature,
             message: &self.get_signed_bytes(),
+        }) && self.identity_signature.is_none_or(|signature| {
+            verify_signature(&SignedMessage {
+                key: self.keys.identity,
+                signature,
+                message: &self.get_identity_message(),
+            })
         });
         is_valid
             .then_some(())

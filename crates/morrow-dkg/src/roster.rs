@@ -304,6 +304,11 @@ impl Roster {
             .ok_or(RosterError::NotMember(identity))
     }
 
+    /// Returns the index under which `identity` deals. In a resharing it is not that of its card.
+    pub fn find_dealer(&self, identity: PublicKey) -> Option<ValidatorIndex> {
+        (self.iter_dealers()).find(|dealer| self.parties[dealer.as_usize()].identity == identity)
+    }
+
     /// Returns f + 1, the size of the smallest set that must contain an honest member.
     pub(crate) fn get_honest_threshold(&self) -> usize {
         get_fault_count(self.get_member_count()) + 1

@@ -68,6 +68,19 @@ impl Workspace {
         assert!(error.contains(expected), "{error}");
     }
 
+    fn run_script(&self, script: &str) {
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", script]).current_dir(&self.0);
+        assert!(shell.status().unwrap().success());
+    }
+
+    /// Replaces the state of member 3 with `backup`, and returns whether `finish` writes a vote log.
+    fn finish_restored_member(&self, backup: &str) -> bool {
+        self.run_script(&format!("rm -rf m3 v3; cp -Rp {backup} m3"));
+        self.finish(3);
+        self.get_path("v3/data/votes.log").exists()
+    }
+
     fn step(&self, index: usize, flags: &str) -> Value {
         let arguments = format!("step --directory m{index} --channel channel --json {flags}");
         serde_json::from_str(&self.run_ok(&arguments)).unwrap()
@@ -238,25 +251,14 @@ fn finish_moves_the_secret_to_the_key_file_which_still_answers_a_late_complaint(
 #[test]
 fn member_that_approved_another_transcript_is_awaited_until_the_next_round() {
     let workspace = Workspace::join_members();
-    let run_script = |script: &str| {
-        let mut shell = Command::new("sh");
-        assert!(
-            shell
-                .args(["-ec", script])
-                .current_dir(&workspace.0)
-                .status()
-                .unwrap()
-                .success()
-        );
-    };
     for index in [0, 1, 2, 3, 1, 2] {
         workspace.step(index, "");
     }
     // A copy of the coordinator proposes three of the dealings, and only member 3 receives that.
-    run_script("cp -Rp m0 twin; cp -R channel other; rm other/dealing-002-*");
+    workspace.run_script("cp -Rp m0 twin; cp -R channel other; rm other/dealing-002-*");
     workspace.run_ok("step --directory twin --channel other --skip-late reviews");
     workspace.run_ok("step --directory m3 --channel other");
-    run_script("cp other/approval-003-* channel");
+    workspace.run_script("cp other/approval-003-* channel");
 
     let report = workspace.step_until_idle(3, "");
     assert_eq!(report["stage"], "approvals");
@@ -352,6 +354,35 @@ fn finish_creates_one_vote_log_only() {
         "finish --directory m1 --channel channel --output v0",
         1,
         "already exists",
+    );
+}
+
+#[test]
+fn restored_member_gets_no_second_vote_log() {
+    let workspace = Workspace::join_members();
+    workspace.run_script("cp -Rp m3 before-steps");
+    workspace.step_until_idle(4, "");
+    workspace.finish(0);
+    // Another member's record does not count.
+    workspace
+        .run_script("cp -Rp m3 after-steps; cp channel/finished-000.sig channel/finished-003.sig");
+    assert!(workspace.finish_restored_member("after-steps"));
+    assert!(!workspace.finish_restored_member("after-steps"));
+    workspace.run_script("rm channel/finished-003.sig");
+    assert!(!workspace.finish_restored_member("before-steps"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_member_restored_together_with_its_channel_gets_no_second_vote_log() {
+    let workspace = Workspace::join_members();
+    workspace.step_until_idle(4, "");
+    workspace.run_script("cp -Rp m3 backup; cp -R channel channel-backup");
+    workspace.finish(3);
+    workspace.run_script("rm -r channel; mv channel-backup channel");
+    assert!(
+        !workspace.finish_restored_member("backup"),
+        "known issue: a second vote log exists"
     );
 }
 

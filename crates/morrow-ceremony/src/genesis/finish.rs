@@ -9,10 +9,10 @@ use morrow_dkg::{MessageSet, Participant};
 use morrow_node::{
     GENESIS_FILE_NAME, ValidatorKeys, create_public_file, write_validator_directory,
 };
-use morrow_types::{Genesis, ValidatorIndex};
+use morrow_types::{Genesis, ValidatorIndex, encode};
 
 use crate::channel::Channel;
-use crate::files::sync_parent;
+use crate::files::{read_untrusted_file, replace_file, sync_parent};
 use crate::member_config::create_member_config;
 use crate::member_directory::MemberState;
 
@@ -22,6 +22,36 @@ pub struct FinishedCeremony {
     pub index: ValidatorIndex,
     /// The digest of genesis.
     pub network_id: Digest,
+    /// Whether this run created no vote log, because another copy of the member may have voted.
+    pub needs_recovery: bool,
+}
+
+/// A member's statement that it has finished. It is in the channel, so that it outlives a restore of
+/// the member directory, and signed, so that nobody else can deny the member its first vote log.
+struct FinishRecord {
+    file_name: String,
+    signature: [u8; 64],
+}
+
+impl FinishRecord {
+    fn new(participant: &Participant, ceremony_id: Digest) -> Self {
+        let message = encode(&("morrow/v1/dkg-finished", ceremony_id));
+        Self {
+            file_name: format!("finished-{:03}.sig", participant.get_index().0),
+            signature: participant.get_identity().sign(&message).0,
+        }
+    }
+
+    /// Ed25519 signatures are deterministic, so every copy of the member writes the same bytes.
+    fn is_published(&self, channel: &Path) -> Result<bool> {
+        let path = channel.join(&self.file_name);
+        if !path.is_file() {
+            return Ok(false);
+        }
+        let bytes = read_untrusted_file(&path, self.signature.len())
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(bytes == self.signature)
+    }
 }
 
 /// Writes the genesis, configuration, key file and vote log of the member in `directory`.
@@ -31,7 +61,7 @@ pub fn finish_ceremony(
     output_directory: &Path,
 ) -> Result<FinishedCeremony> {
     let (mut member, participant) = MemberState::load_founder(directory)?;
-    Channel::read(channel, &mut member.message_set)?;
+    let messages = Channel::read(channel, &mut member.message_set)?;
     let genesis = (member
         .message_set
         .build_genesis()
@@ -44,14 +74,27 @@ pub fn finish_ceremony(
     let output = std::path::absolute(output_directory)?;
     // The staged directory is complete before the marker exists, so a rerun can always resume.
     let staged = output.with_added_extension("partial");
-    if let Some(participant) = participant.filter(|_| !member.directory.is_finished()) {
-        ensure!(
-            !output.exists(),
-            "{} already exists, and nothing is overwritten",
-            output.display()
-        );
-        stage_validator_directory(&member.message_set, &participant, &genesis, &staged)?;
-        member.directory.mark_finished(&output)?;
+    let mut needs_recovery = false;
+    if let Some(participant) = participant {
+        let record = FinishRecord::new(&participant, member.message_set.get_roster().get_id());
+        if !member.directory.is_finished() {
+            ensure!(
+                !output.exists(),
+                "{} already exists, and nothing is overwritten",
+                output.display()
+            );
+            member.adopt_messages(&messages, index)?;
+            needs_recovery = member.directory.is_restored() || record.is_published(channel)?;
+            stage_validator_directory(
+                &member.message_set,
+                &participant,
+                &genesis,
+                &staged,
+                needs_recovery,
+            )?;
+            member.directory.mark_finished(&output)?;
+        }
+        replace_file(channel, &record.file_name, &record.signature)?;
     }
     if !output.exists() && staged.exists() {
         fs::rename(&staged, &output)?;
@@ -69,6 +112,7 @@ pub fn finish_ceremony(
     Ok(FinishedCeremony {
         index,
         network_id: genesis.to_network().id,
+        needs_recovery,
     })
 }
 
@@ -77,6 +121,7 @@ fn stage_validator_directory(
     participant: &Participant,
     genesis: &Genesis,
     staged: &Path,
+    needs_recovery: bool,
 ) -> Result<()> {
     let keys = ValidatorKeys {
         identity: participant.get_identity().clone(),
@@ -97,6 +142,10 @@ fn stage_validator_directory(
     let mut config = create_member_config(&cards[participant.get_index().as_usize()].address)?;
     config.peer.addresses = cards.iter().map(|card| card.address.clone()).collect();
     write_validator_directory(staged, genesis, &config, &keys)?;
+    if needs_recovery {
+        // An empty vote log would state that the member has never voted.
+        fs::remove_dir_all(staged.join(&config.data_directory))?;
+    }
     create_public_file(&staged.join(GENESIS_FILE_NAME), genesis.to_json())?;
     sync_parent(staged)
 }

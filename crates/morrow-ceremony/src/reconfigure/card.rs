@@ -54,9 +54,11 @@ impl<'a> CardDraft<'a> {
         let current = network.fetch_configuration()?;
         let member = find_own_entry(store, &current.change, request.member)?;
         let (name, address) = request.resolve_name_and_address(store, member)?;
-        let identity = (member.filter(|_| !request.has_new_identity))
-            .map(|member| find_identity(store, member))
-            .transpose()?;
+        let identity = match member {
+            _ if request.has_new_identity => None,
+            Some(member) => Some(find_identity(store, member)?),
+            None => find_pending_identity(store, &current.change),
+        };
         let separate_admin_key = request.admin_key.or(match signer {
             AdminSigner::Key(key) => Some(key.public_key()),
             // An identity key that is also the admin key passes that role to its replacement.
@@ -73,6 +75,7 @@ impl<'a> CardDraft<'a> {
             let mut card =
                 ResharingCard::new(&current, member.map(|member| member.id), admin_key, keys);
             card.is_spare = request.is_spare;
+            card.sign_with_identity(&secret.identity);
             let signature =
                 signer.sign_message(admin_key, default_signer, &card.get_signed_bytes())?;
             card.admin_signature = signature.unwrap_or(card.admin_signature);
@@ -147,6 +150,13 @@ fn find_own_entry<'a>(
     );
     (current.find_member(id).map(Some))
         .with_context(|| format!("member {id} is not in epoch {}", current.epoch))
+}
+
+/// Returns a joiner's identity key in an earlier attempt that can still activate. Its validator has
+/// one connection to each peer, so it can be prepared for both attempts only under one identity.
+fn find_pending_identity(store: &KeyStore, current: &Change) -> Option<SigningKey> {
+    let share = store.keys.shares.last()?;
+    (share.configuration.change.epoch > current.epoch).then(|| share.keys.identity.clone())
 }
 
 fn find_identity(store: &KeyStore, member: &EpochMember) -> Result<SigningKey> {

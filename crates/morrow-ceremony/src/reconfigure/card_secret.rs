@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 use super::KeyStore;
 use crate::files::{delete_file, sync_parent};
-use crate::member_directory::{format_secret, parse_secret};
+use crate::member_directory::parse_secret;
 
 /// The private keys of a card, one per line of its file.
 pub struct CardSecret {
@@ -45,9 +45,8 @@ impl CardSecret {
         let file = self.describe_file(config, state);
         if !file.path.exists() {
             let seed = MemberSecret::from_bytes(self.identity.to_seed().into());
-            let text = Zeroizing::new(
-                [&format_secret(&self.decryption)[..], &format_secret(&seed)].concat(),
-            );
+            let text =
+                Zeroizing::new([&self.decryption.format_line()[..], &seed.format_line()].concat());
             create_sealed_file(
                 &file.path,
                 config.sealing.as_ref(),
@@ -83,6 +82,7 @@ impl OwnCard {
             let bound = self
                 .secret
                 .describe_file(config, CardState::from_change(proposed));
+            self.file.record_use(config, &bound)?;
             fs::rename(&self.file.path, &bound.path)
                 .with_context(|| format!("cannot rename {}", self.file.path.display()))?;
             self.file = bound;

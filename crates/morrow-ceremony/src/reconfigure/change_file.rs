@@ -43,10 +43,11 @@ pub fn load_pending_change(channel: &Path, network: &RunningNetwork) -> Result<P
     let proposed = load_change(channel, &network.genesis, &network.verifier)?;
     let latest = network.fetch_configuration()?;
     ensure!(
-        !has_produced_configuration(channel, &proposed, &latest),
+        fetch_activated_configuration(network, channel, &proposed, &latest)?.is_none(),
         "the change is already active"
     );
     check_parent(&proposed, &latest)?;
+    proposed.check_new_keys()?;
     Ok(proposed)
 }
 
@@ -81,16 +82,55 @@ pub fn read_decided_configuration(
     message_set.get_decided_configuration()
 }
 
-/// Returns whether `configuration` is the result of `channel`. A change omits the cards, so an
-/// abandoned attempt can differ from the active one only in its sharing.
-pub fn has_produced_configuration(
+/// Returns the configuration that `channel` has produced if it has activated, even if later changes
+/// have followed it. `latest` is the network's latest configuration.
+pub fn fetch_activated_configuration(
+    network: &RunningNetwork,
     channel: &Path,
     proposed: &ProposedChange,
+    latest: &Configuration,
+) -> Result<Option<Configuration>> {
+    if latest.change.epoch < proposed.change.epoch {
+        return Ok(None);
+    }
+    // A change omits the cards, so an abandoned attempt can differ only in its sharing.
+    let produced = match proposed.resharing {
+        Some(_) => read_decided_configuration(channel, proposed),
+        None => read_outcome(channel, proposed)?.0,
+    };
+    match produced {
+        Some(produced) if has_activated(network, &produced, latest)? => Ok(Some(produced)),
+        _ => Ok(None),
+    }
+}
+
+/// Returns whether `configuration` has started its epoch, which must not follow that of `latest`.
+pub fn has_activated(
+    network: &RunningNetwork,
     configuration: &Configuration,
-) -> bool {
-    configuration.change == proposed.change
-        && (proposed.resharing.is_none()
-            || read_decided_configuration(channel, proposed).as_ref() == Some(configuration))
+    latest: &Configuration,
+) -> Result<bool> {
+    let epoch = configuration.change.epoch;
+    if latest.change.epoch == epoch {
+        return Ok(latest == configuration);
+    }
+    if latest.change.epoch == epoch + 1 {
+        return Ok(latest.change.parent == configuration.compute_digest());
+    }
+    if configuration.change.reshares && configuration.threshold == latest.threshold {
+        return Ok(true);
+    }
+    let genesis = network.genesis.to_network();
+    let handovers = network.call_validators(async |connector| {
+        (connector.get_handover(Some(epoch), &genesis, &network.verifier)).await
+    })?;
+    let handover = handovers.into_iter().flatten().next().with_context(|| {
+        format!(
+            "the network is in epoch {}, and no listed validator has sent the handover that shows which change started epoch {epoch}",
+            latest.change.epoch
+        )
+    })?;
+    Ok(*handover.configuration == *configuration)
 }
 
 /// Returns the next configuration if it is complete, and the state of the resharing if there is one.

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::CardState;
-use morrow_node::{ValidatorKeys, get_share_label, save_epoch_keys};
+use morrow_node::{StoredShare, ValidatorKeys, get_share_label, save_epoch_keys};
+use morrow_types::Configuration;
 
 use super::KeyStore;
 use super::addresses::update_addresses;
 use super::change_file::INCOMPLETE_MESSAGE;
 use super::joiner::create_vote_log;
 use super::step::Session;
+use crate::files::{format_json, replace_file};
 
 /// Stores this member's share of the resharing in `channel`, where its validator finds it, and
 /// returns the lines to show the operator. A joiner asks the validators in `nodes_path`, or else
@@ -45,10 +47,20 @@ pub fn finish_resharing(
     );
 
     let mut lines = Vec::new();
-    if change.proposed.current.change.find_member(member).is_none() {
+    let current = &change.proposed.current;
+    let is_joiner = current.change.find_member(member).is_none();
+    if is_joiner {
+        check_single_identity(store, &next, &keys)?;
         lines.extend(create_vote_log(store, &change, member, nodes_path)?);
     }
     let directory = save_epoch_keys(&store.config, &next, &keys)?;
+    if is_joiner {
+        replace_file(
+            &directory,
+            StoredShare::PARENT_FILE_NAME,
+            format_json(current)?.as_bytes(),
+        )?;
+    }
     // The card's secret and the public dealings yield the share, so it must be erased with the share.
     card.move_secret(&store.config, CardState::Finished(next.clone()))?;
     lines.extend(update_addresses(store, channel, &change.proposed)?);
@@ -61,4 +73,22 @@ pub fn finish_resharing(
         lines.push(format!("Its sealing label is {}", get_share_label(&next)));
     }
     Ok(lines)
+}
+
+/// Fails if a joiner has a share of a rival attempt under another identity key than that of `keys`.
+/// Peers would admit that identity, and ignore its claim to be prepared for `next`.
+fn check_single_identity(
+    store: &KeyStore,
+    next: &Configuration,
+    keys: &ValidatorKeys,
+) -> Result<()> {
+    for share in &store.keys.shares {
+        ensure!(
+            share.configuration.change.epoch != next.change.epoch
+                || share.keys.identity.public_key() == keys.identity.public_key(),
+            "another attempt gave this joiner a different identity key; to abandon that attempt, stop the validator, delete {}, and repeat this command",
+            share.path.with_file_name("").display()
+        );
+    }
+    Ok(())
 }

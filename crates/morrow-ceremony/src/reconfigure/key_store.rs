@@ -123,17 +123,18 @@ impl KeyStore {
     pub(super) fn load_change(&self, channel: &Path) -> Result<LocalChange> {
         let proposed = load_change(channel, &self.genesis, &self.verifier)?;
         let epoch = proposed.change.epoch;
-        let oldest_epoch =
-            (self.keys.shares.first()).map_or(0, |share| share.configuration.change.epoch);
-        ensure!(
-            epoch >= oldest_epoch,
-            "the change starts epoch {epoch}, but this member's share is from epoch {oldest_epoch}"
-        );
         let latest = self.read_latest_configuration()?;
         let change = LocalChange {
             proposed,
             latest_epoch: latest.change.epoch,
         };
+        // The oldest share may be a pending one, so a stored handover takes precedence over it.
+        let oldest_epoch =
+            (self.keys.shares.first()).map_or(0, |share| share.configuration.change.epoch);
+        ensure!(
+            change.is_active() || epoch >= oldest_epoch,
+            "the change starts epoch {epoch}, but this member's share is from epoch {oldest_epoch}; if that epoch has not begun, start the validator and repeat this command"
+        );
         // A late member still needs a resharing that only parameter changes have followed.
         // Two attempts can have the same change, so a decided sharing takes precedence over it.
         let has_current_shares = || {
@@ -225,7 +226,8 @@ impl KeyStore {
             .with_context(|| format!("cannot read the handovers in {}", directory.display()))?,
             false => Vec::new(),
         };
-        let handover = records.iter().rev().find_map(EpochRecord::get_handover);
+        let handover = (records.iter().filter_map(EpochRecord::get_handover))
+            .max_by_key(|handover| handover.get_epoch());
         Ok(get_configuration(
             &self.genesis,
             handover.map(|handover| &**handover),

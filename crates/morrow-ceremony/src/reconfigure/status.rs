@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use serde_json::json;
 
-use super::change_file::{has_produced_configuration, load_change, read_outcome};
+use super::change_file::{fetch_activated_configuration, load_change, read_outcome};
 use super::description::describe_change;
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
@@ -57,11 +57,12 @@ pub fn read_change_status(network: &RunningNetwork, channel: &Path) -> Result<Ch
         lines.extend(pending);
     }
     if latest.change.epoch >= proposed.change.epoch {
-        stage = if has_produced_configuration(channel, &proposed, &latest) {
+        stage = if fetch_activated_configuration(network, channel, &proposed, &latest)?.is_some() {
             "active"
         } else {
             "superseded"
         };
+        lines.push(format!("The network is in epoch {}.", latest.change.epoch));
     }
     (report["stage"], report["resharing"]) = (json!(stage), json!(ceremony));
     Ok(ChangeStatus {

@@ -68,6 +68,12 @@ impl Session {
         directory.save_roster(&roster)?;
         let mut state = MemberState::open(directory, roster)?;
         let channel = Channel::read(channel, &mut state.message_set)?;
+        if let Some(share) = store.keys.find_share(&proposed.current)
+            && let Some(dealer) =
+                (state.message_set.get_roster()).find_dealer(share.keys.identity.public_key())
+        {
+            state.adopt_messages(&channel, dealer)?;
+        }
         Ok(Self {
             state,
             channel,
@@ -98,8 +104,11 @@ pub fn step_resharing(
     });
     let (mut dealing_kind, mut refusal) = (None, None);
     if let Some(dealing) = dealing.transpose()?.flatten() {
-        let has_foreign_card = recipient.is_none()
-            && share.is_some_and(|share| proposed.find_card(share.member).is_some());
+        proposed.check_new_keys()?;
+        let card_owner = recipient.as_ref().map(|(card, _)| card.member);
+        let has_foreign_card = share.is_some_and(|share| {
+            card_owner != Some(share.member) && proposed.find_card(share.member).is_some()
+        });
         refusal = find_refusal(store, &change, request, approved_digest, has_foreign_card)?;
         if refusal.is_none() {
             dealing_kind = Some(dealing.get_kind());

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use morrow_types::{Configuration, EpochMember, MemberId, Package, SkipList};
 
 use super::change_file::{
-    INCOMPLETE_MESSAGE, check_parent, has_produced_configuration, load_change, read_outcome,
+    INCOMPLETE_MESSAGE, check_parent, fetch_activated_configuration, has_activated, load_change,
+    read_outcome,
 };
 use super::description::format_members;
 use super::network::RunningNetwork;
@@ -35,8 +36,8 @@ pub fn submit_change(
 ) -> Result<Arc<Configuration>> {
     let proposed = load_change(channel, &network.genesis, &network.verifier)?;
     let latest = network.fetch_configuration()?;
-    if has_produced_configuration(channel, &proposed, &latest) {
-        return Ok(latest);
+    if let Some(activated) = fetch_activated_configuration(network, channel, &proposed, &latest)? {
+        return Ok(Arc::new(activated));
     }
     check_parent(&proposed, &latest)?;
     let approvals = SignatureSet::for_approvals(channel, &proposed).read_quorum()?;
@@ -151,9 +152,9 @@ fn has_durable_block(network: &RunningNetwork, next: &Configuration) -> Result<b
         return Ok(false);
     };
     ensure!(
-        *handover.configuration == *next,
+        has_activated(network, next, &handover.configuration)?,
         "another change has started epoch {}",
-        handover.get_epoch()
+        next.change.epoch
     );
     // Operators destroy their backups after this answer, so a claimed height is not enough.
     let genesis = network.genesis.to_network();

@@ -114,3 +114,13 @@ fn key_is_stolen_only_with_a_quorum_of_one_sharing_even_if_retired_or_abandoned(
         assert!(tracker.has_group_secret());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_honest_members_keep_a_quorum_of_shares_although_one_is_skipped() {
+    let share_count = count_honest_shares(2, 1);
+    assert!(
+        share_count >= get_quorum(7),
+        "known issue: {share_count} honest shares remain"
+    );
+}

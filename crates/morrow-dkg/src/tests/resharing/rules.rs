@@ -271,3 +271,39 @@ fn dealing_copied_with_a_stolen_identity_key_discloses_no_share() {
     assert_eq!(disclosed_count, 0);
     attempt.finish_attempt();
 }
+
+#[test]
+fn new_admin_key_needs_a_fresh_card_that_the_identity_key_has_signed() {
+    let mut draft = Epoch::create(4).draft_change(0, 0);
+    let check_new_keys = |draft: &Draft| {
+        let proposed = crate::ProposedChange {
+            current: draft.current.configuration.clone(),
+            change: draft.change.clone(),
+            resharing: Some(draft.create_resharing()?),
+        };
+        proposed.check_new_keys()
+    };
+    assert_eq!(check_new_keys(&draft), Ok(()));
+
+    let (identity, admin_key) = (draft.secrets[3].1.clone(), SigningKey::from_seed([9; 32]));
+    draft.cards[3].sign_with_identity(&identity);
+    draft.change.members[3].admin_key = admin_key.public_key();
+    draft.cards[3].admin_key = admin_key.public_key();
+    draft.cards[3].admin_signature = admin_key.sign(&draft.cards[3].get_signed_bytes());
+    assert!(matches!(
+        check_new_keys(&draft),
+        Err(ResharingError::Card(_))
+    ));
+    draft.cards[3].identity_signature = None;
+    assert_eq!(
+        check_new_keys(&draft),
+        Err(ResharingError::UnsignedKeys(MemberId(3)))
+    );
+    draft.cards[3].sign_with_identity(&identity);
+    assert_eq!(check_new_keys(&draft), Ok(()));
+    draft.cards.pop();
+    assert_eq!(
+        check_new_keys(&draft),
+        Err(ResharingError::KeysWithoutCard(MemberId(3)))
+    );
+}

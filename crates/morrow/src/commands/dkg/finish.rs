@@ -26,6 +26,11 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let output = std::path::absolute(&arguments.output)?;
     let finished = finish_ceremony(&arguments.directory, &arguments.channel, &output)?;
+    if finished.needs_recovery {
+        print_line(
+            "Created no vote log: --directory is an outdated copy, so this member may have voted. Its validator will recover before it votes.",
+        )?;
+    }
     print_line(format_args!(
         "Wrote validator {} of network {} to {}",
         finished.index,

@@ -1,6 +1,6 @@
 //! A card serves one change, and its secret does not outlive that change.
 
-use crate::support::{TestNetwork, wait_until};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 #[test]
 fn used_card_is_refused_by_approve_and_by_step() {
@@ -131,4 +131,68 @@ fn member_whose_card_was_substituted_does_not_deal() {
         );
     }
     assert_eq!(network.count_dealings("c"), 2);
+}
+
+#[test]
+fn card_with_a_new_admin_key_is_refused_without_its_identity_signature() {
+    let network = TestNetwork::start(&[]);
+    network.read_output("keygen --output admin.key");
+    network.run_members(0..3, "card --directory . --output {id}.json");
+    network.run_members(
+        3..4,
+        "card --directory . --output 3.json --admin-key admin.key",
+    );
+    let propose = "reconfigure propose --directory . 0.json 1.json 2.json 3.json --channel";
+    network.read_output(&format!("{propose} c"));
+    network.approve_change(0..4, "c");
+    network.run_script("sed -i /identity_signature/d 3.json c/change.json");
+
+    let expected = "the card of member 3 has a new key and no identity_signature";
+    assert_failure(
+        &network.run_client(&format!("{propose} other")),
+        1,
+        expected,
+    );
+    let approve = format!(
+        "approve --directory . --channel c --digest {}",
+        network.read_digest("c")
+    );
+    network.assert_member_failure(0, &approve, expected);
+    network.assert_member_failure(3, "step --channel c", expected);
+    assert_eq!(network.count_dealings("c"), 0);
+}
+
+#[test]
+fn restored_copy_of_a_used_card_serves_no_other_change_and_is_erased() {
+    let network = TestNetwork::start(&[]);
+    network.approve_refresh("first");
+    network.run_script("cp -Rp validator-3/cards backup");
+    network.run_members(3..4, "step --channel first");
+    network.run_script("cp -p backup/* validator-3/cards");
+    network.read_output(
+        "reconfigure propose --directory . --channel retry --lane-weight 1=2 0.json 1.json 2.json 3.json",
+    );
+    let line = format!(
+        "approve --directory . --channel retry --digest {}",
+        network.read_digest("retry")
+    );
+    network.assert_member_failure(3, &line, "has already served another change");
+    network.change_parameters("cancellation");
+    wait_until("both copies are erased", || {
+        network.count_card_secrets(3) == 0
+    });
+}
+
+#[test]
+fn restored_dealer_adopts_its_dealing() {
+    let network = TestNetwork::start(&[]);
+    network.approve_refresh("c");
+    let step_after = |script| {
+        network.run_script(script);
+        network.run_members(3..4, "step --channel c --assume-current-epoch");
+        network.run_script("ls c/dealing-*")
+    };
+    let expected = step_after("true");
+    assert_eq!(step_after("rm -r validator-3/ceremonies"), expected);
+    assert_eq!(step_after("rm c/*.dkg"), expected);
 }

@@ -141,3 +141,30 @@ async fn late_member_needs_no_restart_after_every_identity_has_changed() {
     network.wait_until_only_current_secrets_remain(3);
     assert_last_member_votes(&mut network).await;
 }
+
+#[test]
+fn skipped_member_keeps_its_new_identity_and_gets_its_share_beside_a_pending_one() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_members(0..3, "card --directory . --output {id}.json");
+    network.run_members(3..4, "card --directory . --output 3.json --new-identity");
+    network.read_output(
+        "reconfigure propose --directory . --channel first 0.json 1.json 2.json 3.json",
+    );
+    network.approve_change(0..4, "first");
+    network.complete_resharing(0..4, "first");
+    network.stop_validator(3, Signal::KILL);
+    for command in ["finish", "ready", "skip --members 3"] {
+        network.run_members(0..3, &format!("{command} --channel first"));
+    }
+    network.read_output("reconfigure submit --directory . --channel first --skip 3 --wait 90");
+    network.spawn(3, network.create_validator_command(3));
+    wait_until("validator 3 erases its retired share", || {
+        network.count_sharings(3) == 0
+    });
+
+    network.approve_refresh("pending");
+    network.complete_resharing(0..4, "pending");
+    network.run_members(3..4, "finish --channel pending");
+    network.run_members(3..4, "finish --channel first");
+    network.wait_for_metric(3, "morrow_voting", 1.0);
+}

@@ -118,3 +118,23 @@ fn abandoned_attempt_at_the_active_change_is_superseded() {
     network.run_members(3..4, "finish --channel retry");
     network.wait_until_only_current_secrets_remain(3);
 }
+
+#[test]
+fn activated_change_stays_active_after_later_changes() {
+    let network = TestNetwork::start(&[]);
+    network.read_output("reconfigure propose --directory . --channel rival --lane-weight 1=3");
+    network.change_parameters("first");
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    assert_eq!(network.read_change_status("rival")["stage"], "superseded");
+    network.read_output("reconfigure propose --directory . --channel third --lane-weight 2=3");
+    network.approve_change(0..4, "third");
+    network.run_members(0..4, "ready --channel third");
+    network.read_output("reconfigure submit --directory . --channel third --wait 90");
+    for channel in ["first", "changes/2-1", "third"] {
+        assert_eq!(network.read_change_status(channel)["stage"], "active");
+        network.read_output(&format!(
+            "reconfigure submit --directory . --channel {channel} --wait 90"
+        ));
+    }
+    assert_eq!(network.read_change_status("rival")["stage"], "superseded");
+}

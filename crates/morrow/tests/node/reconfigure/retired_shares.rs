@@ -1,0 +1,90 @@
+//! Shares that outlive their sharing, or that reach somebody who must not hold them.
+
+use rustix::process::Signal;
+
+use crate::support::{TestNetwork, wait_until};
+
+const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1 --wait 90";
+
+/// Returns a network in which a change that replaces member 0 is ready for [`SUBMIT`].
+fn prepare_replacement() -> TestNetwork {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 0 --no-submit");
+    network.spawn(4, network.create_validator_command(4));
+    network
+}
+
+/// Starts the removed member once no peer admits it, and waits until it has noticed that.
+fn start_member_after_its_removal() -> TestNetwork {
+    let mut network = prepare_replacement();
+    network.stop_validator(0, Signal::KILL);
+    network.read_output(SUBMIT);
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    (1..5).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 2.0));
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "delete its key directory");
+    network
+}
+
+#[test]
+fn member_that_was_down_at_its_removal_reports_its_share() {
+    start_member_after_its_removal().wait_for_metric(0, "morrow_retired_keys", 1.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_member_that_was_down_at_its_removal_erases_its_share() {
+    let network = start_member_after_its_removal();
+    assert_eq!(
+        network.count_sharings(0),
+        0,
+        "known issue: the share remains"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation() {
+    let network = TestNetwork::start(&[]);
+    network.approve_refresh("cancelled");
+    network.run_script("cp -Rp validator-3/cards backup");
+    network.run_members(3..4, "step --channel cancelled --assume-current-epoch");
+    network.run_script("cd validator-3; rm -r cards used-cards ceremonies; mv ../backup cards");
+    // An erasure deletes this directory after the cards, so its absence shows that one has run.
+    network.run_script("mkdir -p validator-3/epochs/marker.retired");
+    network.change_parameters("cancellation");
+    wait_until("the erasure has run", || network.count_sharings(3) == 1);
+    assert_eq!(
+        network.count_card_secrets(3),
+        0,
+        "known issue: the secret remains"
+    );
+}
+
+/// Member 1 is the one hostile member, member 0 leaves with a copy of its keys, and member 3 is honest.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_old_epoch_certifies_no_block_after_its_handover() {
+    let mut network = prepare_replacement();
+    for id in 0..4 {
+        network.stop_validator(id, Signal::TERM);
+    }
+    network.run_script("mkdir copies; cp -Rp validator-0 validator-1 copies");
+    network.start_validators(0..3);
+    for ids in [1..3, 4..5] {
+        network.run_members(ids, "skip --channel changes/1-1 --members 3");
+    }
+    network.read_output(&format!("{SUBMIT} --skip 3"));
+    network.wait_for_metric(2, "morrow_epoch", 1.0);
+    let height = network.get_metric(2, "morrow_durable_height");
+    for id in [0, 1, 2, 4] {
+        network.stop_validator(id, Signal::KILL);
+    }
+    network.run_script("rm -r validator-0 validator-1; mv copies/* .");
+    network.start_validators([0, 1, 3].into_iter());
+    let is_in_old_epoch = || network.get_metric(3, "morrow_epoch") == 0.0;
+    wait_until("member 3 leaves epoch 0, or passes its end", || {
+        !is_in_old_epoch() || network.get_metric(3, "morrow_durable_height") > height
+    });
+    assert!(!is_in_old_epoch(), "known issue: the log has forked");
+}
