@@ -24,15 +24,21 @@ import org.w3c.dom.Element;
  */
 public final class PayMessage {
     private static final int MAX_ATTEMPT_COUNT = 30;
+    private static final String NAMESPACE_PREFIX = "urn:iso:std:iso:20022:tech:xsd:pacs.008.";
 
     public static void main(String[] arguments) throws Exception {
         if (arguments.length != 4 || !arguments[2].matches("\\p{XDigit}{64}")) {
             System.err.println("usage: java PayMessage.java URL TOKEN_FILE RECEIVER_KEY XML_FILE");
             System.exit(2);
         }
-        String token = Files.readString(Path.of(arguments[1])).strip();
+        String token = Files.readString(Path.of(arguments[1])).replace("\uFEFF", "").strip();
+        // The exception for an invalid header would quote the token.
+        if (!token.matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException(arguments[1] + " is not one line of visible ASCII");
+        }
         byte[] message = Files.readAllBytes(Path.of(arguments[3]));
         Document document = parseMessage(message);
+        checkMessageType(document);
         UUID uetr = UUID.fromString(getOnlyElement(document, "UETR").getTextContent().strip());
         Element amount = getOnlyElement(document, "IntrBkSttlmAmt");
         Currency currency = Currency.getInstance(amount.getAttribute("Ccy"));
@@ -41,7 +47,7 @@ public final class PayMessage {
                 {"receiver": "%s", "amount": %s, "currency": "%s", "memo": "pacs.008 sha256:%s"}"""
                 .formatted(arguments[2], toMinorUnits(amount.getTextContent().strip(), currency),
                         currency, HexFormat.of().formatHex(digest));
-        URI uri = URI.create(arguments[0]).resolve("/v1/payments/" + uetr);
+        URI uri = URI.create(arguments[0].replaceFirst("/*$", "/")).resolve("v1/payments/" + uetr);
         System.out.println(sendWithRetries(HttpRequest.newBuilder(uri)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
@@ -86,6 +92,22 @@ public final class PayMessage {
         // A document type could make the parser read local files.
         factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
         return factory.newDocumentBuilder().parse(new ByteArrayInputStream(message));
+    }
+
+    /** Direct debits, returns and status reports have a UETR and an amount too. */
+    private static void checkMessageType(Document document) {
+        Element body = getOnlyElement(document, "FIToFICstmrCdtTrf");
+        String namespace = String.valueOf(body.getNamespaceURI());
+        if (!namespace.startsWith(NAMESPACE_PREFIX)) {
+            throw new IllegalArgumentException(
+                    "the namespace is " + namespace + ", expected " + NAMESPACE_PREFIX + "*");
+        }
+        Element transaction = getOnlyElement(document, "CdtTrfTxInf");
+        if (transaction.getParentNode() != body
+                || getOnlyElement(document, "IntrBkSttlmAmt").getParentNode() != transaction
+                || getOnlyElement(document, "UETR").getParentNode().getParentNode() != transaction) {
+            throw new IllegalArgumentException("UETR or IntrBkSttlmAmt is outside the credit transfer");
+        }
     }
 
     private static Element getOnlyElement(Document document, String name) {

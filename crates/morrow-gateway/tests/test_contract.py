@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import jsonschema_rs
+import pytest
 import requests
 import schemathesis
 
@@ -52,14 +53,18 @@ def test_example_payment_and_its_block_conform_to_the_description() -> None:
     assert any(example.items() <= transfer.items() for transfer in blocks[-1]["transfers"])
 
 
-def run_example(message_path: Path) -> subprocess.CompletedProcess[str]:
-    command = ["java", "-cp", ".", "PayMessage", URL, "token", RECEIVER, str(message_path)]
+@pytest.fixture(scope="module", autouse=True)
+def compile_example() -> None:
+    source = EXAMPLE_DIRECTORY / "PayMessage.java"
+    subprocess.check_call(["javac", "-Xlint:all", "-Werror", "-d", ".", source])
+
+
+def run_example(message_path: Path, url: str = URL) -> subprocess.CompletedProcess[str]:
+    command = ["java", "-cp", ".", "PayMessage", url, "token", RECEIVER, str(message_path)]
     return subprocess.run(command, capture_output=True, text=True, timeout=120)
 
 
 def test_java_example_pays_a_message_once_with_its_digest() -> None:
-    source = EXAMPLE_DIRECTORY / "PayMessage.java"
-    subprocess.check_call(["javac", "-Xlint:all", "-Werror", "-d", ".", source])
     message_path = EXAMPLE_DIRECTORY / "pacs.008.xml"
     first = run_example(message_path)
     assert first.returncode == 0, first.stderr
@@ -74,3 +79,26 @@ def test_java_example_pays_a_message_once_with_its_digest() -> None:
     changed_path = Path("changed.xml")
     changed_path.write_text(message_path.read_text().replace("Example Seller", "Other Seller"))
     assert "status 409" in run_example(changed_path).stderr
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("pacs.008", "pacs.003"),
+        ("FIToFICstmrCdtTrf", "FIToFICstmrDrctDbt"),
+        ("CdtTrfTxInf", "DrctDbtTxInf"),
+    ],
+)
+def test_java_example_refuses_another_message_type(old: str, new: str) -> None:
+    message_path = Path("other.xml")
+    message_path.write_text((EXAMPLE_DIRECTORY / "pacs.008.xml").read_text().replace(old, new))
+    result = run_example(message_path)
+    assert result.returncode == 1
+    assert old in result.stderr
+
+
+def test_java_example_keeps_the_path_of_its_url() -> None:
+    message_path = EXAMPLE_DIRECTORY / "pacs.008.xml"
+    for suffix in ("/bank", "/bank/"):
+        assert "unknown_path" in run_example(message_path, URL + suffix).stderr
+    assert run_example(message_path, URL + "/").returncode == 0
