@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
 use morrow_crypto::{Digest, LabeledSigner, PublicKey, SigningKey};
-use morrow_types::{Network, Transfer, TransferId, TransferRef};
+use morrow_types::{Network, Transfer, TransferRef};
 
+use crate::decision::Attempt;
 use crate::id::{SlotSchedule, TagKey};
 use crate::{Order, Reference};
 
@@ -47,8 +48,12 @@ impl Account {
     }
 
     /// Signing is deterministic, so an attempt that is sent again has the same bytes.
-    pub fn sign_order(&self, order: &Order, id: TransferId) -> Result<Transfer> {
-        let label = Some(order.reference.as_str().as_bytes());
+    pub fn sign_order(
+        &self,
+        order: &Order,
+        Attempt { id, is_exact, .. }: Attempt,
+    ) -> Result<Transfer> {
+        let label = is_exact.then_some(order.reference.as_str().as_bytes());
         let sign = |message: &[u8]| self.signer.sign_message(label, message);
         Ok((order.payment.to_fields(self.sender, id)).sign_with(&self.network, sign)?)
     }

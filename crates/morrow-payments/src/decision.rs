@@ -5,10 +5,11 @@ use morrow_crypto::Digest;
 use morrow_types::{MAX_MEMO_BYTES, TransferId};
 
 use crate::id::{Tag, get_tag};
+use crate::notation::Notation;
 use crate::payment::truncate_digest;
 use crate::record::{Entry, KeyPrefix, Settlement, Tables};
-use crate::similarity::{Similarity, UNNAMED_KEY, confirm_match};
-use crate::spelling::{Resolution, resolve_reference};
+use crate::similarity::{Similarity, UNNAMED_KEY, confirm_match, format_similarity_key};
+use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{Order, Origin, Reference};
 
 /// Why an order is not paid. Each message continues "reference R".
@@ -19,6 +20,14 @@ pub enum Refusal {
         "was submitted with other contents. Restore its receiver, amount, currency and memo, or give a further payment a reference that this key has never used"
     )]
     OtherContents,
+    #[error(
+        "has an attempt with other contents, and too few members answer to show its result. Restore its receiver, amount, currency and memo, or run the same command again once that attempt has expired"
+    )]
+    UnresolvedAttempt,
+    #[error(
+        "may be the payment with id {0}, whose spelling release 0.2.0 did not record. Find that payment's reference in your records, and pass it to `morrow reconcile --assume-paid`. Do not pay it under a new reference"
+    )]
+    UnknownSpelling(TransferId),
     #[error(
         "is another spelling of the earlier reference {}. Restore the spelling. If it is a further payment, name it with --allow-repeat",
         describe_reference(.0)
@@ -37,6 +46,11 @@ pub enum Refusal {
         describe_reference(.0)
     )]
     Similar(Option<Reference>),
+    #[error(
+        "has another notation than earlier payments with its receiver, amount and currency, such as {}, so a spreadsheet may have rewritten one of them. If it is a further payment, name it with --allow-repeat",
+        describe_reference(.0)
+    )]
+    OtherNotation(Option<Reference>),
     #[error(
         "has the contents of an interrupted payment without a reference. Finish that one with --id {0}. If this is a further payment, name it with --allow-repeat"
     )]
@@ -82,8 +96,27 @@ pub struct Attempt {
     pub id: TransferId,
     /// False while the id's entry is that of another spelling. The network decides between them.
     pub is_recorded: bool,
+    /// False for an attempt of an earlier release, whose signature commits to no spelling.
+    pub is_exact: bool,
     /// Whether blocks that could order the id were skipped.
     pub needs_proof: bool,
+}
+
+/// Like [`decide_order`], but also refuses a new notation. All rows of a file are checked before
+/// one is recorded, so a file can start several series.
+pub fn check_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
+    let decision = decide_order(tables, order)?;
+    if matches!(decision, Decision::New(_))
+        && order.origin == Origin::Spreadsheet
+        && !order.is_repeat_allowed
+        && let Some(entry) = find_other_notation(tables, order)?
+    {
+        return Ok(Decision::Refused {
+            refusal: Refusal::OtherNotation(entry.reference),
+            is_final: false,
+        });
+    }
+    Ok(decision)
 }
 
 pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
@@ -94,6 +127,9 @@ pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
     let tag = match resolve_reference(tables, &order.reference)? {
         Resolution::Found(entry, is_exact) => return decide_repeat(tables, order, entry, is_exact),
         Resolution::Unused(tag) => tag,
+        Resolution::UnknownSpelling(entry) => {
+            return refuse(Refusal::UnknownSpelling(entry.id), false);
+        }
         Resolution::OtherSpelling { other, own_tag } => {
             let may_be_same = order.origin == Origin::Spreadsheet || is_ambiguous(&other);
             if may_be_same && !order.is_repeat_allowed {
@@ -128,7 +164,7 @@ pub fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
         reference: Some(order.reference.clone()),
         is_exact: true,
         transfer: None,
-        similarity_key: Similarity::new(&order.reference).stored_key,
+        similarity_key: format_similarity_key(&order.reference),
         network_number: tables.network_number,
         id,
         digest: order.payment.compute_digest(&id),
@@ -143,6 +179,7 @@ pub fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
     Ok(Decision::Send(Attempt {
         id,
         is_recorded: true,
+        is_exact: true,
         needs_proof: false,
     }))
 }
@@ -154,6 +191,11 @@ pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<R
         Resolution::OtherSpelling { other, .. } if is_ambiguous(&other) => {
             return Ok(Some(ReferenceState::Refused(Refusal::OtherSpelling(
                 other.reference,
+            ))));
+        }
+        Resolution::UnknownSpelling(entry) => {
+            return Ok(Some(ReferenceState::Refused(Refusal::UnknownSpelling(
+                entry.id,
             ))));
         }
         _ => return Ok(Some(ReferenceState::Absent)),
@@ -183,15 +225,12 @@ fn decide_repeat(
         return Ok(Decision::Send(Attempt {
             id: entry.id,
             is_recorded: true,
+            is_exact: entry.is_exact,
             needs_proof: entry.needs_proof,
         }));
     };
     if entry.reference.is_none() {
-        tables.replace_entry(entry, |entry| {
-            entry.reference = Some(order.reference.clone());
-            entry.similarity_key = Similarity::new(&order.reference).stored_key;
-            (entry.is_exact, entry.transfer) = (is_exact, None);
-        })?;
+        name_entry(tables, entry, &order.reference, is_exact)?;
     }
     Ok(Decision::Paid(settlement))
 }
@@ -204,6 +243,7 @@ fn compete_for_id(tables: &Tables, other: Entry) -> Decision {
         return Decision::Send(Attempt {
             id: other.id,
             is_recorded: false,
+            is_exact: true,
             needs_proof: other.needs_proof,
         });
     }
@@ -268,19 +308,50 @@ fn find_similar_payment(tables: &mut Tables, order: &Order) -> Result<Option<Ref
         .map(String::as_str)
         .chain(unnamed_key)
     {
-        for fingerprint in [Some(fingerprint), None] {
-            let is_match = |entry: &Entry| {
-                (entry.similarity_key.as_deref(), entry.fingerprint) == (Some(key), fingerprint)
-                    && (entry.reference.as_ref())
-                        .is_none_or(|it| confirm_match(it, &order.reference))
-            };
-            let prefix = KeyPrefix::from_similarity_key(key, fingerprint);
-            if let Some(entry) = tables.find_entry(prefix, is_match)? {
-                return Ok(Some(Refusal::Similar(entry.reference)));
-            }
+        let is_match = |earlier: &Reference| confirm_match(key, earlier, &order.reference);
+        if let Some(entry) = find_equal_payment(tables, fingerprint, key, is_match)? {
+            return Ok(Some(Refusal::Similar(entry.reference)));
         }
     }
     Ok(None)
+}
+
+/// Returns an equal payment whose reference may be the order's in another notation, unless an equal
+/// payment has the order's own notation.
+fn find_other_notation(tables: &mut Tables, order: &Order) -> Result<Option<Entry>> {
+    let Some(notation) = Notation::parse(&order.reference.normalize()) else {
+        return Ok(None);
+    };
+    let fingerprint = order.payment.compute_fingerprint();
+    let mut find_key = |key: &str| find_equal_payment(tables, fingerprint, key, |_| true);
+    if find_key(&notation.key)?.is_some() {
+        return Ok(None);
+    }
+    let mut keys = notation.list_search_keys().into_iter();
+    keys.find_map(|key| find_key(&key).transpose()).transpose()
+}
+
+/// Returns an entry under the similarity key `key` that has `fingerprint` or none, and whose
+/// reference satisfies `is_match` or is unknown.
+fn find_equal_payment(
+    tables: &mut Tables,
+    fingerprint: i64,
+    key: &str,
+    is_match: impl Fn(&Reference) -> bool,
+) -> Result<Option<Entry>> {
+    let find_entry = |fingerprint| {
+        let is_candidate = |entry: &Entry| {
+            entry.fingerprint == fingerprint
+                && entry.iter_similarity_keys().any(|it| it == key)
+                && entry.reference.as_ref().is_none_or(&is_match)
+        };
+        let prefix = KeyPrefix::from_similarity_key(key, fingerprint);
+        tables.find_entry(prefix, is_candidate).transpose()
+    };
+    [Some(fingerprint), None]
+        .into_iter()
+        .find_map(find_entry)
+        .transpose()
 }
 
 fn hash_interrupted_payment(tables: &Tables, order: &Order) -> [u8; 12] {

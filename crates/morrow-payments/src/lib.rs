@@ -15,8 +15,10 @@
 
 mod account;
 mod decision;
+mod encoding;
 mod id;
 mod log;
+mod notation;
 mod payer;
 mod payment;
 mod record;

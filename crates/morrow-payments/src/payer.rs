@@ -105,7 +105,8 @@ impl Payer {
 
     /// Returns the status of each order that needs no sending, and sends nothing. Unless the record
     /// shows all of them to be paid, it first reads the log, however long that takes. If that fails,
-    /// the remaining orders of this and of later calls have an unknown result.
+    /// the remaining orders of this and of later calls have an unknown result. Only this call refuses
+    /// a spreadsheet's reference for its notation, so check a whole file before paying any of it.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         if self.catch_up.get() != Some(&Ok(())) {
@@ -231,15 +232,17 @@ impl Payer {
             .await
     }
 
-    /// Skips the unread blocks that no validator provides, on the user's word that no other copy of
-    /// the record paid in them.
+    /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no
+    /// other copy of the record paid in them.
     pub async fn skip_pruned_blocks(&self) -> Result<()> {
-        let client = &self.log.client;
-        let height = find_first_height(client, client.fetch_latest_header().await?.height).await;
-        self.log
-            .record
-            .execute(move |it| it.skip_blocks(height))
-            .await
+        let record = &self.log.record;
+        let next_height = record.execute(|it| Ok(it.get_cursor().next_height)).await?;
+        let height = find_first_height(&self.log.client, next_height).await?;
+        if height > next_height {
+            record.execute(move |it| it.skip_blocks(height)).await?;
+            tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
+        }
+        Ok(())
     }
 
     fn is_valid(&self, receipt: &Receipt) -> bool {

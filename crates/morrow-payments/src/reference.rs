@@ -49,7 +49,9 @@ impl Reference {
     /// Like [`Self::normalize`], but fails for what a spreadsheet writes in place of a cell's value.
     pub fn normalize_cell(&self) -> Result<String, ReferenceError> {
         let normalized = self.normalize();
-        if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$").is_match(&normalized) {
+        if get_regex!(r"^[-+]?[0-9]+([.,][0-9]*)?e\+[0-9]+$|^-?[0-9][.,][0-9]+e[0-9]+$")
+            .is_match(&normalized)
+        {
             return Err(ReferenceError::RoundedNumber);
         }
         if get_regex!(r"^(#[^0-9]*|#.*/0!|err:[0-9]+|n/a)$").is_match(&normalized) {
@@ -164,6 +166,7 @@ mod tests {
             "<NA>",
             "\\N",
             "2.1E+26",
+            "1.2345678901234568E18",
             "\u{200b}",
             "a\u{1b}b",
             "M\u{fffd}ller",

@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use morrow_client::{Outcome, UnknownCause};
 use morrow_types::{IdAge, Receipt, Transfer, TransferId};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::decision::{Attempt, Decision, decide_order, start_attempt};
+use crate::decision::{Attempt, Decision, check_order, decide_order, start_attempt};
 use crate::log::{LogReader, Progress};
 use crate::record::Tables;
 use crate::submissions::Submissions;
@@ -108,9 +108,13 @@ impl<'a> Run<'a> {
             )
             .into();
             for index in conflicts {
-                self.statuses[index] = Some(PaymentStatus::Unknown {
-                    id: None,
-                    advice: advice.clone(),
+                self.statuses[index] = Some(match pass {
+                    // Only a refusal keeps the other rows of a file from being sent.
+                    Pass::Check => PaymentStatus::Refused(Refusal::UnresolvedAttempt),
+                    _ => PaymentStatus::Unknown {
+                        id: None,
+                        advice: advice.clone(),
+                    },
                 });
             }
             return Ok(());
@@ -120,9 +124,15 @@ impl<'a> Run<'a> {
 
     /// Decides the orders at `indexes`, and returns those that conflict with an unpaid attempt.
     async fn run_pass(&mut self, pass: Pass, indexes: Vec<usize>) -> Result<Vec<usize>> {
-        let (orders, mut conflicts) = (self.orders.clone(), Vec::new());
+        // The job holds this weakly, so a cancelled call frees its orders and ends the job.
+        let input = Arc::new((self.orders.clone(), indexes));
+        let (weak_input, mut conflicts) = (Arc::downgrade(&input), Vec::new());
         let returns_receipts = !self.receipts.is_empty();
-        let decide_all = self.log.record.execute(move |tables| {
+        let decide_all = move |tables: &mut Tables| {
+            let Some(input) = weak_input.upgrade() else {
+                return Ok(None);
+            };
+            let (orders, indexes) = &*input;
             // The follower reports an obstacle only after the commit that has moved the cursor.
             let obstacle = match pass {
                 Pass::Send => tables.find_obstacle()?,
@@ -130,10 +140,14 @@ impl<'a> Run<'a> {
             };
             let decide = match (pass, &obstacle) {
                 (Pass::Send, None) => start_attempt,
+                (Pass::Check, _) => check_order,
                 _ => decide_order,
             };
             let (mut decisions, mut receipts) = (Vec::with_capacity(indexes.len()), Vec::new());
-            for index in indexes {
+            for &index in indexes {
+                if Arc::strong_count(&input) == 1 {
+                    return Ok(None);
+                }
                 let decision = decide(tables, &orders[index])?;
                 if let (Decision::Paid(settlement), true) = (&decision, returns_receipts)
                     && let Some(stored) = tables.get_receipt(*settlement)?
@@ -143,9 +157,13 @@ impl<'a> Run<'a> {
                 }
                 decisions.push((index, decision));
             }
-            Ok((decisions, receipts, obstacle))
-        });
-        let (decisions, receipts, obstacle) = decide_all.await?;
+            Ok(Some((decisions, receipts, obstacle)))
+        };
+        let job = self
+            .log
+            .record
+            .execute(|tables| tables.run_cancellable(decide_all));
+        let (decisions, receipts, obstacle) = job.await?.context("the job was cancelled")?;
         for (index, receipt) in receipts {
             self.receipts[index] = Some(receipt);
         }
@@ -259,17 +277,11 @@ impl<'a> Run<'a> {
         for index in self.list_open_indexes().into_iter().filter(|_| is_late) {
             self.report_unknown(index, UnknownCause::NoAnswer);
         }
-        let (stores_receipts, is_stored_by_follower) = (self.stores_receipts, log.stores_receipts);
+        let stores_receipts = self.stores_receipts;
         let commit = log.record.execute(move |tables: &mut Tables| {
             let _in_flight = in_flight;
             for receipt in &outcomes.receipts {
-                // The follower may have settled the transfer first, without storing its receipt.
-                if !tables.settle_transfer(receipt, stores_receipts)?
-                    && stores_receipts
-                    && !is_stored_by_follower
-                {
-                    tables.put_receipt(receipt)?;
-                }
+                tables.settle_transfer(receipt, stores_receipts)?;
             }
             (outcomes.expired_ids.into_iter()).try_for_each(|id| tables.remove_attempt_by_id(id))
         });
@@ -282,14 +294,17 @@ impl<'a> Run<'a> {
 
     async fn sign_attempts(&self) -> Result<Vec<(usize, Transfer)>> {
         let indexes = self.list_open_indexes().into_iter();
-        let ids: Vec<_> = indexes
-            .map(|index| (index, self.attempts[&index].id))
+        let attempts: Vec<_> = indexes
+            .map(|index| (index, self.attempts[&index]))
             .collect();
         let (orders, account) = (self.orders.clone(), self.log.record.account.clone());
-        let sign =
-            move |(index, id): (usize, _)| Ok((index, account.sign_order(&orders[index], id)?));
-        let ids = ids.into_par_iter().with_min_len(MIN_SIGNATURES_PER_THREAD);
-        tokio::task::spawn_blocking(move || ids.map(sign).collect()).await?
+        let sign = move |(index, attempt): (usize, _)| {
+            Ok((index, account.sign_order(&orders[index], attempt)?))
+        };
+        let attempts = attempts
+            .into_par_iter()
+            .with_min_len(MIN_SIGNATURES_PER_THREAD);
+        tokio::task::spawn_blocking(move || attempts.map(sign).collect()).await?
     }
 
     async fn start_submissions(
@@ -332,7 +347,9 @@ impl<'a> Run<'a> {
         outcome: Outcome,
         outcomes: &mut Outcomes,
     ) -> Result<()> {
-        let id = self.attempts[&index].id;
+        let Attempt {
+            id, needs_proof, ..
+        } = self.attempts[&index];
         match outcome {
             Outcome::Acknowledged(receipt) => {
                 self.statuses[index] = Some(PaymentStatus::Paid {
@@ -348,6 +365,10 @@ impl<'a> Run<'a> {
             Outcome::Expired => {
                 self.min_block_ms = self.min_block_ms.max(self.get_expiry_ms(id));
                 outcomes.expired_ids.push(id);
+            }
+            // Too few validators are listed to prove the expiry, but the log will.
+            Outcome::Unknown(UnknownCause::UnconfirmedExpiry) if !needs_proof => {
+                self.min_block_ms = self.min_block_ms.max(self.get_expiry_ms(id));
             }
             Outcome::Unknown(cause) => self.report_unknown(index, cause),
             Outcome::Invalid => bail!("the signature of id {id} is invalid"),
@@ -405,5 +426,53 @@ impl<'a> Run<'a> {
         (0..self.statuses.len())
             .filter(|index| self.statuses[*index].is_none())
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_client::{Client, ClientConfig};
+    use morrow_crypto::SigningKey;
+    use morrow_types::Genesis;
+    use serde_json::json;
+
+    use super::*;
+    use crate::{Origin, Payment, Record};
+
+    #[tokio::test]
+    async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/fixtures/version-4/genesis.json"
+        );
+        let (genesis, verifier) = Genesis::load(path.as_ref()).unwrap();
+        let (network, key) = (genesis.to_network(), SigningKey::from_seed([7; 32]));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let nodes = json!({ "format_version": 1, "nodes": [{ "index": 0, "url": url }] });
+        let nodes = serde_json::from_value(nodes).unwrap();
+        let client = Client::new(network, Arc::new(verifier), &nodes, ClientConfig::default());
+        let directory = tempfile::tempdir().unwrap();
+        let record = Record::open(&directory.path().join("state"), &key, &network, true);
+        let log = LogReader::new(client.unwrap(), record.unwrap(), Duration::ZERO, false);
+        let order = Order {
+            reference: "a".parse().unwrap(),
+            payment: Payment {
+                receiver: key.public_key(),
+                amount: 1,
+                currency: "EUR".parse().unwrap(),
+                memo: Vec::new(),
+            },
+            origin: Origin::Program,
+            is_repeat_allowed: false,
+        };
+        let submissions = Submissions::default();
+        let mut run = Run::new(&log, &submissions, [order].into(), false);
+        run.decide_orders(Pass::Send).await.unwrap();
+        let outcome = Outcome::Unknown(UnknownCause::UnconfirmedExpiry);
+        run.handle_outcome(0, outcome, &mut Outcomes::default())
+            .unwrap();
+        assert_eq!(run.statuses, [None]);
+        assert_eq!(run.min_block_ms, run.get_expiry_ms(run.attempts[&0].id));
     }
 }

@@ -35,8 +35,8 @@ pub fn find_similar_pair<'a>(orders: &[&'a Order]) -> Option<[&'a Order; 2]> {
         let rewritings = (similarity.rewritings.iter()).map(|key| (KeyKind::Rewriting, key));
         let keys = rewritings.chain(
             similarity
-                .stored_key
-                .as_ref()
+                .stored_keys
+                .iter()
                 .map(|key| (KeyKind::Stored, key)),
         );
         Vec::from_iter(keys.map(|(kind, key)| (hash_key(order, kind, key), index)))
@@ -61,7 +61,7 @@ pub fn find_similar_pair<'a>(orders: &[&'a Order]) -> Option<[&'a Order; 2]> {
                 other.reference != order.reference
                     && !(other.is_repeat_allowed && order.is_repeat_allowed)
                     && (kind == KeyKind::Rewriting
-                        || confirm_match(&other.reference, &order.reference))
+                        || confirm_match(key, &other.reference, &order.reference))
             })
         };
         let other = find_other(KeyKind::Rewriting, &order.reference.normalize()).or_else(|| {

@@ -6,13 +6,16 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use encoding_rs::WINDOWS_1252;
-
+use crate::encoding::{list_decodings, list_encoding_keys};
+use crate::notation::{Kind, Notation, iter_numbers};
 use crate::reference::normalize_text;
 use crate::{Reference, get_regex};
 
 /// The stored key of a payment that is known only from the log. No normalized reference equals it.
 pub const UNNAMED_KEY: &str = "UNNAMED";
+/// Starts the key of a number's digits without its separators and outer zeros.
+const DIGITS_PREFIX: &str = "DIGITS ";
+const DATE_PREFIX: &str = "DATE ";
 /// The precision of a spreadsheet's numbers.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
 const UNIX_EPOCH_SERIAL_NUMBER: u64 = 25_569;
@@ -37,10 +40,11 @@ pub struct Similarity {
     /// The normalized references that a spreadsheet may turn this one into, or made it from.
     /// Their tags find a payment that is known only from the log, and so has no stored key.
     pub rewritings: Vec<String>,
-    /// The key under which the record indexes this reference.
-    pub stored_key: Option<String>,
+    /// The keys under which the record indexes this reference, besides those of its notation.
+    pub stored_keys: Vec<String>,
     /// The stored keys of the references that may resemble this one.
     pub search_keys: Vec<String>,
+    pub notation: Option<Notation>,
 }
 
 impl Similarity {
@@ -48,10 +52,11 @@ impl Similarity {
         let text = reference.normalize();
         let mut rewritings = list_rewritings(reference.as_str(), &text);
         rewritings.retain(|rewriting| *rewriting != text);
-        let (mut stored_key, mut search_keys) = (rewritings.first().cloned(), Vec::new());
+        let (mut stored_keys, mut search_keys) = list_encoding_keys(reference.as_str());
+        stored_keys.extend_from_slice(&rewritings);
         if let Some(date) = Date::parse(&text) {
             let fields = &date.fields[..];
-            stored_key.get_or_insert_with(|| format_date_key(fields));
+            stored_keys.push(format_date_key(fields));
             search_keys.push(format_date_key(fields));
             rewritings.extend(date.list_spellings().filter(|spelling| *spelling != text));
             // A spreadsheet completes a date of two fields with a day or a year.
@@ -59,12 +64,15 @@ impl Similarity {
                 let pairs = [[first, second], [second, third], [first, third]];
                 search_keys.extend(pairs.map(|pair| format_date_key(&pair)));
             }
-        } else if !text.is_ascii() || text.contains('?') {
-            // An encoding that lacks a character writes a question mark.
-            let masked = get_regex!(r"[?[^\x00-\x7f]]+").replace_all(&text, "?");
-            let is_masked = text.contains('?');
-            stored_key.get_or_insert_with(|| format!("MASKED {is_masked} {masked}"));
-            search_keys.push(format!("MASKED {} {masked}", !is_masked));
+        }
+        let notation = Notation::parse(&text);
+        if let Some(kind @ (Kind::Integer | Kind::Serial | Kind::Numeric)) =
+            notation.as_ref().map(|it| it.kind)
+        {
+            let digits = String::from_iter(iter_numbers(&text));
+            let key = format!("{DIGITS_PREFIX}{}", digits.trim_matches('0'));
+            stored_keys.extend((kind == Kind::Numeric).then(|| key.clone()));
+            search_keys.push(key);
         }
         if text.contains(['.', ',']) && get_regex!(r"^[0-9]+[.,][0-9]*[1-9]$").is_match(&text) {
             rewritings.extend(["0", "00"].map(|zeros| format!("{text}{zeros}")));
@@ -77,44 +85,57 @@ impl Similarity {
         search_keys.push(text);
         Self {
             rewritings,
-            stored_key,
+            stored_keys,
             search_keys,
+            notation,
         }
     }
 
-    /// Returns whether the reference looks like a date, a decimal, a rounded number or text in a
-    /// wrong encoding, or may become one.
+    /// Returns whether a spreadsheet may change the reference, or may have made it from another.
     pub fn is_rewritable(&self) -> bool {
-        let is_long_number = |key: &String| {
-            key.len() > SIGNIFICANT_DIGIT_COUNT && key.bytes().all(|it| it.is_ascii_digit())
-        };
-        self.stored_key.is_some()
-            || !self.rewritings.is_empty()
-            || self.search_keys.iter().any(is_long_number)
+        self.notation.is_some() || !self.stored_keys.is_empty()
     }
 }
 
-/// Returns whether `earlier`, which has one of the search keys of `new`, resembles it. Different
-/// dates in one format do not.
-pub fn confirm_match(earlier: &Reference, new: &Reference) -> bool {
-    let [first, second] = [earlier, new].map(|reference| Date::parse(&reference.normalize()));
-    let are_distinct_dates = first
-        .zip(second)
-        .is_some_and(|(first, second)| first.is_distinct(&second));
-    !are_distinct_dates
-        || Similarity::new(earlier)
-            .rewritings
-            .contains(&new.normalize())
+/// Returns all keys under which the record indexes `reference`, one on each line.
+pub fn format_similarity_key(reference: &Reference) -> Option<String> {
+    let similarity = Similarity::new(reference);
+    let mut keys = similarity.stored_keys;
+    keys.extend(
+        similarity
+            .notation
+            .iter()
+            .flat_map(Notation::list_stored_keys),
+    );
+    keys.sort_unstable();
+    keys.dedup();
+    (!keys.is_empty()).then(|| keys.join("\n"))
+}
+
+/// Returns whether `earlier`, which is stored under the search key `key` of `new`, resembles it.
+/// Different values in one notation do not.
+pub fn confirm_match(key: &str, earlier: &Reference, new: &Reference) -> bool {
+    let texts = [earlier, new].map(Reference::normalize);
+    let texts = texts.each_ref().map(String::as_str);
+    if key.starts_with(DIGITS_PREFIX) {
+        let notations = texts.map(|text| Notation::parse(text).map(|it| it.key));
+        let values = texts.map(parse_decimal);
+        return notations[0] != notations[1] || (values[0].is_some() && values[0] == values[1]);
+    }
+    match texts.map(Date::parse) {
+        [Some(first), Some(second)] if key.starts_with(DATE_PREFIX) => !first.is_distinct(&second),
+        _ => true,
+    }
+}
+
+/// Parses the only number in `text`, without its sign or unit.
+fn parse_decimal(text: &str) -> Option<f64> {
+    let number = text.trim_matches(|it: char| !it.is_ascii_digit());
+    number.replace(',', ".").parse().ok()
 }
 
 fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
-    let mut rewritings = Vec::new();
-    if !spelling.is_ascii() {
-        // UTF-8 that was read as Windows-1252, such as MÃ¼ller.
-        let (bytes, _, has_errors) = WINDOWS_1252.encode(spelling);
-        let original = str::from_utf8(&bytes).ok().filter(|_| !has_errors);
-        rewritings.extend(original.map(normalize_text));
-    }
+    let mut rewritings = list_decodings(spelling);
     let unquoted = normalized.trim_matches(['#', '=', '\'', '"', '+', ' ']);
     if unquoted != normalized {
         rewritings.push(normalize_text(unquoted));
@@ -132,14 +153,16 @@ fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
         let separator = if normalized.contains(',') { "," } else { "." };
         rewritings.push(number.to_string().replace('.', separator));
     }
+    // The number may have a currency before or after it.
+    let grouped =
+        get_regex!(r"^([^0-9]{0,4})([0-9]{1,3}(?:[.,' ][0-9]{3})+)(?:[.,]00)?([^0-9]{0,4})$");
     // A search for captures allocates even if nothing matches.
-    if normalized.starts_with(|first: char| first.is_ascii_digit())
-        && let Some(grouped) =
-            get_regex!(r"^([0-9]{1,3}([.,' ][0-9]{3})+)([.,]00)?$").captures(normalized)
+    if grouped.is_match(normalized)
+        && let Some(groups) = grouped.captures(normalized)
     {
-        rewritings.push(normalize_text(
-            &grouped[1].replace(['.', ',', '\'', ' '], ""),
-        ));
+        let (_, [prefix, number, suffix]) = groups.extract();
+        let digits = String::from_iter(iter_numbers(number));
+        rewritings.push(normalize_text(&format!("{prefix}{digits}{suffix}")));
     }
     rewritings
 }
@@ -249,7 +272,7 @@ impl Date {
     }
 }
 
-fn find_month(word: &str) -> Option<u32> {
+pub fn find_month(word: &str) -> Option<u32> {
     let is_month = |prefixes: &[&str]| prefixes.iter().any(|prefix| word.starts_with(prefix));
     let mut months = (1..).zip(MONTH_PREFIXES);
     months.find_map(|(month, prefixes)| is_month(prefixes).then_some(month))
@@ -260,7 +283,7 @@ fn find_month(word: &str) -> Option<u32> {
 fn format_date_key(fields: &[u32]) -> String {
     let mut fields = fields.to_vec();
     fields.sort_unstable();
-    format!("DATE {fields:?}")
+    format!("{DATE_PREFIX}{fields:?}")
 }
 
 #[cfg(test)]
@@ -270,11 +293,10 @@ mod tests {
     /// Repeats the search of the record for one earlier reference.
     fn is_similar(earlier: &str, new: &str) -> bool {
         let [earlier, new] = [earlier, new].map(|text| text.parse::<Reference>().unwrap());
-        let (stored_key, search) = (Similarity::new(&earlier).stored_key, Similarity::new(&new));
+        let (stored_keys, search) = (Similarity::new(&earlier).stored_keys, Similarity::new(&new));
         search.rewritings.contains(&earlier.normalize())
-            || stored_key.is_some_and(|key| {
-                search.search_keys.contains(&key) && confirm_match(&earlier, &new)
-            })
+            || (stored_keys.iter())
+                .any(|key| search.search_keys.contains(key) && confirm_match(key, &earlier, &new))
     }
 
     #[test]

@@ -8,45 +8,86 @@ use anyhow::Result;
 
 use crate::Reference;
 use crate::id::Tag;
-use crate::record::{Entry, Tables};
+use crate::record::{Entry, KeyPrefix, Tables};
+use crate::similarity::format_similarity_key;
 
 pub enum Resolution {
     /// No spelling of the reference has an entry. This is the shared tag.
     Unused(Tag),
     /// The reference's entry. The flag tells whether its signature commits to this spelling.
     Found(Entry, bool),
-    /// Another spelling has the entry of the shared tag, and the reference's own tag has none.
+    /// Another spelling has the entry of the shared tag or a random id, and the reference has none.
     OtherSpelling { other: Entry, own_tag: Tag },
+    /// Some spelling is paid, and neither the record nor the signature tells which.
+    UnknownSpelling(Entry),
 }
 
 pub fn resolve_reference(tables: &mut Tables, reference: &Reference) -> Result<Resolution> {
     let tag_key = &tables.account.tag_key;
-    let shared_tag = tag_key.derive_tag(&reference.normalize());
-    let Some(shared) = tables.get_entry(&shared_tag)? else {
+    let normalized = reference.normalize();
+    let shared_tag = tag_key.derive_tag(&normalized);
+    let mut shared = tables.get_entry(&shared_tag)?;
+    let is_exact = (shared.as_ref()).is_some_and(|it| has_exact_spelling(tables, it, reference));
+    let network_number = tables.network_number;
+    if let Some(entry) = shared.take_if(|it| is_exact && it.network_number == network_number) {
+        return Ok(Resolution::Found(entry, true));
+    }
+    // These outlive the entry of the shared tag, which may be an attempt that expires.
+    let mut entries = list_random_id_entries(tables, &normalized)?;
+    entries.extend(shared.filter(|entry| !entry.has_random_id()));
+    if entries.is_empty() {
         return Ok(Resolution::Unused(shared_tag));
-    };
-    let is_exact = has_exact_spelling(tables, &shared, reference);
-    let is_named = is_exact || (!shared.is_exact && has_trimmed_spelling(&shared, reference));
-    if is_named && shared.network_number == tables.network_number {
-        return Ok(Resolution::Found(shared, is_exact));
     }
     let own_tag = tag_key.derive_spelling_tag(reference);
-    let network_id = tables.get_network(tables.network_number).id;
-    for tag in [tag_key.derive_migrated_tag(&network_id, reference), own_tag] {
-        if let Some(entry) = tables.get_entry(&tag)? {
-            return Ok(Resolution::Found(entry, tag == own_tag));
-        }
+    if let Some(entry) = tables.get_entry(&own_tag)? {
+        return Ok(Resolution::Found(entry, true));
     }
-    // An earlier release paid some spelling, and the log cannot tell which. It must stay paid.
-    let is_unknown = shared.reference.is_none()
-        && (shared.transfer.is_none() || is_signed_for(tables, &shared, None));
-    Ok(match is_named || is_unknown {
-        true => Resolution::Found(shared, is_exact),
-        false => Resolution::OtherSpelling {
-            other: shared,
+    // A payment decides before an attempt, and then this network before another.
+    entries.sort_by_key(|it| (it.settlement.is_none(), it.network_number != network_number));
+    let is_signed = |entry: &Entry| is_exact && entry.tag == shared_tag;
+    let is_named = |it: &&Entry| {
+        is_signed(it)
+            || it.reference.as_ref() == Some(reference)
+            || (!it.is_exact && has_trimmed_spelling(it, reference))
+    };
+    if let Some(entry) = entries.iter().find(is_named) {
+        return Ok(Resolution::Found(entry.clone(), is_signed(entry)));
+    }
+    let is_unknown = |it: &&Entry| {
+        it.reference.is_none() && (it.transfer.is_none() || is_signed_for(tables, it, None))
+    };
+    Ok(match entries.iter().find(is_unknown) {
+        Some(entry) => Resolution::UnknownSpelling(entry.clone()),
+        None => Resolution::OtherSpelling {
+            other: entries.remove(0),
             own_tag,
         },
     })
+}
+
+/// Gives `reference` to a payment that was known only from the log.
+pub fn name_entry(
+    tables: &mut Tables,
+    entry: Entry,
+    reference: &Reference,
+    is_exact: bool,
+) -> Result<()> {
+    tables.replace_entry(entry, |entry| {
+        entry.reference = Some(reference.clone());
+        entry.similarity_key = format_similarity_key(reference);
+        (entry.is_exact, entry.transfer) = (is_exact, None);
+    })
+}
+
+/// Formats 1 and 2 have one entry for each spelling and network.
+fn list_random_id_entries(tables: &mut Tables, normalized: &str) -> Result<Vec<Entry>> {
+    let entries = tables.iter_entries(KeyPrefix::from_normalized_reference(normalized));
+    let mut entries = entries.collect::<Result<Vec<_>>>()?;
+    entries.retain(|entry| {
+        entry.has_random_id()
+            && (entry.reference.as_ref()).is_some_and(|it| it.normalize() == normalized)
+    });
+    Ok(entries)
 }
 
 fn has_exact_spelling(tables: &Tables, entry: &Entry, reference: &Reference) -> bool {

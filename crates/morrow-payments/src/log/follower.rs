@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use morrow_client::{Client, FollowConfig, TransferLister, is_recent};
+use morrow_client::{Client, ClientError, FollowConfig, TransferLister, is_recent};
 use morrow_types::{Height, LogHeader, LogPosition, Receipt};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
+use super::pruning::check_pruned;
 use super::{Failure, Head, Progress};
 use crate::Record;
 use crate::record::TransactionError;
@@ -103,12 +104,7 @@ impl LogFollower {
     async fn read_next_page(&mut self) -> Result<()> {
         let start = match self.next {
             Some(position) => position,
-            None => {
-                let height = self
-                    .record
-                    .execute(|tables| Ok(tables.get_cursor().next_height));
-                LogPosition::from_height(height.await?)
-            }
+            None => self.read_cursor().await?,
         };
         // The first payment needs the latest block, and must not wait for the next one.
         let waits_for_block = self.next.is_some();
@@ -125,7 +121,15 @@ impl LogFollower {
             }
             Err(error) => {
                 tracing::debug!(%error, "downloading blocks instead of listing transfers");
-                self.download_blocks(start.height).await
+                match (self.download_blocks(start.height).await, error) {
+                    // A listing may need no pruned block, and works again once the network runs.
+                    (Err(cause), error @ ClientError::UnknownEpoch(_))
+                        if cause.is::<BlockUnavailable>() =>
+                    {
+                        Err(error.into())
+                    }
+                    (result, _) => result,
+                }
             }
         }
     }
@@ -143,11 +147,19 @@ impl LogFollower {
         });
         let deadline = Instant::now() + DOWNLOAD_DURATION;
         let mut first_height = height;
-        while let Ok(result) = timeout_at(deadline, blocks.next_block()).await {
+        loop {
+            // A block may take any time, so only another way forward discards a partial one.
+            let result = tokio::select! {
+                result = blocks.next_block() => result,
+                result = self.wait_until_download_is_needless(first_height) => return result,
+            };
             let block = match result {
                 Ok(block) => block.context("the block stream ended")?,
                 Err(error) if height <= self.fetch_latest_header().await?.height => {
-                    return Err(error).context(BlockUnavailable(height));
+                    return match check_pruned(&self.client, height).await {
+                        Ok(()) => Err(error).context(BlockUnavailable(height)),
+                        Err(cause) => Err(error).context(cause),
+                    };
                 }
                 Err(error) => return Err(error.into()),
             };
@@ -157,8 +169,10 @@ impl LogFollower {
             );
             let is_last = header.height >= latest.height;
             height = header.height.plus(1);
+            let is_overdue = Instant::now() >= deadline;
             // A commit takes longer than an empty block, so those share one.
             if is_last
+                || is_overdue
                 || header.transfer_count > 0
                 || height.0 - first_height.0 >= MAX_BLOCKS_PER_COMMIT
             {
@@ -166,8 +180,31 @@ impl LogFollower {
                     .await?;
                 first_height = height;
             }
+            if is_overdue {
+                return Ok(());
+            }
         }
-        Ok(())
+    }
+
+    /// Returns once a listing from `height` on works, or another process has moved the cursor.
+    async fn wait_until_download_is_needless(&mut self, height: Height) -> Result<()> {
+        loop {
+            sleep(DOWNLOAD_DURATION).await;
+            let start = LogPosition::from_height(height);
+            if self.read_cursor().await? > start
+                || (self.lister.list_page(start, false).await).is_ok_and(|page| page.end > start)
+            {
+                self.next = None;
+                return Ok(());
+            }
+        }
+    }
+
+    async fn read_cursor(&self) -> Result<LogPosition> {
+        let height = self
+            .record
+            .execute(|tables| Ok(tables.get_cursor().next_height));
+        Ok(LogPosition::from_height(height.await?))
     }
 
     async fn commit_page(&mut self, page: Page) -> Result<()> {
@@ -182,7 +219,7 @@ impl LogFollower {
         let received_at = Instant::now();
         let commit = self.record.execute(move |tables| {
             for receipt in &receipts {
-                tables.settle_transfer(receipt, stores_receipts)?;
+                tables.settle_transfer(receipt, stores_receipts || tables.stores_receipts())?;
             }
             tables.advance_cursor(
                 start.height,
@@ -264,17 +301,4 @@ fn create_block_page(
         header: Some(header),
         is_last,
     }
-}
-
-/// Returns the lowest height that a validator provides, given that one provides `latest_height`.
-pub async fn find_first_height(client: &Client, latest_height: Height) -> Height {
-    let (mut low, mut high) = (1, latest_height.0);
-    while low < high {
-        let middle = u64::midpoint(low, high);
-        match client.fetch_header(Height(middle)).await {
-            Some(_) => high = middle,
-            None => low = middle + 1,
-        }
-    }
-    Height(high)
 }

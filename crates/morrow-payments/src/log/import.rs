@@ -83,7 +83,7 @@ impl<'a> LogImport<'a> {
         let transfers = std::mem::take(&mut self.transfers);
         let commit = self.record.execute(move |tables| {
             for receipt in &transfers {
-                tables.settle_transfer(receipt, false)?;
+                tables.settle_transfer(receipt, tables.stores_receipts())?;
             }
             tables.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)
         });

@@ -2,6 +2,7 @@
 
 mod follower;
 mod import;
+mod pruning;
 mod quorum_read;
 
 use std::sync::{Arc, OnceLock};
@@ -9,10 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use follower::LogFollower;
-pub use follower::find_first_height;
 pub use import::{LogImport, LogSpan};
 use morrow_client::Client;
 use morrow_types::{Height, LogHeader};
+pub use pruning::find_first_height;
 use quorum_read::QuorumReader;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -54,7 +55,7 @@ pub struct LogReader {
     pub record: Record,
     pub timeout: Duration,
     /// Whether the follower stores the receipts that it finds.
-    pub stores_receipts: bool,
+    stores_receipts: bool,
     quorum_reader: QuorumReader,
     /// The follower starts on first use, so that a repeat of paid references needs no validator.
     follower: OnceLock<(watch::Receiver<Progress>, AbortOnDropHandle<()>)>,

@@ -21,8 +21,7 @@ impl Checkpointer {
         let (stop, stopped) = mpsc::channel();
         let run_checkpoints = move || {
             while stopped.recv_timeout(CHECKPOINT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                // After a failure the pages stay in the log, where they are durable too.
-                let _ = connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", (), |_| Ok(()));
+                run_checkpoint(&connection);
             }
         };
         let thread = std::thread::Builder::new().name("checkpoint".to_owned());
@@ -31,4 +30,13 @@ impl Checkpointer {
             _thread: JoinOnDrop(Some(thread.spawn(run_checkpoints)?)),
         })
     }
+}
+
+/// Returns whether it copied the whole log. Pages that a reader or a failure holds back stay in the
+/// log, where they are durable too.
+pub fn run_checkpoint(connection: &Connection) -> bool {
+    let result = connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", (), |row| {
+        <(bool, i64, i64)>::try_from(row)
+    });
+    result.is_ok_and(|(is_busy, page_count, copied_count)| !is_busy && copied_count == page_count)
 }

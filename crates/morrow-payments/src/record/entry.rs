@@ -59,6 +59,11 @@ impl KeyPrefix {
         Self::from_bytes(id.as_bytes())
     }
 
+    /// For the same entries, whose tags depend on their order in the old file.
+    pub fn from_normalized_reference(normalized: &str) -> Self {
+        Self::from_bytes(normalized.as_bytes())
+    }
+
     pub fn from_similarity_key(similarity_key: &str, fingerprint: Option<i64>) -> Self {
         Self::from_bytes(&encode(&(similarity_key, fingerprint)))
     }
@@ -78,11 +83,24 @@ impl KeyPrefix {
 }
 
 impl Entry {
+    /// Returns whether the entry stems from format 1 or 2.
+    pub fn has_random_id(&self) -> bool {
+        get_tag(&self.id) != self.tag
+    }
+
+    pub fn iter_similarity_keys(&self) -> impl Iterator<Item = &str> {
+        self.similarity_key.iter().flat_map(|keys| keys.split('\n'))
+    }
+
     pub(super) fn iter_keys(&self) -> impl Iterator<Item = Key> {
-        let by_id = (get_tag(&self.id) != self.tag).then(|| KeyPrefix::from_random_id(&self.id));
-        let by_similarity = (self.similarity_key.as_ref())
+        let by_id = self
+            .has_random_id()
+            .then(|| KeyPrefix::from_random_id(&self.id));
+        let by_reference = (by_id.and(self.reference.as_ref()))
+            .map(|reference| KeyPrefix::from_normalized_reference(&reference.normalize()));
+        let by_similarity = (self.iter_similarity_keys())
             .map(|key| KeyPrefix::from_similarity_key(key, self.fingerprint));
-        let prefixes = by_id.into_iter().chain(by_similarity);
+        let prefixes = by_id.into_iter().chain(by_reference).chain(by_similarity);
         (prefixes.map(|prefix| prefix.to_key(self.row_id))).chain([self.tag])
     }
 

@@ -1,10 +1,12 @@
 //! Creates, opens and closes the record's database file.
 //!
-//! While the file is in use it has a write-ahead log, so that a reader such as a backup blocks no
-//! payment. The last process to close it returns it to rollback mode, in which it is one file.
+//! The file stays in write-ahead mode, so that a reader such as a backup blocks no payment. SQLite
+//! would apply the log that a kill leaves to any file that replaces this one. So the header says
+//! whether the file is open, and the lock file has a length of 1 while the header is known to say so.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{ErrorKind, Read};
+use std::io::Read;
+use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -14,19 +16,25 @@ use morrow_crypto::PublicKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use tempfile::NamedTempFile;
 
-use super::checkpointer::Checkpointer;
+use super::checkpointer::{Checkpointer, run_checkpoint};
 use super::damage::{Damaged, classify_error};
 use super::index::Index;
 use super::summary::Summary;
 use super::{Tables, migration};
 use crate::account::Account;
 
-/// Versions 1 and 2 are JSON lines. Version 3 has no checksums.
-const FORMAT_VERSION: u32 = 4;
+/// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and version 4 has fewer index keys.
+const FORMAT_VERSION: u32 = 5;
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
+/// Replaces [`APPLICATION_ID`] from the first open to the last close.
+const OPEN_APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
 const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 /// The offset in SQLite's header of a byte that is 1 in rollback mode.
 const WRITE_VERSION_OFFSET: usize = 18;
+const USER_VERSION_RANGE: Range<usize> = 60..64;
+const APPLICATION_ID_RANGE: Range<usize> = 68..72;
+/// A change of the journal mode writes a journal with a header and one page.
+const MAX_MODE_JOURNAL_BYTES: u64 = 3 * 4096;
 /// How long another process's transaction can delay this one.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -42,8 +50,18 @@ pub struct RecordFile {
     connection: Connection,
     index: Index,
     checkpointer: Option<Checkpointer>,
+    /// Closing the connections deletes the log, which must not reappear beside a restored file.
+    _directory: SyncOnDrop,
     /// Every process holds it shared, so one that gets it exclusively is alone.
     lock: File,
+}
+
+struct SyncOnDrop(File);
+
+impl Drop for SyncOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.sync_all();
+    }
 }
 
 /// Builds a database beside `path`, to be renamed to it. `fill` adds to its empty tables.
@@ -56,14 +74,18 @@ pub(super) fn build_database(
     let file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
     let mut connection = connect(file.path())?;
     let transaction = connection.transaction()?;
-    transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
-    transaction.execute_batch(include_str!("schema.sql"))?;
-    transaction.execute("INSERT INTO account VALUES (x'', 0, 0)", ())?;
-    summary.write_row(&transaction)?;
+    create_tables(&transaction, summary)?;
     fill(&transaction)?;
     transaction.commit()?;
     Ok(file)
+}
+
+pub(super) fn create_tables(connection: &Connection, summary: &Summary) -> Result<()> {
+    connection.pragma_update(None, "application_id", APPLICATION_ID)?;
+    connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    connection.execute_batch(include_str!("schema.sql"))?;
+    connection.execute("INSERT INTO account VALUES (x'', 0, 0)", ())?;
+    summary.write_row(connection)
 }
 
 /// Creates an empty record. Fails if `path` exists.
@@ -94,28 +116,39 @@ impl RecordFile {
         let lock = options.open(real_path.with_added_extension("lock"))?;
         let is_alone = lock.try_lock().is_ok();
         if is_alone {
-            prepare_file(&real_path, account, is_adopted)?;
+            prepare_file(&real_path, &lock, account, is_adopted)?;
         } else {
             lock.lock_shared()?;
         }
         let connection = connect(&real_path)?;
         let version = read_format_version(&connection)?;
         ensure!(
-            version >= FORMAT_VERSION,
+            version >= FORMAT_VERSION || (version == 4 && is_alone),
             "an older release is using it. Stop that process, so that the file can be converted"
         );
         ensure!(
-            version == FORMAT_VERSION,
+            version <= FORMAT_VERSION,
             "its format version is {version}, expected at most {FORMAT_VERSION}"
         );
         let mut file = Self {
             connection,
-            index: Index::default(),
+            index: Index::without_cache_limit(),
             checkpointer: None,
+            _directory: SyncOnDrop(File::open(real_path.with_file_name(""))?),
             lock,
         };
         enable_write_ahead_log(&file.connection)?;
         let migrated_paths = file.run_transaction(account, |tables| {
+            if version == 4 {
+                tracing::info!("converting {}", path.display());
+                migration::migrate_format_4(tables)?;
+                tables
+                    .connection
+                    .pragma_update(None, "user_version", FORMAT_VERSION)?;
+            }
+            tables
+                .connection
+                .pragma_update(None, "application_id", OPEN_APPLICATION_ID)?;
             if let Some(marker) = &mut tables.summary.network_marker {
                 marker.update_path(path)?;
             }
@@ -127,7 +160,12 @@ impl RecordFile {
                 false => Ok(Vec::new()),
             }
         })?;
+        // Only a conversion needs every node in memory.
+        file.index = Index::default();
         migrated_paths.iter().try_for_each(fs::remove_file)?;
+        if is_alone && run_checkpoint(&file.connection) {
+            file.lock.set_len(1)?;
+        }
         file.checkpointer = Some(Checkpointer::spawn(connect(&real_path)?)?);
         file.lock.lock_shared()?;
         Ok(file)
@@ -163,32 +201,44 @@ impl RecordFile {
 impl Drop for RecordFile {
     fn drop(&mut self) {
         self.checkpointer = None;
-        if self.lock.try_lock().is_ok() {
-            // This fails at once if a reader has the file open, and the file then keeps its log.
+        // After a failure the header stays marked as open, as it does after a kill.
+        if self.lock.try_lock().is_ok() && clear_lock_file(&self.lock).is_ok() {
             let _ = self.connection.busy_timeout(Duration::ZERO);
             let _ = self
                 .connection
-                .pragma_update(None, "journal_mode", "DELETE");
+                .pragma_update(None, "application_id", APPLICATION_ID);
         }
     }
 }
 
-/// Converts an older format, and removes the write-ahead log of a file that has been replaced.
+fn clear_lock_file(lock: &File) -> std::io::Result<()> {
+    if lock.metadata()?.len() > 0 {
+        lock.set_len(0)?;
+        lock.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Converts an older format, and removes the journals of a file that has been replaced.
 ///
 /// Closing a descriptor releases SQLite's locks in the whole process, so the caller must be alone.
-fn prepare_file(path: &Path, account: &Account, is_adopted: bool) -> Result<()> {
+fn prepare_file(path: &Path, lock: &File, account: &Account, is_adopted: bool) -> Result<()> {
     let mut header = Vec::new();
-    (File::open(path)?.take(WRITE_VERSION_OFFSET as u64 + 1)).read_to_end(&mut header)?;
+    (File::open(path)?.take(APPLICATION_ID_RANGE.end as u64)).read_to_end(&mut header)?;
+    header.resize(APPLICATION_ID_RANGE.end, 0);
     let is_database = header.starts_with(SQLITE_MAGIC);
-    // A file in rollback mode has no log of its own, but SQLite would apply one that a kill left.
-    if !is_database || header.get(WRITE_VERSION_OFFSET) == Some(&1) {
-        let mut log_path = path.as_os_str().to_owned();
-        log_path.push("-wal");
-        match fs::remove_file(log_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => result?,
-        }
+    let is_replaced =
+        lock.metadata()?.len() > 0 && header[APPLICATION_ID_RANGE] == APPLICATION_ID.to_be_bytes();
+    // A file in rollback mode, as from `VACUUM INTO`, has no log of its own.
+    if !is_database || is_replaced || header[WRITE_VERSION_OFFSET] == 1 {
+        // An empty log may be that of a running backup.
+        remove_journal(path, "-wal", 1..u64::MAX)?;
     }
+    // Since format 4 only a change of the mode has a rollback journal, and either mode is valid.
+    if is_database && header[USER_VERSION_RANGE] >= 4u32.to_be_bytes()[..] {
+        remove_journal(path, "-journal", 0..MAX_MODE_JOURNAL_BYTES)?;
+    }
+    clear_lock_file(lock)?;
     if !is_database {
         return migration::migrate_json_lines(path, account, is_adopted);
     }
@@ -197,6 +247,17 @@ fn prepare_file(path: &Path, account: &Account, is_adopted: bool) -> Result<()> 
         3 => migration::migrate_format_3(path, account, &connection),
         _ => Ok(()),
     }
+}
+
+/// Removes the file at `path` with `suffix` appended, if its length is in `lengths`.
+fn remove_journal(path: &Path, suffix: &str, lengths: Range<u64>) -> Result<()> {
+    let mut journal_path = path.as_os_str().to_owned();
+    journal_path.push(suffix);
+    if fs::metadata(&journal_path).is_ok_and(|it| lengths.contains(&it.len())) {
+        fs::remove_file(journal_path)?;
+        sync_parent_directory(path)?;
+    }
+    Ok(())
 }
 
 fn connect(path: &Path) -> Result<Connection> {
@@ -229,7 +290,10 @@ fn enable_write_ahead_log(connection: &Connection) -> Result<()> {
 fn read_format_version(connection: &Connection) -> Result<u32> {
     let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
     ensure!(
-        read_pragma("application_id")? == APPLICATION_ID,
+        matches!(
+            read_pragma("application_id")?,
+            APPLICATION_ID | OPEN_APPLICATION_ID
+        ),
         "it is not a state file"
     );
     Ok(read_pragma("user_version")?.cast_unsigned())

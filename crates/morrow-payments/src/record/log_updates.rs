@@ -74,16 +74,27 @@ impl Tables<'_> {
         }
         let payment = Payment::from(receipt.transfer.to_ref());
         let digest = payment.compute_digest(&id);
-        if let Some(entry) = &entry
-            && let Some(recorded) = entry.settlement
-        {
-            // The rows of older formats had no checksums, so the log corrects them.
-            let is_same_transfer = entry.network_number == self.network_number
-                && (recorded.id == id || recorded.sequence == settlement.sequence);
-            if !is_same_transfer || (recorded, entry.digest) == (settlement, digest) {
-                return Ok(false);
-            }
+        let recorded = entry
+            .as_ref()
+            .and_then(|entry| Some((entry, entry.settlement?)));
+        let is_other_transfer = recorded.is_some_and(|(entry, recorded)| {
+            entry.network_number != self.network_number
+                || (recorded.id != id && recorded.sequence != settlement.sequence)
+        });
+        if is_other_transfer {
+            return Ok(false);
         }
+        if is_stored {
+            self.put_receipt(receipt)?;
+        }
+        // The rows of older formats had no checksums and no proof of their spelling, so the log
+        // corrects them.
+        let settled =
+            recorded.filter(|(entry, recorded)| (*recorded, entry.digest) == (settlement, digest));
+        if settled.is_some_and(|(entry, _)| self.is_complete(entry, receipt)) {
+            return Ok(false);
+        }
+        let is_new = settled.is_none();
         let unnamed = Entry {
             row_id: 0,
             tag: get_tag(&id),
@@ -102,10 +113,18 @@ impl Tables<'_> {
             Some(entry) => self.settle_entry(entry, unnamed, receipt)?,
             None => self.insert_entry(unnamed)?,
         }
-        if is_stored {
-            self.put_receipt(receipt)?;
-        }
-        Ok(true)
+        Ok(is_new)
+    }
+
+    /// Returns whether `receipt` adds nothing to `entry`, which has its settlement.
+    fn is_complete(&self, entry: &Entry, receipt: &Receipt) -> bool {
+        let (account, transfer) = (self.account, receipt.transfer.to_ref());
+        entry.is_exact
+            || entry.transfer.is_some()
+            || (entry.reference.is_some()
+                && entry.fingerprint.is_some()
+                && (entry.has_random_id()
+                    || account.is_signed_for(transfer, account.network.id, None)))
     }
 
     /// Replaces `entry` with `paid`, which keeps the reference unless another spelling won the id.
@@ -117,12 +136,18 @@ impl Tables<'_> {
             && entry.settlement.is_none()
             && (entry.network_number, entry.digest) == (paid.network_number, paid.digest);
         let is_exact = (is_attempted && account.is_in_flight(transfer))
-            || (entry.reference.is_some() && is_signed_for(entry.reference.as_ref()));
+            || (entry.reference.is_some()
+                && !entry.has_random_id()
+                && is_signed_for(entry.reference.as_ref()));
         if is_attempted && is_exact {
             return self.settle_attempt(entry, receipt.into());
         }
         self.remove_entry(&entry)?;
-        if entry.reference.is_some() && (is_exact || is_signed_for(None)) {
+        // No other spelling has a random id, and only an earlier release's attempt lacks a spelling.
+        let is_own_transfer = is_exact
+            || (entry.has_random_id() && entry.id == paid.id)
+            || (!entry.is_exact && is_signed_for(None));
+        if entry.reference.is_some() && is_own_transfer {
             (paid.tag, paid.is_exact, paid.transfer) = (entry.tag, is_exact, None);
             (paid.reference, paid.similarity_key) = (entry.reference, entry.similarity_key);
         }

@@ -19,6 +19,7 @@ mod tests;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub(crate) use damage::TransactionError;
@@ -30,14 +31,15 @@ use morrow_types::{Network, Receipt};
 use network_marker::NetworkMarker;
 use summary::Summary;
 pub(crate) use tables::Tables;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::account::Account;
-use crate::spelling::{Resolution, resolve_reference};
+use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{LogSpan, Reference};
 
 /// The most jobs that share one commit.
 const MAX_JOBS_PER_COMMIT: usize = 4096;
+const RECENT_FAILURE_DURATION: Duration = Duration::from_secs(10);
 
 /// Reports a job's result, once that of the commit is known.
 type Reply = Box<dyn FnOnce(&Result<()>)>;
@@ -48,6 +50,8 @@ type Job = Box<dyn FnOnce(Option<&mut Tables>) -> (Reply, Result<()>) + Send>;
 #[derive(Clone)]
 pub struct Record {
     pub(crate) account: Arc<Account>,
+    /// The time of the latest failed transaction.
+    failed_at: watch::Receiver<Option<Instant>>,
     jobs: mpsc::Sender<Job>,
     /// Dropped after `jobs`, whose closing ends the thread.
     _thread: Arc<JoinOnDrop>,
@@ -89,14 +93,16 @@ impl Record {
         let file = RecordFile::open(path, &account, is_adopted).map_err(damage::classify_error);
         let file = file.context(description.clone())?;
         let (jobs, queue) = mpsc::channel();
+        let (failures, failed_at) = watch::channel(None);
         let thread = std::thread::Builder::new()
             .name("record".to_owned())
             .spawn({
                 let account = account.clone();
-                move || run_jobs(file, &account, &queue, &description)
+                move || run_jobs(file, &account, &queue, &description, &failures)
             })?;
         Ok(Self {
             account,
+            failed_at,
             jobs,
             _thread: Arc::new(JoinOnDrop(Some(thread))),
         })
@@ -117,6 +123,18 @@ impl Record {
         self.execute(|tables| tables.get_paid_count()).await
     }
 
+    /// Returns whether the file itself names the network on which it pays.
+    pub async fn has_network(&self) -> Result<bool> {
+        self.execute(|tables| Ok(tables.summary.current_network.is_some()))
+            .await
+    }
+
+    /// Returns whether a transaction has failed in the last few seconds. On a full disk a large one
+    /// fails while small ones still succeed.
+    pub fn has_recent_failure(&self) -> bool {
+        (self.failed_at.borrow()).is_some_and(|it| it.elapsed() < RECENT_FAILURE_DURATION)
+    }
+
     /// Allows payments on this network, on the user's word that the record has every payment of
     /// the networks that it used before.
     pub async fn switch_network(&self) -> Result<()> {
@@ -132,6 +150,19 @@ impl Record {
     pub async fn ignore_unknown_ids(&self) -> Result<()> {
         self.execute(|tables| {
             tables.summary.may_lack_random_ids = false;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Sets whether every process that reads this network's log into the file stores the receipts.
+    pub async fn set_receipt_storage(&self, stores_receipts: bool) -> Result<()> {
+        self.execute(move |tables| {
+            tables.get_cursor().flags = if stores_receipts {
+                summary::STORES_RECEIPTS
+            } else {
+                0
+            };
             Ok(())
         })
         .await
@@ -174,6 +205,20 @@ impl Record {
             _ => Ok(false),
         });
         is_removed.await?.then_some(()).context(message)
+    }
+
+    /// Names a payment of unknown spelling, on the user's word that it paid exactly `reference`.
+    /// Fails if the reference has neither such a payment nor one of its own.
+    pub async fn confirm_spelling(&self, reference: Reference) -> Result<()> {
+        let message = format!("reference {reference} matches no payment of unknown spelling");
+        let is_paid = self.execute(move |tables| match resolve_reference(tables, &reference)? {
+            Resolution::UnknownSpelling(entry) => {
+                name_entry(tables, entry, &reference, false).map(|()| true)
+            }
+            Resolution::Found(entry, _) => Ok(entry.settlement.is_some()),
+            _ => Ok(false),
+        });
+        is_paid.await?.then_some(()).context(message)
     }
 
     /// Removes the attempts that are proven to have expired, and returns the references whose
@@ -219,6 +264,7 @@ fn run_jobs(
     account: &Account,
     queue: &mpsc::Receiver<Job>,
     description: &str,
+    failures: &watch::Sender<Option<Instant>>,
 ) {
     while let Ok(first) = queue.recv() {
         let jobs = std::iter::once(first).chain(queue.try_iter());
@@ -231,6 +277,9 @@ fn run_jobs(
                 result
             })
         });
+        if result.is_err() {
+            failures.send_replace(Some(Instant::now()));
+        }
         replies.extend(jobs.map(|job| job(None).0));
         let result = result.with_context(|| description.to_owned());
         replies.into_iter().for_each(|reply| reply(&result));

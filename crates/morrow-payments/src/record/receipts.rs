@@ -4,6 +4,7 @@ use anyhow::Result;
 use morrow_types::{Receipt, encode};
 use rusqlite::OptionalExtension;
 
+use super::summary::STORES_RECEIPTS;
 use super::{Settlement, Tables};
 
 pub struct StoredReceipt {
@@ -13,6 +14,11 @@ pub struct StoredReceipt {
 }
 
 impl Tables<'_> {
+    /// Returns whether a gateway relies on this file for the receipts in the log.
+    pub fn stores_receipts(&self) -> bool {
+        self.get_network(self.network_number).flags == STORES_RECEIPTS
+    }
+
     /// Stores a verified receipt.
     pub fn put_receipt(&self, receipt: &Receipt) -> Result<()> {
         let bytes = encode(receipt);
@@ -22,11 +28,12 @@ impl Tables<'_> {
             &bytes,
             crc32fast::hash(&bytes),
         );
-        // `REPLACE` makes SQLite copy each page that it changes, so it is not the common path.
+        // `REPLACE` makes SQLite copy each page that it changes, even for an equal receipt.
         let insert = "INSERT OR IGNORE INTO receipts VALUES (?, ?, ?, ?)";
         if self.connection.prepare_cached(insert)?.execute(values)? == 0 {
-            self.connection
-                .execute("REPLACE INTO receipts VALUES (?, ?, ?, ?)", values)?;
+            let update = "UPDATE receipts SET receipt = ?3, checksum = ?4
+                WHERE network = ?1 AND sequence = ?2 AND (receipt != ?3 OR checksum IS NOT ?4)";
+            self.connection.prepare_cached(update)?.execute(values)?;
         }
         Ok(())
     }

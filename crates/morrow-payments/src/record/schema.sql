@@ -23,12 +23,13 @@ CREATE TABLE payments (
     is_exact INTEGER NOT NULL DEFAULT 0,
     -- The ordered transfer while the reference is null, so that a spelling can be tested.
     transfer BLOB,
+    -- The keys by which a rewritten reference finds this one, one on each line.
     similarity_key TEXT,
     network INTEGER NOT NULL,
     -- The id that was ordered, or else the latest one that may have been sent.
     id BLOB NOT NULL,
     digest BLOB NOT NULL,
-    -- Null for a payment from format 1 or 2.
+    -- Null for a payment from format 1 or 2, until the log supplies it.
     fingerprint INTEGER,
     -- Set if the cursor says nothing about the attempt, because its blocks were skipped.
     needs_proof INTEGER NOT NULL,

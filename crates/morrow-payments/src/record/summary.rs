@@ -15,6 +15,10 @@ use super::damage::create_damage_error;
 use super::index::IndexRoot;
 use super::network_marker::NetworkMarker;
 
+/// Every process that reads the log must store the receipts, because it moves the cursor for a
+/// gateway too.
+pub(super) const STORES_RECEIPTS: u64 = 1;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub sender: PublicKey,
@@ -47,8 +51,8 @@ pub struct NetworkState {
     pub next_height: Height,
     /// The timestamp of one of those blocks, normally the last, or 0.
     pub timestamp_ms: u64,
-    /// Part of the stored layout, without a meaning.
-    pub(super) reserved: u64,
+    /// [`STORES_RECEIPTS`], or 0.
+    pub(super) flags: u64,
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
 }

@@ -70,7 +70,7 @@ impl<'a> Tables<'a> {
                 id,
                 next_height: Height(1),
                 timestamp_ms: 0,
-                reserved: 0,
+                flags: 0,
                 unknown_id: None,
             });
             self.paid_count_changes.push(0);
@@ -103,7 +103,13 @@ impl<'a> Tables<'a> {
             if let Some((key, row_id)) = self.index.find_next(self.connection, tag)?
                 && key == *tag
             {
-                entry = Some(self.read_entry(row_id)?);
+                let found = entry.insert(self.read_entry(row_id)?);
+                // Two copies of a file give the same row id to different references.
+                if found.tag != *tag {
+                    return Err(create_damage_error(format!(
+                        "row {row_id} has another tag than its index key"
+                    )));
+                }
             }
             self.read_ahead = entry
                 .as_ref()
@@ -122,17 +128,42 @@ impl<'a> Tables<'a> {
         prefix: KeyPrefix,
         is_match: impl Fn(&Entry) -> bool,
     ) -> Result<Option<Entry>> {
+        let mut entries = self.iter_entries(prefix);
+        entries
+            .find(|entry| entry.as_ref().map_or(true, &is_match))
+            .transpose()
+    }
+
+    /// Iterates over the entries that are indexed under `prefix`. The caller must stop at an error.
+    pub fn iter_entries(&mut self, prefix: KeyPrefix) -> impl Iterator<Item = Result<Entry>> {
         let mut next_key = prefix.to_key(0);
-        while let Some((key, row_id)) = self.index.find_next(self.connection, &next_key)?
-            && key == prefix.to_key(row_id)
-        {
-            let entry = self.read_entry(row_id)?;
-            if is_match(&entry) {
-                return Ok(Some(entry));
+        std::iter::from_fn(
+            move || match self.index.find_next(self.connection, &next_key) {
+                Ok(Some((key, row_id))) if key == prefix.to_key(row_id) => {
+                    next_key = prefix.to_key(row_id + 1);
+                    Some(self.read_entry(row_id))
+                }
+                result => result.err().map(Err),
+            },
+        )
+    }
+
+    /// Runs `job`, which may add attempts. If it returns `None`, they are removed again. No other job
+    /// has seen them, so they were never sent.
+    pub fn run_cancellable<T>(
+        &mut self,
+        job: impl FnOnce(&mut Self) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let first_row_id = self.summary.next_row_id;
+        let value = job(self)?;
+        if value.is_none() {
+            for row_id in first_row_id..self.summary.next_row_id {
+                if self.summary.attempt_rows.contains(&row_id) {
+                    self.remove_entry(&self.read_entry(row_id)?)?;
+                }
             }
-            next_key = prefix.to_key(row_id + 1);
         }
-        Ok(None)
+        Ok(value)
     }
 
     /// Returns the unpaid entries of the account's network.
@@ -204,7 +235,7 @@ impl<'a> Tables<'a> {
         entry.write_settlement(self.connection)
     }
 
-    fn read_entry(&self, row_id: u64) -> Result<Entry> {
+    pub(super) fn read_entry(&self, row_id: u64) -> Result<Entry> {
         let describe = || format!("row {row_id} is missing, is stale or has a wrong checksum");
         let entry = Entry::read_rows(self.connection, row_id..row_id + 1)?.pop();
         (entry.filter(|entry| self.matches_summary(entry)))

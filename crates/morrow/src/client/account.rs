@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_crypto::SigningKey;
 use morrow_payments::Record;
-use morrow_types::Network;
+use morrow_types::{Genesis, KeyOrigin};
 
+use super::connection::ConnectionArguments;
 use super::key_file::read_key_file;
 
 #[derive(clap::Args)]
@@ -29,13 +30,33 @@ impl AccountArguments {
         read_key_file(&self.key)
     }
 
-    pub fn open_record(&self, key: &SigningKey, network: &Network) -> Result<Record> {
+    pub async fn open_record(
+        &self,
+        key: &SigningKey,
+        connection: &ConnectionArguments,
+    ) -> Result<Record> {
         let path = (self.state.clone()).unwrap_or_else(|| get_state_path(&self.key));
-        Record::open(&path, key, network, self.adopt_state)
+        let (genesis, _) = connection.load_genesis()?;
+        let record = Record::open(&path, key, &genesis.to_network(), self.adopt_state)?;
+        // A snapshot of a running machine has everything by which a new key could be recognized.
+        ensure!(
+            !is_production(&genesis) || record.has_network().await?,
+            "state file {} names no network, so it may be a snapshot of a key that has since paid on another network. If the key has paid on no other network, run `morrow reconcile --adopt-state` once. Create further keys with `morrow keygen --genesis FILE`",
+            path.display()
+        );
+        Ok(record)
     }
 }
 
 /// Returns the default path of the state file of the key file at `key_path`.
 pub fn get_state_path(key_path: &Path) -> PathBuf {
     key_path.with_added_extension("state")
+}
+
+/// Returns whether `genesis` is from a key ceremony other than a rehearsal.
+pub fn is_production(genesis: &Genesis) -> bool {
+    // `dkg rehearse` gives these names.
+    let mut members = genesis.validators.iter().enumerate();
+    let is_rehearsal = members.all(|(index, member)| member.name == format!("validator-{index}"));
+    !is_rehearsal && genesis.key_origin != KeyOrigin::Dealer
 }

@@ -20,7 +20,7 @@ pub struct Row<'a> {
 impl Row<'_> {
     /// Returns the cell as written, or "" if the file has no such column.
     pub fn get_text(&self, column: &str) -> &str {
-        self.get_cell(column, 0)
+        self.get_cell(column, 0).trim_end_matches('\r')
     }
 
     /// Returns the cell after that of `column`, or "" if there is none.
@@ -232,11 +232,9 @@ fn parse_header(
 /// break in a value usually comes from an unclosed quote, which swallows the following rows.
 fn check_cells(columns: &[String], record: &csv::StringRecord) -> Result<()> {
     for (position, cell) in record.iter().enumerate() {
+        // The last cell has the CR of a CRLF.
         ensure!(
-            !cell
-                .trim()
-                .bytes()
-                .any(|byte| matches!(byte, b'\r' | b'\n')),
+            !cell.trim_end_matches('\r').contains(['\r', '\n']),
             "the value in column {} has a line break or an unclosed quote",
             position + 1
         );

@@ -75,7 +75,13 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let credentials = arguments.load_credentials()?;
     let key = arguments.account.read_key()?;
     let client = arguments.connect_client().await?;
-    let record = arguments.account.open_record(&key, client.get_network())?;
+    let record = arguments
+        .account
+        .open_record(&key, &arguments.connection)
+        .await?;
+    record
+        .set_receipt_storage(!arguments.no_stored_receipts)
+        .await?;
     let network = *client.get_network();
     let limits = Limits {
         max_pending_count: arguments.max_pending as usize,

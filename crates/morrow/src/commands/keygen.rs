@@ -7,6 +7,7 @@ use morrow_crypto::SigningKey;
 use morrow_payments::Record;
 
 use crate::client::account::get_state_path;
+use crate::client::connection::load_network;
 use crate::client::key_file::create_key_file;
 use crate::output::{print_json, print_line};
 
@@ -19,6 +20,10 @@ pub struct Arguments {
     /// The key file to create, with mode 0600. An existing file is never overwritten
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// The network on which the key will pay. Without it, a network from a key ceremony needs
+    /// --adopt-state at the key's first use
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -37,10 +42,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "{} exists and records the payments of an earlier key with this name. Keep it, and choose another --output",
         state_path.display()
     );
+    let genesis = arguments.genesis.as_deref().map(load_network).transpose()?;
     create_key_file(&arguments.output, &key)?;
     // Nobody has seen the public key yet, and a key file alone would block a second attempt.
     Record::create(&state_path, &key.public_key())
         .inspect_err(|_| drop(std::fs::remove_file(&arguments.output)))?;
+    if let Some((network, _)) = genesis {
+        Record::open(&state_path, &key, &network, true)?;
+    }
     if arguments.json {
         return print_json(&serde_json::json!({ "public_key": key.public_key() }));
     }

@@ -26,7 +26,7 @@ use crate::output::{print_json, print_line};
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
-    /// Skip the blocks that no validator has. You confirm that no other state file paid in them
+    /// Skip the blocks that every listed node has pruned. You confirm that no other state file paid in them
     #[arg(long, conflicts_with = "offline")]
     skip_pruned: bool,
     /// Pay on this network from now on. You confirm that the file has the earlier networks' payments
@@ -47,6 +47,9 @@ pub struct Arguments {
     /// Forget an attempt with an unknown result. You confirm that it was not and will not be paid
     #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
     assume_unpaid: Vec<Reference>,
+    /// Name a payment of release 0.2.0 that the file lacked. You confirm that it had this spelling
+    #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
+    assume_paid: Vec<Reference>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -56,21 +59,29 @@ const OFFLINE_HEADING: &str = "Without contacting a validator";
 pub fn run(arguments: Arguments) -> Result<()> {
     let key = arguments.account.read_key()?;
     let (network, verifier) = arguments.connection.load_network()?;
-    let record = arguments.account.open_record(&key, &network)?;
     let Arguments {
         archive,
         receipt,
         assume_unpaid,
+        assume_paid,
         ..
     } = &arguments;
     run_async(1, async {
+        let record = arguments
+            .account
+            .open_record(&key, &arguments.connection)
+            .await?;
         if arguments.switch_network {
             record.switch_network().await?;
         }
         if arguments.ignore_unknown_ids {
             record.ignore_unknown_ids().await?;
         }
-        if archive.is_empty() && receipt.is_empty() && assume_unpaid.is_empty() {
+        if archive.is_empty()
+            && receipt.is_empty()
+            && assume_unpaid.is_empty()
+            && assume_paid.is_empty()
+        {
             let client = arguments
                 .connection
                 .connect(ClientConfig::default())
@@ -95,10 +106,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let removals = assume_unpaid
             .iter()
             .map(|reference| record.forget_attempt(reference.clone()));
-        join_all(removals)
-            .await
-            .into_iter()
-            .collect::<Result<()>>()?;
+        let confirmations = assume_paid
+            .iter()
+            .map(|reference| record.confirm_spelling(reference.clone()));
+        let results = [join_all(removals).await, join_all(confirmations).await];
+        results.into_iter().flatten().collect::<Result<()>>()?;
         print_summary(&record, arguments.json).await
     })
 }
@@ -117,11 +129,12 @@ async fn import_archives(
         }
         import.commit().await?;
         let mut span = archive.span.context("the archive has no block")?;
-        if let Some(previous) =
-            previous_span.filter(|previous| previous.last.height.plus(1) == span.first.height)
-        {
+        let is_continued = |previous: &LogSpan| {
+            (previous.first.height..=previous.last.height.plus(1)).contains(&span.first.height)
+        };
+        if let Some(previous) = previous_span.filter(is_continued) {
             span = LogSpan {
-                last: span.last,
+                last: std::cmp::max_by_key(previous.last, span.last, |it| it.height),
                 ..previous
             };
         }

@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use morrow_crypto::{Digest, PublicKey};
 use rusqlite::Connection;
 
-use super::replace_file;
+use super::{replace_file, restore_spelling, visit_entries};
 use crate::account::Account;
 use crate::record::damage::{Damaged, create_damage_error};
 use crate::record::file::check_sender;
 use crate::record::{Entry, Tables};
-use crate::similarity::UNNAMED_KEY;
+use crate::similarity::{UNNAMED_KEY, format_similarity_key};
 
 /// `old` is a connection to the file at `path`.
 pub fn migrate_format_3(path: &Path, account: &Account, old: &Connection) -> Result<()> {
@@ -27,6 +27,7 @@ pub fn migrate_format_3(path: &Path, account: &Account, old: &Connection) -> Res
         let (numbers, used_numbers) = copy_networks(old, tables)?;
         copy_payments(old, tables, &numbers)?;
         copy_receipts(old, tables, &numbers)?;
+        visit_entries(tables, |tables, entry| restore_spelling(tables, &entry))?;
         let mut query = old.prepare("SELECT digest, id FROM interrupted_payments")?;
         let interrupted = query.query_map((), |row| <(_, _)>::try_from(row))?;
         tables.summary.interrupted_payments = interrupted.collect::<Result<_, _>>()?;
@@ -77,9 +78,8 @@ fn copy_payments(
     while let Some(row) = rows.next()? {
         let mut entry = Entry::decode_common_columns(row).context(Damaged)?;
         entry.network_number = *numbers.get(&entry.network_number).context(Damaged)?;
-        if entry.reference.is_none() {
-            entry.similarity_key = Some(UNNAMED_KEY.to_owned());
-        }
+        entry.similarity_key =
+            (entry.reference.as_ref()).map_or(Some(UNNAMED_KEY.to_owned()), format_similarity_key);
         // Only an entry from format 1 or 2 has no fingerprint.
         tables.summary.may_lack_random_ids |= entry.fingerprint.is_none();
         tables.insert_entry(entry)?;

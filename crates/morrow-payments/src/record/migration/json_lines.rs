@@ -20,7 +20,7 @@ use crate::account::Account;
 use crate::payment::truncate_digest;
 use crate::record::file::check_sender;
 use crate::record::{Entry, Settlement, Tables};
-use crate::similarity::Similarity;
+use crate::similarity::format_similarity_key;
 
 /// Survives a rename within a file system, and differs in a copy.
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -146,7 +146,7 @@ fn copy_entry(tables: &mut Tables, reference: Reference, binding: Binding) -> Re
     tables.insert_entry(Entry {
         row_id: 0,
         tag,
-        similarity_key: Similarity::new(&reference).stored_key,
+        similarity_key: format_similarity_key(&reference),
         reference: Some(reference),
         is_exact: false,
         transfer: None,

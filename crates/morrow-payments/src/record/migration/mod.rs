@@ -1,19 +1,21 @@
-//! Converts the state files of earlier releases. Each network's cursor starts again at height 1, so
-//! the log supplies whatever the old file lacked.
+//! Converts the state files of earlier releases. Up to format 3, each network's cursor starts again at
+//! height 1, so the log supplies whatever the old file lacked.
 
 mod format_3;
+mod format_4;
 mod json_lines;
 
 use std::path::Path;
 
 use anyhow::Result;
 pub use format_3::migrate_format_3;
+pub use format_4::migrate_format_4;
 pub use json_lines::{copy_pending_files, migrate_json_lines};
 
-use super::Tables;
 use super::file::{build_database, sync_parent_directory};
 use super::index::Index;
 use super::summary::Summary;
+use super::{Entry, Tables};
 use crate::account::Account;
 
 /// Atomically replaces the file at `path` with the entries that `copy` adds. After an error it is
@@ -36,4 +38,40 @@ fn replace_file(
     database.persist(path).map_err(|cause| cause.error)?;
     tracing::info!("migrated {} to the current format", path.display());
     sync_parent_directory(path)
+}
+
+/// Passes each entry to `visit`, which may replace it.
+fn visit_entries(
+    tables: &mut Tables,
+    visit: impl Fn(&mut Tables, Entry) -> Result<()>,
+) -> Result<()> {
+    let mut query = tables
+        .connection
+        .prepare("SELECT row_id FROM payments ORDER BY row_id")?;
+    let row_ids: Vec<u64> = query
+        .query_map((), |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+    row_ids.into_iter().try_for_each(|row_id| {
+        let entry = tables.read_entry(row_id)?;
+        visit(tables, entry)
+    })
+}
+
+/// Release 0.2.0 ignored the spelling in a later release's signature. The block may be pruned by
+/// now, so this reads the signature from the stored receipt.
+fn restore_spelling(tables: &mut Tables, entry: &Entry) -> Result<()> {
+    if !entry.is_exact
+        && entry.transfer.is_none()
+        && let Some(settlement) = entry.settlement
+        && let Some(stored) = tables.get_receipt(settlement)?
+        && stored
+            .receipt
+            .transfer
+            .to_ref()
+            .verify(&tables.account.network)
+            .is_ok()
+    {
+        tables.settle_transfer(&stored.receipt, false)?;
+    }
+    Ok(())
 }

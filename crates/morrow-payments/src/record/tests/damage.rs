@@ -1,7 +1,5 @@
 //! A damaged file is refused, or else answers as one of its intact versions.
 
-use morrow_crypto::ThresholdSignature;
-use morrow_types::{CertifiedHeader, Height, LogHeader};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rusqlite::Connection;
@@ -59,18 +57,9 @@ impl History {
             if let Decision::Send(attempt) = decision::start_attempt(tables, order)?
                 && index < round * ROUND_SIZE
             {
-                let header = LogHeader {
-                    height,
-                    ..borsh::BorshDeserialize::deserialize(&mut &[0; 256][..])?
-                };
                 let receipt = Receipt {
-                    certified: CertifiedHeader {
-                        header,
-                        certificate: ThresholdSignature([0; 48]),
-                    },
                     position: index as u32,
-                    path: Vec::new(),
-                    transfer: self.account.sign_order(order, attempt.id)?,
+                    ..create_receipt(self.account.sign_order(order, attempt)?, height)
                 };
                 assert!(tables.settle_transfer(&receipt, false)?);
             }
@@ -134,4 +123,36 @@ fn page_of_another_version_changes_no_answer() {
         }
     }
     assert!(refused_count > 50, "{refused_count}");
+}
+
+#[test]
+fn row_of_another_copy_is_not_taken_for_a_payment() {
+    let [first, second] = ["first", "second"].map(|reference| {
+        let fixture = Fixture::load(4);
+        fixture.run_transaction(|tables| pay_order(tables, &create_order(reference, 1)));
+        fixture
+    });
+    let connection = Connection::open(&first.path).unwrap();
+    connection
+        .execute("ATTACH ? AS other", [second.path.to_str()])
+        .unwrap();
+    connection
+        .execute_batch("REPLACE INTO payments SELECT * FROM other.payments")
+        .unwrap();
+    drop(connection);
+    first.run_transaction(|tables| {
+        let error = decision::find_state(tables, &"first".parse().unwrap()).unwrap_err();
+        assert!(format!("{error:#}").contains("another tag"), "{error:#}");
+    });
+}
+
+#[tokio::test]
+async fn failure_is_remembered_after_a_later_transaction_succeeds() {
+    let fixture = Fixture::load(4);
+    let record = fixture.open_record().unwrap();
+    assert!(!record.has_recent_failure());
+    let failure = record.execute(|_| Err::<(), _>(anyhow!("disk full")));
+    failure.await.unwrap_err();
+    record.count_paid_references().await.unwrap();
+    assert!(record.has_recent_failure());
 }

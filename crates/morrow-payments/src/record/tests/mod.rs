@@ -1,11 +1,15 @@
+mod attempts;
 mod damage;
+mod restores;
+mod spellings;
+mod spreadsheets;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use morrow_crypto::{Bls, Digest};
-use morrow_types::{Genesis, Parameters};
+use morrow_crypto::{Bls, Digest, ThresholdSignature};
+use morrow_types::{CertifiedHeader, Genesis, Height, LogHeader, Parameters, Transfer};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -13,7 +17,8 @@ use super::*;
 use crate::decision::{self, Decision};
 use crate::{Order, Origin, Payment, Refusal};
 
-/// A copy of the files that a released binary wrote: five paid rows, and one without a result.
+/// A copy of the files that a released binary wrote: five paid rows, and up to format 3 one without
+/// a result.
 struct Fixture {
     directory: TempDir,
     path: PathBuf,
@@ -70,6 +75,13 @@ impl Fixture {
         Record::open(&self.path, &self.key, &self.network, true)
     }
 
+    fn run_transaction<T>(&self, job: impl FnOnce(&mut Tables) -> T) -> T {
+        let account = Account::new(&self.key, &self.network);
+        let mut file = RecordFile::open(&self.path, &account, true).unwrap();
+        file.run_transaction(&account, |tables| Ok(job(tables)))
+            .unwrap()
+    }
+
     fn read_orders(&self) -> Vec<Order> {
         let text = fs::read_to_string(self.directory.path().join("payments.csv")).unwrap();
         let parse_order = |line: &str| {
@@ -94,6 +106,64 @@ impl Fixture {
     fn assert_refused(&self, expected: &str) {
         let message = format!("{:#}", self.open_record().err().unwrap());
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+fn create_order(reference: &str, amount: u64) -> Order {
+    Order {
+        reference: reference.parse().unwrap(),
+        payment: Payment {
+            receiver: PublicKey([1; 32]),
+            amount,
+            currency: "EUR".parse().unwrap(),
+            memo: Vec::new(),
+        },
+        origin: Origin::Program,
+        is_repeat_allowed: false,
+    }
+}
+
+/// The record does not verify receipts, so this one has no certificate.
+fn create_receipt(transfer: Transfer, height: Height) -> Receipt {
+    let header = LogHeader {
+        height,
+        ..borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap()
+    };
+    Receipt {
+        certified: CertifiedHeader {
+            header,
+            certificate: ThresholdSignature([0; 48]),
+        },
+        position: height.0 as u32,
+        path: Vec::new(),
+        transfer,
+    }
+}
+
+/// Records an attempt, and returns the receipt that the network would send.
+#[track_caller]
+fn send_order(tables: &mut Tables, order: &Order) -> Receipt {
+    let Decision::Send(attempt) = decision::start_attempt(tables, order).unwrap() else {
+        panic!("reference {} is not sent", order.reference);
+    };
+    let height = Height(100 + tables.summary.next_row_id);
+    create_receipt(tables.account.sign_order(order, attempt).unwrap(), height)
+}
+
+#[track_caller]
+fn pay_order(tables: &mut Tables, order: &Order) -> Receipt {
+    let receipt = send_order(tables, order);
+    assert!(tables.settle_transfer(&receipt, false).unwrap());
+    receipt
+}
+
+/// Returns the decision as a word, or the message of a refusal.
+fn describe_decision(tables: &mut Tables, order: &Order) -> String {
+    match decision::check_order(tables, order).unwrap() {
+        Decision::Paid(_) => "paid".to_owned(),
+        Decision::New(_) => "new".to_owned(),
+        Decision::Send(_) => "sent".to_owned(),
+        Decision::Refused { refusal, .. } => refusal.to_string(),
     }
 }
 
@@ -250,7 +320,7 @@ fn locked_foreign_or_damaged_old_file_is_refused_and_kept() {
 #[test]
 fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
     for (statements, expected) in [
-        ("PRAGMA user_version = 5", "format version is 5"),
+        ("PRAGMA user_version = 6", "format version is 6"),
         (
             "UPDATE account SET checksum = checksum + 1",
             "it is damaged",
@@ -272,7 +342,7 @@ fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
 fn database_of_another_key_is_refused() {
     let mut fixture = Fixture::load(3);
     let mut key = SigningKey::from_seed([1; 32]);
-    for _ in ["format 3", "format 4"] {
+    for _ in ["format 3", "format 5"] {
         std::mem::swap(&mut fixture.key, &mut key);
         fixture.assert_refused("is for key");
         std::mem::swap(&mut fixture.key, &mut key);

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use morrow_node::GENESIS_FILE_NAME;
-use morrow_types::{Genesis, KeyOrigin};
+use morrow_types::Genesis;
+
+use crate::client::account::is_production;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -20,12 +22,8 @@ impl Target {
     /// Returns the directory, unless its network is in production and that was not allowed.
     pub fn check_directory(&self) -> Result<&Path> {
         let (genesis, _) = Genesis::load(&self.directory.join(GENESIS_FILE_NAME))?;
-        // `dkg rehearse` gives these names.
-        let mut members = genesis.validators.iter().enumerate();
-        let is_rehearsal =
-            members.all(|(index, member)| member.name == format!("validator-{index}"));
         ensure!(
-            self.allow_production || is_rehearsal || genesis.key_origin == KeyOrigin::Dealer,
+            self.allow_production || !is_production(&genesis),
             "the network in {} is from a key ceremony, and test transfers would stay in its log; \
              pass --allow-production to send them",
             self.directory.display()

@@ -75,6 +75,12 @@ fn read_orders(
         let normalized = (reference.normalize_cell())
             .with_context(|| format!("invalid reference {reference}"))?;
         check_comment_marker(&row)?;
+        // Through the gateway the padded and the trimmed text are two payments, and either may be meant.
+        let cell = row.get_text("reference");
+        ensure!(
+            cell == reference.as_str(),
+            "reference {cell:?} starts or ends with white space, so it may or may not be {reference}; remove the white space, or pay the exact text with --reference"
+        );
         ensure!(
             references.insert(hash_parts(&[normalized.as_bytes()]).0.as_chunks().0[0]),
             "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"

@@ -117,3 +117,17 @@ fn outage_does_not_lift_the_refusal_of_another_networks_state_file() {
     assert_refused();
     account.assert_paid(&network, []);
 }
+
+#[test]
+fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
+    let network = TestNetwork::start(&[]);
+    for (name, flags, expected_count) in [("bank", "", 3), ("small", "--no-stored-receipts", 0)] {
+        let account = Account::generate(&network, name);
+        GatewayProcess::start(&network, &account, flags).stop(Signal::TERM);
+        network.run_json(&account.write_rows(&network, 1..=3));
+        network.run_json(&account.format_command("reconcile", ""));
+        let connection = Connection::open(&account.state_path).unwrap();
+        let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
+        assert_eq!(count, Ok(expected_count));
+    }
+}

@@ -181,3 +181,40 @@ fn closed_output_neither_stops_a_file_nor_hides_a_refusal() {
     let output = run_with_closed_output(account.format_single("r1", 2));
     assert_failure(&output, 1, "other contents");
 }
+
+#[test]
+fn ditto_marks_and_padded_references_are_refused() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    for (rows, expected) in [
+        (
+            "a,KEY,1,EUR,\"\r\nb,KEY,2,EUR,\"\r\n",
+            "line 2: the value in column 5 has a line break",
+        ),
+        ("a,KEY,1,EUR,\"rent\n\"\n", "has a line break"),
+        ("\"a  \",KEY,1,EUR,\n", "white space"),
+        ("\u{a0}a,KEY,1,EUR,\n", "white space"),
+    ] {
+        let command = account.write_csv(&network, &format!("{HEADER}{rows}"));
+        assert_failure(&network.run_client(&command), 1, expected);
+    }
+    let text = "receiver,amount,currency,reference\r\nKEY, 1 ,EUR,a\r\nKEY,2,EUR,\"b\"\r\n";
+    network.run_json(&account.write_csv(&network, text));
+    account.assert_paid(&network, [1, 2]);
+}
+
+#[test]
+fn conflict_with_an_attempt_refuses_the_file_without_a_quorum_of_nodes() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    account.write_old_state(&network, morrow_client::get_unix_ms());
+    let command = account.write_csv(&network, &format!("{HEADER}r1,KEY,9,EUR,\nr2,KEY,2,EUR,"));
+    let [first, second] = [0, 1].map(|index| network.get_address(index, 1));
+    let flags = format!(" --adopt-state --node http://{first} --node http://{second}");
+    assert_failure(
+        &network.run_client(&(command + &flags)),
+        1,
+        "nothing was submitted",
+    );
+    account.assert_paid(&network, []);
+}

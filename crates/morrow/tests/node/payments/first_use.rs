@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use morrow_types::{Genesis, KeyOrigin};
+
 use super::Account;
 use crate::support::{TestNetwork, assert_failure};
 
@@ -73,4 +75,25 @@ fn unused_state_file_of_release_0_2_0_needs_a_confirmation() {
     assert_failure(&network.run_client(&command), 1, "has never been used");
     network.run_json(&(command + " --adopt-state"));
     account.assert_paid(&network, [1]);
+}
+
+/// The untouched files from `keygen` equal those of a snapshot that has been rolled back.
+#[test]
+fn production_network_accepts_only_a_state_file_that_names_a_network() {
+    let network = TestNetwork::initialize(&[]);
+    let mut genesis = Genesis::load(&network.get_genesis_path()).unwrap().0;
+    genesis.key_origin = KeyOrigin::Ceremony;
+    genesis.validators[0].name = "bank".to_owned();
+    network.write_file("genesis.json", serde_json::to_vec(&genesis).unwrap());
+    let account = Account::generate(&network, "bank");
+    network.run_json("keygen --output bound.key --genesis genesis.json");
+    let command = account.format_single("r1", 1) + " --timeout 1";
+    assert_failure(&network.run_client(&command), 1, "names no network");
+    for line in [
+        command.replace("bank.key", "bound.key"),
+        command.clone() + " --adopt-state",
+        command,
+    ] {
+        assert_failure(&network.run_client(&line), 1, "is unknown");
+    }
 }

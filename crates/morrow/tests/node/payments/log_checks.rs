@@ -162,8 +162,12 @@ fn payment_of_an_earlier_release_stays_paid_without_its_state_file() {
         "--reference aB3x",
         &format!("--id {}", id.as_str().unwrap()),
     ));
-    assert_eq!(network.run_json(&command)[0]["id"], id);
     let other_spelling = account.format_single("Ab3X", 1);
+    for line in [&other_spelling, &command] {
+        assert_failure(&network.run_client(line), 1, id.as_str().unwrap());
+    }
+    network.run_json(&account.format_command("reconcile", "--assume-paid aB3x"));
+    assert_eq!(network.run_json(&command)[0]["id"], id);
     assert_failure(&network.run_client(&other_spelling), 1, "another spelling");
     for flags in ["--allow-repeat Ab3X", ""] {
         assert_ne!(
@@ -194,6 +198,8 @@ fn rewritable_row_is_refused_beside_an_equal_payment_whose_text_is_lost() {
             "that another state file paid",
         );
     }
-    network.run_json(&write_rows(&[&["2027-06-01"], &originals[..]].concat()));
+    network.run_json(&write_rows(
+        &[&["2027-06-01 09:00:00"], &originals[..]].concat(),
+    ));
     account.assert_paid(&network, [1; 4]);
 }

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::{Account, SHORT_LIFETIME, wait_for_time};
 use crate::disk_shim::compile_shim;
-use crate::support::{TestNetwork, assert_failure, wait_until};
+use crate::support::{TWIN, TestNetwork, assert_failure, wait_until};
 
 const NINE_HOURS_MS: u64 = 9 * 3_600_000;
 
@@ -131,11 +131,6 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
     });
 
     let format_submit = |account: &Account| account.write_rows(&network, [1]) + " --adopt-state";
-    let reconcile = |account: &Account, flags| {
-        network
-            .run_json(&account.format_command("reconcile", flags))
-            .remove(0)
-    };
     // `reconcile --skip-unread` of release 0.2.0 moved the cursor of a restored file past r1.
     restored.write_format_3_state(&format!(
         "INSERT INTO networks (id, next_height, read_ms) VALUES (x'{}', {}, {})",
@@ -153,6 +148,16 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
             "--skip-pruned",
         );
     }
+    let mut nodes = network.read_nodes();
+    nodes.nodes[3].url = format!("http://{}", network.get_address(TWIN, 1));
+    network.write_file("unreachable.json", serde_json::to_vec(&nodes).unwrap());
+    let command = paid.format_command("reconcile", "--skip-pruned --nodes unreachable.json");
+    assert_failure(&network.run_client(&command), 1, "no block was skipped");
+    let reconcile = |account: &Account, flags| {
+        network
+            .run_json(&account.format_command("reconcile", flags))
+            .remove(0)
+    };
     for account in [&paid, &unsent] {
         assert_eq!(
             reconcile(account, "--skip-pruned")["unknown_references"],

@@ -135,3 +135,24 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
         ReferenceState::Absent
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn call_that_is_cancelled_while_the_state_file_is_busy_records_nothing() {
+    let network = TestNetwork::start(&[]);
+    let payer = create_payer(&network, network.create_client());
+    payer.read_log().await.unwrap();
+    let writer = rusqlite::Connection::open(network.directory.path().join("state")).unwrap();
+    writer.busy_timeout(crate::support::TIMEOUT).unwrap();
+    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+    assert!(
+        payer
+            .pay_orders(create_order(1, 1))
+            .now_or_never()
+            .is_none()
+    );
+    drop(writer);
+    assert_eq!(
+        payer.get_record().remove_expired_attempts().await.unwrap(),
+        []
+    );
+}

@@ -1,0 +1,78 @@
+//! Finds the blocks that the listed nodes have pruned. Only a node's own report counts, because a
+//! failed request says nothing about its blocks.
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use morrow_client::{Client, Connector};
+use morrow_types::Height;
+
+const ADVICE: &str = "no block was skipped, because a listed node may still have it. Run the same command again, or remove a node that is gone for good from the list";
+
+/// What a node reports about its blocks.
+struct Retention<'a> {
+    connector: &'a Connector,
+    first_height: Height,
+    /// Whether it is fetching no block that its peers may have.
+    is_complete: bool,
+}
+
+/// Returns the lowest height from `next_height` on that a listed node stores. Fails unless every
+/// node answers, so that neither an outage nor a false report can raise the result.
+pub async fn find_first_height(client: &Client, next_height: Height) -> Result<Height> {
+    let reports = query_nodes(client).await.into_iter();
+    let reports = reports.collect::<Result<Vec<_>>>().context(ADVICE)?;
+    let lowest = reports
+        .iter()
+        .min_by_key(|it| it.first_height)
+        .context("no node is listed")?;
+    if lowest.first_height <= next_height {
+        return Ok(next_height);
+    }
+    ensure!(
+        reports.iter().any(|it| it.is_complete),
+        "no block was skipped, because every listed node is still fetching blocks. Run the same command again later, or list more nodes"
+    );
+    // The certificate shows that the log has reached this height.
+    let (network, verifier) = (client.get_network(), client.get_verifier());
+    let header = lowest
+        .connector
+        .fetch_header(Some(lowest.first_height), network, verifier);
+    Ok(header.await.context(ADVICE)?.height)
+}
+
+/// Succeeds if some node answers, and none that does stores `height` or a lower block.
+pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
+    let reports = query_nodes(client).await.into_iter().flatten();
+    let lowest = reports
+        .min_by_key(|it| it.first_height)
+        .context("no validator could be reached")?;
+    ensure!(
+        lowest.first_height > height,
+        "{} reports first_height {}, but has not sent block {height}",
+        lowest.connector.get_url(),
+        lowest.first_height
+    );
+    Ok(())
+}
+
+async fn query_nodes(client: &Client) -> Vec<Result<Retention<'_>>> {
+    let mut queries = Vec::new();
+    for connector in client.get_connectors() {
+        queries.push(query_node(client, connector));
+    }
+    join_all(queries).await
+}
+
+async fn query_node<'a>(client: &Client, connector: &'a Connector) -> Result<Retention<'a>> {
+    let (status, network_id) = (connector.get_status().await?, client.get_network().id);
+    ensure!(
+        status.network_id[..] == network_id.0,
+        "{} is not in network {network_id}",
+        connector.get_url()
+    );
+    Ok(Retention {
+        connector,
+        first_height: Height(status.first_height),
+        is_complete: status.missing_block_count == 0,
+    })
+}

@@ -1,0 +1,22 @@
+//! Converts format 4, of release 0.3.0. It has the current tables, but fewer index keys.
+
+use anyhow::Result;
+
+use super::{restore_spelling, visit_entries};
+use crate::record::Tables;
+use crate::similarity::format_similarity_key;
+
+/// Works in place, and keeps the cursors, because that release verified them.
+pub fn migrate_format_4(tables: &mut Tables) -> Result<()> {
+    for network in &mut tables.summary.networks {
+        network.flags = 0;
+    }
+    visit_entries(tables, |tables, entry| {
+        if let Some(key) = entry.reference.as_ref().map(format_similarity_key)
+            && (key != entry.similarity_key || entry.has_random_id())
+        {
+            tables.replace_entry(entry.clone(), |entry| entry.similarity_key = key)?;
+        }
+        restore_spelling(tables, &entry)
+    })
+}

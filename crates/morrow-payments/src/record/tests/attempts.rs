@@ -1,0 +1,47 @@
+//! The start and the end of an attempt.
+
+use super::*;
+
+#[test]
+fn cancelled_job_removes_only_its_own_attempts() {
+    Fixture::load(4).run_transaction(|tables| {
+        let orders = ["earlier", "own"].map(|reference| create_order(reference, 1));
+        send_order(tables, &orders[0]);
+        let result = tables.run_cancellable(|tables| {
+            for order in &orders {
+                send_order(tables, order);
+            }
+            Ok(None::<()>)
+        });
+        result.unwrap();
+        assert_eq!(
+            orders.map(|it| describe_decision(tables, &it)),
+            ["sent", "new"]
+        );
+    });
+}
+
+#[test]
+fn receipt_is_stored_after_another_process_has_settled_its_transfer() {
+    Fixture::load(4).run_transaction(|tables| {
+        let receipt = pay_order(tables, &create_order("a", 1));
+        assert!(!tables.settle_transfer(&receipt, true).unwrap());
+        let stored = tables.get_receipt((&receipt).into()).unwrap();
+        assert_eq!(stored.map(|it| it.receipt), Some(receipt));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_first_block_of_a_slot_can_order_a_new_payment() {
+    Fixture::load(4).run_transaction(|tables| {
+        let (network, schedule) = (tables.account.network, tables.account.schedule);
+        let next_slot_ms = schedule.get_start_ms(schedule.get_slot(tables.get_cursor().timestamp_ms) + 1);
+        tables.advance_cursor(Height(1), Height(1000), next_slot_ms - 1).unwrap();
+        let id = Settlement::from(&send_order(tables, &create_order("a", 1))).id;
+        assert!(
+            network.get_id_range(id.get_created_ms()).contains(&next_slot_ms),
+            "known issue: the id expires before the next block, so the payment waits for the one after it"
+        );
+    });
+}

@@ -1,0 +1,71 @@
+//! Backups, and the journals that a kill leaves beside a restored file.
+
+use rusqlite::Connection;
+
+use super::*;
+
+#[test]
+fn reader_of_a_closed_file_blocks_no_payment() {
+    let fixture = Fixture::load(4);
+    drop(fixture.open_record().unwrap());
+    let reader = Connection::open(&fixture.path).unwrap();
+    reader.execute_batch("BEGIN").unwrap();
+    let count_rows = || reader.query_one("SELECT count(*) FROM payments", (), |row| row.get(0));
+    assert_eq!(count_rows(), Ok(5));
+    let order = create_order("a", 1);
+    fixture.run_transaction(|tables| pay_order(tables, &order));
+    assert_eq!(
+        fixture.run_transaction(|tables| describe_decision(tables, &order)),
+        "paid"
+    );
+    assert_eq!(count_rows(), Ok(5));
+}
+
+#[tokio::test]
+async fn log_of_a_killed_process_applies_only_to_its_own_file() {
+    let fixture = Fixture::load(4);
+    drop(fixture.open_record().unwrap());
+    let backup = fs::read(&fixture.path).unwrap();
+    let record = fixture.open_record().unwrap();
+    let payment = record.execute(|tables| Ok(pay_order(tables, &create_order("a", 1))));
+    payment.await.unwrap();
+    for (is_restored, expected_count) in [(false, 6), (true, 5)] {
+        let killed = Fixture::load(4);
+        for extension in ["state", "state-wal", "state.lock"] {
+            let [from, to] = [&fixture, &killed].map(|it| it.path.with_extension(extension));
+            fs::copy(from, to).unwrap();
+        }
+        if is_restored {
+            fs::write(&killed.path, &backup).unwrap();
+        }
+        assert_eq!(
+            killed.run_transaction(|tables| tables.get_paid_count().unwrap()),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn rollback_journal_of_a_replaced_file_is_not_applied() {
+    let (primary, standby) = (Fixture::load(4), Fixture::load(4));
+    primary.run_transaction(|tables| {
+        for index in 0..500 {
+            pay_order(tables, &create_order(&format!("row-{index}"), 1));
+        }
+    });
+    let journal_path = standby.path.with_extension("state-journal");
+    let connection = Connection::open(&standby.path).unwrap();
+    // Without syncs, the journal is valid before the commit.
+    connection
+        .execute_batch("PRAGMA synchronous = OFF; BEGIN; PRAGMA user_version = 4")
+        .unwrap();
+    let journal = fs::read(&journal_path).unwrap();
+    drop(connection);
+    fs::write(journal_path, journal).unwrap();
+    fs::copy(&primary.path, &standby.path).unwrap();
+    let order = create_order("row-499", 1);
+    assert_eq!(
+        standby.run_transaction(|tables| describe_decision(tables, &order)),
+        "paid"
+    );
+}

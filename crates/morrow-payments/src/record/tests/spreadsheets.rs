@@ -1,0 +1,147 @@
+//! Rows whose references a spreadsheet may have rewritten.
+
+use super::*;
+
+/// Each line has a reference, and then texts that a spreadsheet or an encoding makes of it.
+const REWRITINGS: &str = "\
+01.2027|Jan 27|sty.27|tammi.27|I.27|46388|2027年1月|January 2027
+1.10|01. Okt|1,1|01.paź|1.1|46661
+05.03|05. Mrz|5.03|05.03.2027
+1234567890123456789|1234567890123460000|1234567890123450000
+202701051234|202701000000
+2027.10|2027,1|2,027.10
+1.23456789012|1.23456789
+4711-01|Jan-11
+2027-05|maj-27|mai/27|01.05.2027|май.27
+2027-01-05 14:30|46392.60417|1/5/27 2:30 PM
+2027-01-05|Tuesday, January 5, 2027|20270105|5-sty-27
+sty-27|sty.27|styczeń 2027|Jan-27
+1234|1 234|1,234.00|$1,234|+1234|1234.0
+1.5%|1.50%
+CHF 1000|CHF 1'000.00
+Mensilità|MensilitÃ
+Müller-1|M√ºller-1|MĂĽller-1|MÃƒÂ¼ller-1|M¸ller-1|M?ller-1|Muller-1|M眉ller-1
+Łódź-1|Lódz-1
+Счет-3|РЎС‡РµС‚-3|Ñ÷åò-3|????-3
+发票-1|鍙戠エ-1";
+
+/// Each line has the references of payments with one receiver, amount and currency.
+const SERIES: &str = "\
+INV-9|INV-10|PO-10|INV-1001|1001|998|100000|INV-2027-0001|a
+RENT-2027-01|2027-01|RENT-2027-02|2027-02|2027-10
+1/5/2027|1/12/2027|10/1/2027
+Jan-27|Feb-27|Mar-27
+Miete Januar 2027|Miete Februar 2027|Miete März 2027
+2027/99|2027/100|2027/7
+39999|40000|46389|46419
+1234567890123456781|1234567890123456782
+3f2b8c1e-5d47-4a09-b6e3-71c9d0a4f582|12345678-1234-4123-8123-12345678901a
+Müller-1|Müller-2|Köhler-1|Иванов 2027-01|Петров 2027-01|家賃一月|家賃二月|Счет №1|Счет №2";
+
+fn create_row(reference: &str, amount: u64) -> Order {
+    Order {
+        origin: Origin::Spreadsheet,
+        ..create_order(reference, amount)
+    }
+}
+
+/// Runs `check` on an empty record in memory.
+fn run_on_empty_record<T>(fixture: &Fixture, check: impl FnOnce(&mut Tables) -> T) -> T {
+    let connection = rusqlite::Connection::open_in_memory().unwrap();
+    file::create_tables(&connection, &Summary::new(fixture.key.public_key())).unwrap();
+    let (account, mut index) = (
+        Account::new(&fixture.key, &fixture.network),
+        index::Index::default(),
+    );
+    check(&mut Tables::open(&connection, &account, &mut index).unwrap())
+}
+
+#[test]
+fn rewriting_is_refused_in_both_directions_and_after_a_restore() {
+    let (fixture, mut paid_twice) = (Fixture::load(4), Vec::new());
+    for (original, texts) in REWRITINGS.lines().map(|line| line.split_once('|').unwrap()) {
+        for pair in texts
+            .split('|')
+            .flat_map(|text| [[original, text], [text, original]])
+        {
+            let [paid, new] = pair.map(|text| create_row(text, 1));
+            let (receipt, decision) = run_on_empty_record(&fixture, |tables| {
+                (pay_order(tables, &paid), describe_decision(tables, &new))
+            });
+            let restored_decision = run_on_empty_record(&fixture, |tables| {
+                tables.settle_transfer(&receipt, false).unwrap();
+                describe_decision(tables, &new)
+            });
+            let is_refused = [decision, restored_decision].map(|it| it.contains("--allow-repeat"));
+            paid_twice.extend((is_refused != [true; 2]).then_some((pair, is_refused)));
+        }
+    }
+    assert_eq!(paid_twice, []);
+}
+
+#[test]
+fn ordinary_references_are_paid_in_one_file_or_in_several() {
+    let fixture = Fixture::load(4);
+    for line in SERIES.lines() {
+        let rows = Vec::from_iter(line.split('|').map(|text| create_row(text, 1)));
+        let pair = crate::find_similar_pair(&Vec::from_iter(&rows));
+        assert!(pair.is_none(), "{pair:?}");
+        run_on_empty_record(&fixture, |tables| {
+            for row in &rows {
+                assert_eq!(describe_decision(tables, row), "new", "{}", row.reference);
+                pay_order(tables, row);
+            }
+        });
+    }
+}
+
+#[test]
+fn series_continues_after_one_confirmed_change_of_notation() {
+    Fixture::load(4).run_transaction(|tables| {
+        pay_order(tables, &create_row("2027-01", 1));
+        assert_eq!(describe_decision(tables, &create_row("02/2027", 2)), "new");
+        let mut row = create_row("02/2027", 1);
+        assert!(describe_decision(tables, &row).contains("another notation"));
+        row.is_repeat_allowed = true;
+        assert_eq!(describe_decision(tables, &row), "new");
+        pay_order(tables, &row);
+        assert_eq!(describe_decision(tables, &create_row("03/2027", 1)), "new");
+        assert!(describe_decision(tables, &create_row("01/2027", 1)).contains("2027-01"));
+    });
+}
+
+#[test]
+fn format_4_keeps_its_payments_receipts_and_cursor_and_gains_their_keys() {
+    let fixture = Fixture::load(4);
+    let holder = fs::File::create(fixture.path.with_added_extension("lock")).unwrap();
+    holder.lock_shared().unwrap();
+    fixture.assert_refused("an older release");
+    drop(holder);
+    drop(Record::open(&fixture.path, &fixture.key, &fixture.network, false).unwrap());
+    let results = fs::read_to_string(fixture.directory.path().join("results.jsonl")).unwrap();
+    let rewritings = ["inv-1001", "01. Okt", "M√ºller-1", "Jan-11", "$1,001"];
+    fixture.run_transaction(|tables| {
+        assert_eq!(tables.get_paid_count().unwrap(), 5);
+        for ((mut order, line), rewritten) in fixture
+            .read_orders()
+            .into_iter()
+            .zip(results.lines())
+            .zip(rewritings)
+        {
+            let Decision::Paid(paid) = decision::decide_order(tables, &order).unwrap() else {
+                panic!("reference {} was lost", order.reference);
+            };
+            assert_eq!(line.parse::<Value>().unwrap()["id"], paid.id.to_string());
+            assert_eq!(
+                tables.get_receipt(paid).unwrap().is_some(),
+                paid.sequence == 1
+            );
+            assert!(tables.get_cursor().next_height > paid.height);
+            (order.reference, order.origin) = (rewritten.parse().unwrap(), Origin::Spreadsheet);
+            assert!(
+                describe_decision(tables, &order).contains("--allow-repeat"),
+                "{rewritten}"
+            );
+        }
+    });
+}
