@@ -12,15 +12,17 @@ use morrow_service::sockets::set_write_timeout;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::Server;
 use crate::bodies::BODY_TIMEOUT;
 use crate::credentials::Grant;
+use crate::fragments::{FragmentScanner, TruncatedPaths};
 
 const MAX_HTTP2_STREAM_COUNT: u32 = 16_384;
-const MAX_HEADER_BYTES: u32 = 64 * 1024;
+pub const MAX_HEADER_BYTES: u32 = 64 * 1024;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +33,7 @@ pub struct ConnectionState {
     grants: Arc<Mutex<Vec<Grant>>>,
     /// Cancelled when the client has not read a response in time.
     pub write_timeout: CancellationToken,
+    pub truncated_paths: TruncatedPaths,
 }
 
 impl ConnectionState {
@@ -99,6 +102,8 @@ async fn serve_http(
         )),
         None => Either::Right(socket),
     };
+    let (mut scanner, paths) = (FragmentScanner::new(), state.truncated_paths.clone());
+    let stream = InspectReader::new(stream, move |bytes| scanner.scan_bytes(bytes, &paths));
     let request_state = state.clone();
     let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
         request.extensions_mut().insert(request_state.clone());

@@ -23,6 +23,8 @@ impl Gateway {
             Some(
                 "the state file has no recent block: it is catching up, or no listed validator sends blocks",
             )
+        } else if self.payer.get_record().has_recent_failure() {
+            Some("a transaction of the state file has just failed, as on a full disk")
         } else if self.capacity.payments.is_exhausted() {
             Some("the payments in progress have reached --max-pending")
         } else {

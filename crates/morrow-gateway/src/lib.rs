@@ -9,6 +9,7 @@ mod capacity;
 mod connection;
 mod credentials;
 mod error;
+mod fragments;
 mod health;
 mod metrics;
 mod payments;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{FromRef, Request, State};
-use axum::http::HeaderValue;
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
+use axum::http::{HeaderValue, Version};
 use axum::middleware::{Next, from_fn_with_state, map_request, map_request_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 
@@ -44,6 +44,10 @@ pub fn create_router(server: Server) -> Router {
         .route("/readyz", get(health::get_readiness))
         .route("/metrics", get(metrics::get_metrics))
         .route("/openapi.json", get(description))
+        .method_not_allowed_fallback(async || {
+            ErrorCode::MethodNotAllowed
+                .with_message("the path does not support this method; see the header Allow")
+        })
         .fallback(async || {
             ErrorCode::UnknownPath.with_message(
                 "the path is not in /openapi.json; write a slash in a reference as %2F",
@@ -61,6 +65,13 @@ async fn handle_request(
 ) -> Response {
     let request = request.map(|body| Body::new(DrainedBody(body)));
     let response = match authorize_request(&server, &connection, &request) {
+        Ok(())
+            if connection
+                .truncated_paths
+                .contains_path(request.uri().path()) =>
+        {
+            refuse_fragment(request.version())
+        }
         Ok(()) => next.run(request).await,
         Err(error) => error.into_response(),
     };
@@ -111,4 +122,13 @@ async fn refuse_query(request: Request) -> Result<Request, ApiError> {
             "the path takes no query string; write a question mark in a reference as %3F",
         )),
     }
+}
+
+/// An HTTP/1 connection closes, because all of its later requests would be refused too.
+fn refuse_fragment(version: Version) -> Response {
+    let header = (version < Version::HTTP_2).then_some((CONNECTION, "close"));
+    let error = ErrorCode::InvalidRequest.with_message(
+        "a request target on this connection has a fragment; write a number sign in a reference as %23",
+    );
+    (AppendHeaders(header), error).into_response()
 }

@@ -182,3 +182,20 @@ fn last_block_of_a_slot_orders_new_payments() {
         "timestamp_ms={timestamp_ms}, slot_end_ms={slot_end_ms}"
     );
 }
+
+#[test]
+fn unencoded_number_sign_and_wrong_method_pay_nothing() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let (client, body) = (&gateway.client, format_payment(1));
+    for line in ["PUT /v1/payments/RENT#1", "GET /v1/payments/RENT#1"] {
+        client.assert_error(line, &body, 400, "%23");
+    }
+    client.assert_error("POST /v1/payments/RENT", &body, 405, "method_not_allowed");
+    assert_eq!(
+        client.request_json("PUT /v1/payments/RENT%231", &body).0,
+        200
+    );
+    account.assert_paid(&network, [1]);
+}
