@@ -7,8 +7,10 @@ moment leaves the state after some whole block. docs/ledger-guide.md explains th
 import argparse
 import json
 import logging
+import signal
 import sqlite3
 import sys
+import zlib
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -18,6 +20,9 @@ from morrow_client import Block, Client, MorrowError, TransferFields
 # In minor units. It decides which transfers apply, so every ledger of a network needs the same.
 DEBIT_LIMIT = 100_000_000_000
 LOCK_TIMEOUT_S = 60
+RESTORE_HINT = (
+    "delete the database with its -wal and -shm files, and then restore a backup or replay the log"
+)
 
 # Amounts are decimal text, because they have 64 unsigned bits and SQLite integers are signed.
 SCHEMA = """
@@ -47,7 +52,7 @@ CREATE TABLE IF NOT EXISTS entries (
 
 
 class LedgerError(Exception):
-    """The database does not belong to the log that is being applied."""
+    """The database is inconsistent, or does not belong to the log that is being applied."""
 
 
 class Ledger:
@@ -59,12 +64,18 @@ class Ledger:
         database.execute("PRAGMA synchronous = FULL")
         database.executescript(SCHEMA)
         # The first header names the network id as its predecessor.
-        database.execute("INSERT OR IGNORE INTO checkpoint VALUES (0, ?, 0, ?)", [network_id] * 2)
+        database.execute(
+            "INSERT OR IGNORE INTO checkpoint (id, network_id, height, digest) VALUES (0, ?, 0, ?)",
+            [network_id] * 2,
+        )
         (stored_id,) = database.execute("SELECT network_id FROM checkpoint").fetchone()
         if stored_id != network_id:
             raise LedgerError(
                 f"the database is for network {stored_id.hex()}, not for {network_id.hex()}"
             )
+        add_table_summaries(database)
+        with open_transaction(database, "DEFERRED"):
+            check_tables(database)
 
     def get_height(self) -> int:
         return int(self._database.execute("SELECT height FROM checkpoint").fetchone()[0])
@@ -72,18 +83,28 @@ class Ledger:
     def apply_block(self, block: Block) -> None:
         header, database = block.header, self._database
         with open_transaction(database, "IMMEDIATE"):
-            height, digest = database.execute("SELECT height, digest FROM checkpoint").fetchone()
+            query = "SELECT height, digest, entry_count, checksum FROM checkpoint"
+            height, digest, entry_count, checksum = database.execute(query).fetchone()
             if header.height <= height:
                 # Another process on this database has applied it.
                 return
             if header.previous != digest:
                 raise LedgerError(f"block {header.height} does not follow stored block {height}")
+            if header.first_sequence != entry_count + 1:
+                raise LedgerError(
+                    f"entries are missing before block {header.height}; {RESTORE_HINT}"
+                )
+            checksum = int(checksum)
             for sequence, transfer in block.iter_transfers():
-                self._record_transfer(sequence, header.height, transfer.fields)
-            position = (header.height, header.compute_digest())
-            database.execute("UPDATE checkpoint SET height = ?, digest = ?", position)
+                checksum += self._record_transfer(sequence, header.height, transfer.fields)
+            entry_count += header.transfer_count
+            database.execute(
+                "UPDATE checkpoint SET height = ?, digest = ?, entry_count = ?, checksum = ?",
+                (header.height, header.compute_digest(), entry_count, str(checksum)),
+            )
 
-    def _record_transfer(self, sequence: int, height: int, fields: TransferFields) -> None:
+    def _record_transfer(self, sequence: int, height: int, fields: TransferFields) -> int:
+        """Returns the change of the balances' checksum."""
         sender, receiver, currency = fields.sender, fields.receiver, fields.currency
         is_applied = self._get_balance(sender, currency) - fields.amount >= -DEBIT_LIMIT
         if is_applied:
@@ -93,6 +114,7 @@ class Ledger:
         self._database.execute(
             "INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (sequence, height, *values)
         )
+        return is_applied * weigh_transfer(sender, receiver, currency, fields.amount)
 
     def _get_balance(self, account: bytes, currency: str) -> int:
         query = "SELECT balance FROM balances WHERE account = ? AND currency = ?"
@@ -102,6 +124,43 @@ class Ledger:
     def _add_to_balance(self, account: bytes, currency: str, amount: int) -> None:
         row = (account, currency, str(self._get_balance(account, currency) + amount))
         self._database.execute("INSERT OR REPLACE INTO balances VALUES (?, ?, ?)", row)
+
+
+def weigh_account(account: bytes, currency: str) -> int:
+    """The checksum is the sum of all balances, each multiplied by this weight."""
+    return zlib.crc32(account + currency.encode())
+
+
+def weigh_transfer(sender: bytes, receiver: bytes, currency: str, amount: int | str) -> int:
+    return int(amount) * (weigh_account(receiver, currency) - weigh_account(sender, currency))
+
+
+def add_table_summaries(database: sqlite3.Connection) -> None:
+    """Adds the columns that `check_tables` needs to a new database, or to one of version 0.3.0."""
+    query = "SELECT 1 FROM pragma_table_info('checkpoint') WHERE name = 'checksum'"
+    # A reader must not need the write lock, which a ledger that catches up rarely releases.
+    if database.execute(query).fetchall():
+        return
+    with open_transaction(database, "IMMEDIATE"):
+        if database.execute(query).fetchall():
+            return
+        database.execute("ALTER TABLE checkpoint ADD entry_count INTEGER")
+        database.execute("ALTER TABLE checkpoint ADD checksum TEXT")
+        applied = "SELECT sender, receiver, currency, amount FROM entries WHERE is_applied"
+        database.execute(
+            "UPDATE checkpoint SET entry_count = (SELECT count(*) FROM entries), checksum = ?",
+            [str(sum(weigh_transfer(*row) for row in database.execute(applied)))],
+        )
+
+
+def check_tables(database: sqlite3.Connection) -> None:
+    """Detects pages of different heights, as after a restore beside an old write-ahead log."""
+    expected = database.execute("SELECT entry_count, checksum FROM checkpoint").fetchone()
+    (entry_count,) = database.execute("SELECT count(*) FROM entries").fetchone()
+    balances = database.execute("SELECT balance, account, currency FROM balances")
+    checksum = sum(int(balance) * weigh_account(*key) for balance, *key in balances)
+    if (entry_count, str(checksum)) != expected:
+        raise LedgerError(f"the entries or balances do not match the stored height; {RESTORE_HINT}")
 
 
 @contextmanager
@@ -136,7 +195,10 @@ def follow_log(path: Path, directory: Path, preferred: int | None, to_height: in
 def print_balances(path: Path) -> None:
     if not path.is_file():
         raise LedgerError(f"{path} does not exist")
+    with open_database(path) as database:
+        add_table_summaries(database)
     with open_database(path) as database, open_transaction(database, "DEFERRED"):
+        check_tables(database)
         height, digest = database.execute("SELECT height, digest FROM checkpoint").fetchone()
         print(json.dumps({"height": height, "digest": digest.hex()}))
         for account, currency, balance in database.execute("SELECT * FROM balances ORDER BY 1, 2"):
@@ -162,6 +224,8 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # Unwinding closes the database, which removes its write-ahead log.
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
         if arguments.command == "follow":
             follow_log(

@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -168,3 +169,37 @@ def test_database_of_another_network_is_refused(mock: MockNetwork, tmp_path: Pat
     assert run_ledger(tmp_path / "ledger.db", tmp_path, 0, 1) == ""
     (tmp_path / "genesis.json").write_text(json.dumps(FakeLog(label="other").genesis))
     assert "the database is for network" in run_ledger(tmp_path / "ledger.db", tmp_path, 0, 2)
+
+
+def test_backup_beside_a_later_write_ahead_log_is_refused(
+    mock: MockNetwork, tmp_path: Path
+) -> None:
+    for numbers in [0], [1], [], []:
+        mock.log.append_block([mock.log.create_transfer(number) for number in numbers])
+    mock.set_streamers(create_streamer(mock.log.blocks))
+    mock.write_directory(tmp_path)
+    database, log_path = tmp_path / "a.db", tmp_path / "a.db-wal"
+    assert run_ledger(database, tmp_path, 0, 1) == ""
+    shutil.copy(database, tmp_path / "backup.db")
+    assert run_ledger(database, tmp_path, 0, 2) == ""
+    # An open connection keeps the log, which gets only the checkpoint of the empty block.
+    with closing(sqlite3.connect(database)) as reader:
+        reader.execute("SELECT height FROM checkpoint").fetchall()
+        assert run_ledger(database, tmp_path, 0, 3) == ""
+        log_bytes = log_path.read_bytes()
+    shutil.copy(tmp_path / "backup.db", database)
+    log_path.write_bytes(log_bytes)
+    assert "do not match the stored height" in run_ledger(database, tmp_path, 0, 4)
+
+
+def test_database_without_summaries_is_upgraded(mock: MockNetwork, tmp_path: Path) -> None:
+    transfers = [mock.log.create_transfer(number) for number in range(3)]
+    mock.set_streamers(create_streamer([mock.log.append_block([it]) for it in transfers]))
+    mock.write_directory(tmp_path)
+    database = tmp_path / "a.db"
+    assert run_ledger(database, tmp_path, 0, 2) == ""
+    with closing(sqlite3.connect(database)) as connection:
+        for column in "entry_count", "checksum":
+            connection.execute(f"ALTER TABLE checkpoint DROP {column}")
+    assert run_ledger(database, tmp_path, 0, 3) == ""
+    assert read_balances(database) == compute_balances(transfers)
