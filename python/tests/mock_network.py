@@ -10,8 +10,10 @@ from unittest.mock import patch
 
 import grpc
 
-from fake_log import FakeLog
-from morrow_client import Block, Client, Node, Receipt
+from fake_log import FakeLog, derive_bytes
+from morrow_client import Block, Client, Network, Node, Receipt, SigningKey, Transfer
+from morrow_client._claims import encode_expiry_claim, encode_status_claim, get_signed_bytes
+from morrow_client._ed25519 import sign_message
 from morrow_client._proto import morrow_pb2 as proto
 
 # Answers one unary call. Bytes are sent as they are.
@@ -72,19 +74,21 @@ def create_streamer(blocks: Sequence[Block]) -> Streamer:
 
 
 class MockValidator:
-    def __init__(self, index: int, network_id: bytes) -> None:
-        self.status = proto.GetStatusResponse(network_id=network_id, validator_index=index)
+    def __init__(self, index: int, network: Network) -> None:
+        self.network = network
+        self.identity_seed = derive_bytes(f"bank-{index}")
+        self.status = proto.GetStatusResponse(
+            network_id=network.id, validator_index=index, is_ready=True
+        )
         self.responder: Responder = fail_call
         self.streamer: Streamer = create_streamer([])
         self.call_count = 0
         self.chunk_count = 0
         self.server = grpc.server(ThreadPoolExecutor(16))
         handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
-            "Submit": grpc.unary_unary_rpc_method_handler(self._answer_call),
-            "GetReceipt": grpc.unary_unary_rpc_method_handler(self._answer_call),
-            "GetStatus": grpc.unary_unary_rpc_method_handler(
-                lambda *_: self.status.SerializeToString()
-            ),
+            "Submit": grpc.unary_unary_rpc_method_handler(self._answer_submission),
+            "GetReceipt": grpc.unary_unary_rpc_method_handler(self._answer_lookup),
+            "GetStatus": grpc.unary_unary_rpc_method_handler(self._get_status),
             "StreamBlocks": grpc.unary_stream_rpc_method_handler(self._stream_blocks),
         }
         self.server.add_generic_rpc_handlers(
@@ -93,9 +97,37 @@ class MockValidator:
         self.node = Node(index, f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}")
         self.server.start()
 
-    def _answer_call(self, _: bytes, context: grpc.ServicerContext) -> bytes:
+    def _sign_claim(self, claim: bytes) -> proto.ClaimSignature:
+        message = get_signed_bytes(self.network, self.status.epoch, claim)
+        return proto.ClaimSignature(
+            identity=SigningKey(self.identity_seed).public_key,
+            epoch=self.status.epoch,
+            signature=sign_message(self.identity_seed, message),
+        )
+
+    def _get_status(self, request: bytes, _: grpc.ServicerContext) -> bytes:
+        claim = encode_status_claim(proto.GetStatusRequest.FromString(request).nonce, self.status)
+        status = proto.GetStatusResponse(signature=self._sign_claim(claim))
+        status.MergeFrom(self.status)
+        return status.SerializeToString()
+
+    def _answer_submission(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        fields = Transfer.decode(proto.SubmitRequest.FromString(request).transfer).fields
+        return self._answer_call(fields.sender, fields.id.bytes, context)
+
+    def _answer_lookup(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        lookup = proto.GetReceiptRequest.FromString(request)
+        return self._answer_call(lookup.sender, lookup.id, context)
+
+    def _answer_call(
+        self, sender: bytes, transfer_id: bytes, context: grpc.ServicerContext
+    ) -> bytes:
         self.call_count += 1
         answer = self.responder(context)
+        if answer == proto.TransferResult(expired=proto.Expired()):
+            signature = self._sign_claim(encode_expiry_claim(sender, transfer_id))
+            expiries = proto.SignedExpiries(transfers=sender + transfer_id, signature=signature)
+            answer = proto.TransferResult(expired=proto.Expired(), expiries=expiries)
         return answer if isinstance(answer, bytes) else answer.SerializeToString()
 
     def _stream_blocks(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
@@ -112,10 +144,9 @@ class MockNetwork:
     def __init__(self, validator_count: int = 4) -> None:
         self.log = FakeLog(validator_count)
         self.validators = [
-            MockValidator(index, self.log.network.id) for index in range(validator_count)
+            MockValidator(index, self.log.network) for index in range(validator_count)
         ]
         self._clients: list[Client] = []
-        # An expiry counts only with a header that names the current epoch.
         self.set_streamers(create_streamer([FakeLog(validator_count).append_block([])]))
 
     def set_responders(self, *responders: Responder) -> None:

@@ -1,14 +1,17 @@
 """An expiry needs the claims of the latest epoch's members."""
 
-from dataclasses import replace
+import struct
+from dataclasses import astuple, replace
 from pathlib import Path
 
 import grpc
 import pytest
 
-from mock_network import MockNetwork, create_responder, create_streamer
-from morrow_client import Block, Expired, Unknown
+from fake_log import derive_bytes
+from mock_network import MockNetwork, create_responder, wait_for_cancellation
+from morrow_client import Expired, SigningKey, Unknown
 from morrow_client._encoding import encode_list, hash_value
+from morrow_client._membership import _decode_configuration
 from morrow_client._proto import morrow_pb2 as proto
 
 EXPIRED = create_responder(proto.TransferResult(expired=proto.Expired()))
@@ -17,9 +20,17 @@ PRUNED = create_responder(proto.TransferResult(pruned=proto.Pruned()))
 CONFIGURATION_PATH = Path(__file__).parents[2] / "crates/morrow-types/tests/configuration-v1.bin"
 
 
-def enter_epoch(mock: MockNetwork, suffix: bytes = b"") -> None:
+def enter_epoch(mock: MockNetwork, suffix: bytes = b"", delay_bound_ms: int = 20) -> None:
     """Makes the last mock validator member 4. All serve the handover, followed by `suffix`."""
     configuration = CONFIGURATION_PATH.read_bytes()
+    decoded = _decode_configuration(configuration)
+    assert (decoded.next_member_id, list(decoded.identities)) == (5, [1, 2, 3, 4])
+    for member_id, identity in decoded.identities.items():
+        key = SigningKey(derive_bytes(f"bank-{member_id}"))
+        configuration = configuration.replace(identity, key.public_key, 1)
+    parameters = replace(mock.log.network.parameters, delay_bound_ms=delay_bound_ms)
+    old, new = (struct.pack("<5Q", *astuple(it)) for it in (decoded.parameters, parameters))
+    configuration = configuration.replace(old, new)
     digest = hash_value("morrow/v1/configuration", configuration)
     header = replace(mock.log.append_block([]).header, proposal=digest)
     certified = header.encode() + mock.log.certify_header(header).certificate
@@ -35,6 +46,16 @@ def enter_epoch(mock: MockNetwork, suffix: bytes = b"") -> None:
         )
     joiner = mock.validators[3]
     joiner.node, joiner.status.validator_index = replace(joiner.node, index=4), 4
+    joiner.identity_seed = derive_bytes("bank-4")
+
+
+def assert_no_expiry(mock: MockNetwork, node_count: int = 4) -> None:
+    transfer = mock.log.create_transfer(0)
+    sender, transfer_id = transfer.fields.sender, transfer.fields.id
+    assert isinstance(mock.create_client(node_count).submit(transfer, timeout_s=2), Unknown)
+    assert isinstance(
+        mock.create_client(node_count).get_receipt(sender, transfer_id, timeout_s=2), Unknown
+    )
 
 
 def test_departed_member_does_not_confirm_an_expiry(mock: MockNetwork) -> None:
@@ -54,16 +75,36 @@ def test_joiner_confirms_an_expiry_only_with_a_valid_handover(
     assert isinstance(mock.create_client().submit(mock.log.create_transfer(0)), expected)
 
 
-@pytest.mark.parametrize("honest_age_ms", [0, 60_000])
-def test_claimants_cannot_hide_the_current_epoch(mock: MockNetwork, honest_age_ms: int) -> None:
+@pytest.mark.parametrize("node_count", [2, 4])
+def test_claimants_cannot_hide_the_current_epoch(mock: MockNetwork, node_count: int) -> None:
+    """Every validator serves a block of epoch 0 that is recent by the client's clock."""
     enter_epoch(mock)
     mock.set_responders(EXPIRED, EXPIRED, PRUNED)
-    for validator, epoch in zip(mock.validators, [0, 0, 1, 1], strict=True):
-        timestamp_ms = mock.log.start_ms - (honest_age_ms if epoch else 3_600_000)
-        header = replace(mock.log.blocks[0].header, view=epoch << 36 | 1, timestamp_ms=timestamp_ms)
-        validator.streamer = create_streamer([Block(mock.log.certify_header(header), ())])
-        validator.status.epoch = epoch
-    transfer = mock.log.create_transfer(0)
-    assert isinstance(mock.create_ordered_client().submit(transfer), Unknown)
-    lookup = mock.create_ordered_client().get_receipt(transfer.fields.sender, transfer.fields.id)
-    assert isinstance(lookup, Unknown)
+    mock.validators[0].status.epoch = mock.validators[1].status.epoch = 0
+    assert_no_expiry(mock, node_count)
+
+
+def test_node_without_a_member_key_does_not_confirm_an_expiry(mock: MockNetwork) -> None:
+    mock.set_responders(EXPIRED, EXPIRED, PRUNED)
+    mock.validators[1].identity_seed = derive_bytes("observer")
+    assert_no_expiry(mock)
+
+
+def test_members_that_are_not_ready_do_not_confirm_their_epoch(mock: MockNetwork) -> None:
+    mock.set_responders(EXPIRED, EXPIRED, PRUNED)
+    mock.validators[2].status.is_ready = mock.validators[3].status.is_ready = False
+    assert_no_expiry(mock)
+
+
+def test_timeouts_follow_the_latest_epoch(mock: MockNetwork) -> None:
+    """With the timing of genesis, a receipt would be overdue after 260 ms."""
+    enter_epoch(mock, delay_bound_ms=10_000)
+    mock.set_responders(wait_for_cancellation)
+    client = mock.create_client()
+
+    def count_calls() -> int:
+        previous_count = sum(it.call_count for it in mock.validators)
+        client.submit(mock.log.create_transfer(0), timeout_s=1)
+        return sum(it.call_count for it in mock.validators) - previous_count
+
+    assert any(count_calls() == 1 for _ in range(10))

@@ -1,5 +1,9 @@
 """Submissions and lookups against validators that fail, stall or lie."""
 
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import grpc
@@ -16,12 +20,15 @@ from mock_network import (
 )
 from morrow_client import (
     Acknowledged,
+    Client,
     Conflict,
     Expired,
     Found,
     Invalid,
+    Node,
     NotYetKnown,
     Receipt,
+    Transfer,
     Unknown,
     UnknownCause,
 )
@@ -130,7 +137,7 @@ def test_second_address_or_another_network_does_not_confirm_an_expiry(
 
 
 def test_oversized_response_is_refused(mock: MockNetwork) -> None:
-    answer = proto.TransferResult(invalid=proto.Invalid(reason="x" * 2 * 1024 * 1024))
+    answer = proto.TransferResult(invalid=proto.Invalid(reason="x" * 16 * 1024))
     mock.set_responders(create_responder(answer))
     outcome = mock.create_client().submit(mock.log.create_transfer(0), timeout_s=3)
     assert isinstance(outcome, Unknown)
@@ -172,3 +179,86 @@ def test_lookup_of_an_unordered_transfer_is_not_yet_known(mock: MockNetwork) -> 
 
 def test_empty_batch_has_no_outcomes(mock: MockNetwork) -> None:
     assert mock.create_client().submit_all([]) == []
+
+
+def test_response_without_a_message_is_a_false_answer(mock: MockNetwork) -> None:
+    receipt, _ = order_transfers(mock)
+    mock.set_responders(respond_with(receipt))
+    handler: grpc.RpcMethodHandler[bytes, bytes] = grpc.unary_stream_rpc_method_handler(
+        lambda *_: iter(())
+    )
+    handlers = dict.fromkeys(["Submit", "GetReceipt", "GetStatus"], handler)
+    server = grpc.server(
+        ThreadPoolExecutor(4),
+        [grpc.method_handlers_generic_handler("morrow.v1.Validator", handlers)],
+    )
+    nodes = [Node(0, f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")]
+    server.start()
+    try:
+        with Client(mock.log.network, nodes) as client:
+            client.generate_id()
+            outcome = client.submit(receipt.transfer)
+            assert isinstance(outcome, Unknown)
+            assert outcome.cause == UnknownCause.FALSE_ANSWER
+        with Client(mock.log.network, [*nodes, mock.validators[1].node], preferred=0) as client:
+            assert client.submit(receipt.transfer) == Acknowledged(receipt)
+    finally:
+        server.stop(None).wait()
+
+
+def test_slow_refusals_of_the_preferred_validator_do_not_hold_a_lookup(mock: MockNetwork) -> None:
+    """Each refusal lasts longer than a tick of the dispatcher, and is not late."""
+
+    def refuse_slowly(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        time.sleep(0.1)
+        return BUSY(context)
+
+    def deny_slowly(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        time.sleep(1)
+        return EXPIRED(context)
+
+    mock.set_responders(refuse_slowly, deny_slowly)
+    network, fields = mock.log.network, mock.log.create_transfer(0).fields
+    network = replace(network, parameters=replace(network.parameters, delay_bound_ms=10_000))
+    with Client(network, [it.node for it in mock.validators], preferred=0) as client:
+        assert client.get_receipt(fields.sender, fields.id, timeout_s=30) == Expired()
+
+
+def test_retries_leave_a_preferred_validator_that_refuses_everything(
+    mock: MockNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A large batch exhausts the budget for copies.
+    monkeypatch.setattr("morrow_client._router.Router.take_token", lambda *_: False)
+    receipt, _ = order_transfers(mock)
+    too_early = create_responder(
+        proto.TransferResult(busy=proto.Busy(reason=proto.BUSY_REASON_TOO_EARLY))
+    )
+
+    def recover_later(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        return (too_early if mock.validators[0].call_count <= 3 else respond_with(receipt))(context)
+
+    mock.set_responders(too_early, recover_later)
+    assert mock.create_client().submit(receipt.transfer) == Acknowledged(receipt)
+
+
+def test_blocked_iterable_does_not_stop_failover(mock: MockNetwork) -> None:
+    receipt, _ = order_transfers(mock)
+    has_failed_over, calling_thread = threading.Event(), threading.current_thread()
+
+    def record_failover(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        has_failed_over.set()
+        return respond_with(receipt)(context)
+
+    def generate_transfers() -> Iterator[Transfer]:
+        assert threading.current_thread() is calling_thread
+        yield receipt.transfer
+        assert has_failed_over.wait(30)
+
+    mock.set_responders(wait_for_cancellation, record_failover)
+    assert mock.create_client().submit_all(generate_transfers()) == [Acknowledged(receipt)]
+
+
+def test_exception_of_the_iterable_reaches_the_caller(mock: MockNetwork) -> None:
+    mock.set_responders(wait_for_cancellation)
+    with pytest.raises(ZeroDivisionError):
+        mock.create_client().submit_all(mock.log.create_transfer(1 // it) for it in (1, 0))

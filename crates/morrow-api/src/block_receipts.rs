@@ -4,7 +4,9 @@ use morrow_crypto::Digest;
 use morrow_types::{CertifiedHeader, DurableBlock, Transfer, count_shared_siblings};
 use prost::Message;
 
-use crate::convert::{FULL_MESSAGE_BYTES, check_limit, decode_certified, decode_path, encode_path};
+use crate::convert::{
+    FULL_MESSAGE_BYTES, check_limit, copy_field, decode_certified, decode_path, encode_path,
+};
 use crate::proto::submit_stream_response::Response;
 use crate::{DecodeError, Inclusion, MAX_MESSAGE_ENTRIES, MAX_PATH_LENGTH, proto};
 
@@ -94,7 +96,7 @@ pub fn decode_block_receipts(
             .copied();
         let path: Vec<Digest> = decode_path(&entry.path_prefix)?.chain(shared).collect();
         check_limit("path", path.len(), MAX_PATH_LENGTH)?;
-        let transfer = Some(entry.transfer).filter(|bytes| !bytes.is_empty());
+        let transfer = Some(copy_field(&entry.transfer)).filter(|bytes| !bytes.is_empty());
         let transfer = transfer.map(Transfer::decode).transpose()?;
         inclusions.push((
             entry.tag,

@@ -58,6 +58,21 @@ struct ListingOutline {
     blocks: BlockReceiptsOutline,
 }
 
+#[derive(Message)]
+struct MembershipOutline {
+    #[prost(message, repeated, tag = "2")]
+    members: Vec<()>,
+    #[prost(message, repeated, tag = "5")]
+    packages: Vec<()>,
+}
+
+impl BoundedMessage for proto::GetMembershipResponse {
+    fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+        let outline = MembershipOutline::decode(bytes)?;
+        Ok(outline.members.len() + outline.packages.len())
+    }
+}
+
 impl BoundedMessage for proto::ListTransfersResponse {
     fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
         let block_count = ListOutline::decode(bytes)?.entries.len();
@@ -91,7 +106,6 @@ impl BoundedMessage for proto::GetHandoverResponse {}
 impl BoundedMessage for proto::SubmitPackageRequest {}
 impl BoundedMessage for proto::SubmitPackageResponse {}
 impl BoundedMessage for proto::GetMembershipRequest {}
-impl BoundedMessage for proto::GetMembershipResponse {}
 
 /// Encodes `T` and decodes `U`.
 #[derive(Default)]
@@ -150,7 +164,10 @@ mod tests {
                 assert_eq!(is_accepted(listing), count == MAX_MESSAGE_ENTRIES);
             }
             let responses = [
-                Response::Results(proto::TaggedResults { results }),
+                Response::Results(proto::TaggedResults {
+                    results,
+                    expiries: None,
+                }),
                 Response::Receipts(receipts),
             ];
             let expected = count == MAX_MESSAGE_ENTRIES;

@@ -68,6 +68,11 @@ pub(crate) fn decode_array<const N: usize>(
     })
 }
 
+/// A decoded field is a slice of its message, and would keep all of the sender's padding allocated.
+pub(crate) fn copy_field(field: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(field)
+}
+
 pub(crate) fn encode_path(path: &[Digest]) -> Bytes {
     path.iter()
         .map(|digest| digest.0)
@@ -163,7 +168,7 @@ impl TryFrom<proto::Receipt> for Receipt {
             certified: decode_certified(message.certified)?,
             position: message.position,
             path: decode_path(&message.path)?.collect(),
-            transfer: Transfer::decode(message.transfer)?,
+            transfer: Transfer::decode(copy_field(&message.transfer))?,
         })
     }
 }
@@ -206,6 +211,7 @@ impl From<Answer> for proto::TransferResult {
         };
         Self {
             result: Some(result),
+            expiries: None,
         }
     }
 }
@@ -253,7 +259,7 @@ impl TryFrom<proto::BlockChunk> for BlockChunk {
             certified: decode_certified(message.certified)?,
             lane_indexes: message.lane_indexes,
             first_position: message.first_position,
-            transfers: TransferList::decode(message.transfers)?,
+            transfers: TransferList::decode(copy_field(&message.transfers))?,
         })
     }
 }
@@ -314,7 +320,13 @@ pub fn encode_results(
                 break;
             }
         }
-        messages.push(Response::Results(proto::TaggedResults { results }).into());
+        messages.push(
+            Response::Results(proto::TaggedResults {
+                results,
+                expiries: None,
+            })
+            .into(),
+        );
     }
     messages
 }

@@ -7,6 +7,8 @@ mod answer;
 #[cfg(feature = "grpc")]
 mod block_receipts;
 #[cfg(feature = "grpc")]
+mod claim;
+#[cfg(feature = "grpc")]
 mod codec;
 #[cfg(feature = "grpc")]
 mod convert;
@@ -19,6 +21,8 @@ use std::time::Duration;
 pub use answer::{Answer, BusyReason, Inclusion};
 #[cfg(feature = "grpc")]
 pub use block_receipts::{OrderedSubmission, decode_block_receipts, encode_block_receipts};
+#[cfg(feature = "grpc")]
+pub use claim::{Claim, ClaimSigner, Claimant, ExpiryKey, STATUS_NONCE_BYTES};
 #[cfg(feature = "grpc")]
 pub use codec::BoundedMessage;
 #[cfg(feature = "grpc")]
@@ -50,6 +54,5 @@ pub const MAX_PATH_LENGTH: usize = 32;
 pub const MAX_LISTING_WAIT: Duration = Duration::from_secs(1);
 /// The time between heartbeats on a submit stream.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// The `validator_index` in an observer's status. No validator has it, so no client counts an
-/// observer's denials.
+/// The `validator_index` in an observer's status. No validator has it.
 pub const OBSERVER_INDEX: u32 = u32::MAX;

@@ -1,25 +1,22 @@
 //! The rule for believing `expired`, which has no proof.
 
-use morrow_types::{Configuration, Network, ValidatorIndex, ValidatorSet, get_fault_count};
+use morrow_types::{Configuration, Network, ValidatorSet, get_fault_count};
 
-/// An expiry needs the claims of f + 1 distinct validators, or that of the trusted one. The
-/// client's clock takes no part in it.
+/// An expiry needs the claims of f + 1 distinct members. The client's clock takes no part in it.
 #[derive(Clone, Copy, Debug)]
 pub struct ExpiryRule {
     epoch: u64,
     /// A departed member is bound by no limit on faults, so its claim does not count.
     members: ValidatorSet,
     honest_threshold: usize,
-    trusted: Option<ValidatorIndex>,
 }
 
 impl ExpiryRule {
-    pub fn new(network: &Network, trusted: Option<ValidatorIndex>) -> Self {
+    pub fn new(network: &Network) -> Self {
         Self {
             epoch: 0,
             members: network.iter_validators().collect(),
             honest_threshold: network.get_honest_threshold(),
-            trusted,
         }
     }
 
@@ -38,33 +35,17 @@ impl ExpiryRule {
 
     /// Returns how many validators must join `claimants`. Zero confirms the expiry.
     pub fn count_missing_claims(&self, claimants: &ValidatorSet) -> usize {
-        if self.trusted.is_some_and(|index| claimants.contains(index)) {
-            return 0;
-        }
         let members = claimants
             .iter()
             .filter(|index| self.members.contains(*index));
         self.honest_threshold.saturating_sub(members.count())
-    }
-
-    /// Returns the lowest height that the reports of a quorum of members do not exceed.
-    #[cfg(feature = "transport")]
-    pub fn find_quorum_height<H: Ord + Copy>(&self, reports: &[(ValidatorIndex, H)]) -> Option<H> {
-        let reports = reports
-            .iter()
-            .filter(|(index, _)| self.members.contains(*index));
-        let mut heights: Vec<H> = reports.map(|(_, height)| *height).collect();
-        heights.sort_unstable();
-        heights
-            .get(self.members.len() - self.honest_threshold)
-            .copied()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use morrow_crypto::Bls;
-    use morrow_types::{Genesis, Parameters};
+    use morrow_types::{Genesis, Parameters, ValidatorIndex};
 
     use super::*;
 
@@ -72,7 +53,7 @@ mod tests {
     fn later_epoch_raises_the_threshold_and_discounts_departed_members() {
         let deal =
             |count, quorum| Genesis::deal::<Bls>(count, quorum, Parameters::default(), [1; 32]).0;
-        let mut rule = ExpiryRule::new(&deal(4, 3).to_network(), None);
+        let mut rule = ExpiryRule::new(&deal(4, 3).to_network());
         let count_missing = |rule: &ExpiryRule, ids: &[u16]| {
             rule.count_missing_claims(&ids.iter().copied().map(ValidatorIndex).collect())
         };

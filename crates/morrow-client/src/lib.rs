@@ -22,7 +22,7 @@ pub use receipt_verifier::ReceiptVerifier;
 pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
-    AttemptRecord, Client, ClientConfig, ClientError, Connector, FollowConfig, Follower, Lookup,
-    NodeSurvey, Snapshot, TransferLister, claims_membership, get_first_status, get_unix_ms,
-    is_recent,
+    AttemptRecord, Client, ClientConfig, ClientError, Connector, FilteredChannel, FollowConfig,
+    Follower, Lookup, NodeSurvey, Snapshot, TransferLister, claims_membership, get_first_status,
+    get_unix_ms, is_recent,
 };

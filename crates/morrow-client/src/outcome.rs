@@ -13,7 +13,7 @@ pub enum Outcome {
     /// The verified receipt of another transfer with the same sender and id. The submitted
     /// contents will never be ordered.
     Conflict(Receipt),
-    /// The transfer is not in the log and never will be, according to f + 1 validators or the
+    /// The transfer is not in the log and never will be, according to f + 1 members or the
     /// trusted one. It is safe to pay again under a new id.
     Expired,
     /// The signature is invalid, as checked locally.
@@ -33,7 +33,7 @@ pub enum UnknownCause {
     Busy(BusyReason),
     /// A validator has deleted the blocks that could hold the transfer.
     Pruned,
-    /// Fewer than f + 1 validators said that the transfer expired.
+    /// Fewer than f + 1 members have signed the expiry, or no quorum confirms who the members are.
     UnconfirmedExpiry,
 }
 
@@ -57,7 +57,7 @@ impl fmt::Display for UnknownCause {
             Self::NoAnswer => "no validator gave a verifiable answer",
             Self::Busy(reason) => return reason.fmt(formatter),
             Self::Pruned => "the validator has pruned the blocks that could hold the transfer",
-            Self::UnconfirmedExpiry => "fewer than f + 1 validators said that the transfer expired",
+            Self::UnconfirmedExpiry => "fewer than f + 1 members said that the transfer expired, or no quorum confirms the current members",
         })
     }
 }

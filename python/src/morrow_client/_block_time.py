@@ -8,7 +8,7 @@ from contextlib import closing
 from functools import partial
 
 from ._block_stream import BlockStream
-from ._connection import Connection, decode_certified
+from ._connection import Connection, decode_certified, get_response
 from ._hedging import ask_validators
 from ._proto import morrow_pb2 as proto
 from .header import Header
@@ -29,7 +29,7 @@ def fetch_header(network: Network, connection: Connection, height: int, timeout_
 
 def fetch_latest_header(network: Network, connection: Connection) -> Header:
     """Like `fetch_header`, for the height that the validator reports as its latest."""
-    response = connection.start_call("GetStatus", b"", _CALL_TIMEOUT_S).result()
+    response = get_response(connection.start_call("GetStatus", b"", _CALL_TIMEOUT_S))
     height = max(1, proto.GetStatusResponse.FromString(response).durable_height)
     return fetch_header(network, connection, height, _CALL_TIMEOUT_S)
 
@@ -41,34 +41,32 @@ class BlockTimeCache:
         self._max_age_s = min(_MAX_CACHE_AGE_S, network.parameters.transfer_lifetime_ms / 4000)
         self._lock = threading.Lock()
         self._timestamp_ms = 0
-        # The next fetch accepts no earlier header, because an id has expired.
-        self._min_timestamp_ms = 0
         self._fetched_at = -math.inf
 
     def get_timestamp_ms(self) -> int:
         """Returns a recent verified block's timestamp, or 0 if no validator has provided one."""
         with self._lock:
             if time.monotonic() - self._fetched_at > self._max_age_s:
-                self._fetch_timestamp()
-                self._min_timestamp_ms, self._fetched_at = 0, time.monotonic()
+                self._fetch_timestamp(0)
             return self._timestamp_ms
 
     def record_expiry(self, created_ms: int) -> None:
-        """Discards the cached time if an expired id of `created_ms` shows it to be too low."""
+        """Fetches the time again if an expired id of `created_ms` shows it to be too low."""
         end_ms = created_ms + self._network.parameters.transfer_lifetime_ms
         with self._lock:
-            if end_ms > max(self._timestamp_ms, self._min_timestamp_ms, _get_unix_ms()):
-                self._min_timestamp_ms, self._fetched_at = end_ms, -math.inf
+            if end_ms > max(self._timestamp_ms, _get_unix_ms()):
+                self._fetch_timestamp(end_ms)
 
-    def _fetch_timestamp(self) -> None:
+    def _fetch_timestamp(self, min_timestamp_ms: int) -> None:
         """Reads headers until one is near the local clock, or f + 1 validators have answered."""
         headers = ask_validators(self._connections, partial(fetch_latest_header, self._network))
         for answer_count, header in enumerate(headers, 1):
             self._timestamp_ms = max(self._timestamp_ms, header.timestamp_ms)
             is_recent = abs(self._timestamp_ms - _get_unix_ms()) <= self._max_age_s * 1000
             has_honest_answer = answer_count > get_fault_count(len(self._connections))
-            if self._timestamp_ms >= self._min_timestamp_ms and (is_recent or has_honest_answer):
-                return
+            if self._timestamp_ms >= min_timestamp_ms and (is_recent or has_honest_answer):
+                break
+        self._fetched_at = time.monotonic()
 
 
 def _get_unix_ms() -> int:

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 import grpc
 
-from ._encoding import read_text_file
+from ._encoding import check_bytes, read_text_file
 from ._proto import morrow_pb2 as proto
 from .errors import FormatError, MorrowError, ProofError
 from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
@@ -22,13 +22,16 @@ from .receipt import Receipt
 from .transfer import Transfer
 
 SERVICE_PATH = "/morrow.v1.Validator/"
+_MAX_RESPONSE_BYTES = 2 * 1024 * 1024
+# For a result or a status, of which thousands can await the caller. A receipt has under 6 KiB.
+_MAX_SHORT_RESPONSE_BYTES = 16 * 1024
 _MAX_PATH_BYTES = 32 * 32
 _MAX_DETAIL_CHARACTERS = 300
 # Any access by other users, and more than reading by the group. Kubernetes mounts keys as 0440.
 _FORBIDDEN_KEY_MODE = 0o037
 SILENCE_CODES = (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED)
-_CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
-    ("grpc.max_receive_message_length", 2 * 1024 * 1024),
+_Options = list[tuple[str, int | str]]
+_CHANNEL_OPTIONS: _Options = [
     # The default backoff grows to two minutes, during which a restarted validator stays unused.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
@@ -51,20 +54,21 @@ class Connection:
         self.suspended_until = 0.0
         # Whether the suspension is only for lateness, which an honest validator can have too.
         self.is_merely_late = False
-        self._create_channel = _build_channel_factory(node)
+        self._create_channel, self._options = _build_channel_factory(node)
         self._lock = threading.RLock()
         self._open_channels: set[grpc.Channel] = set()
         self._is_closed = False
-        self._channel = self.open_channel()
+        self._channel = self.open_channel(_MAX_SHORT_RESPONSE_BYTES)
         # The deadline of the first call since the latest response.
         self._dead_at = math.inf
 
-    def open_channel(self) -> grpc.Channel:
+    def open_channel(self, max_response_bytes: int = _MAX_RESPONSE_BYTES) -> grpc.Channel:
         """Returns a channel with a new connection. Pass it to `close_channel` afterwards."""
         with self._lock:
             if self._is_closed:
                 raise MorrowError("the client is closed")
-            self._open_channels.add(channel := self._create_channel())
+            options = [*self._options, ("grpc.max_receive_message_length", max_response_bytes)]
+            self._open_channels.add(channel := self._create_channel(options))
             return channel
 
     def close_channel(self, channel: grpc.Channel) -> None:
@@ -88,7 +92,10 @@ class Connection:
         with self._lock:
             if time.monotonic() >= self._dead_at:
                 self.close_channel(self._channel)
-                self._channel, self._dead_at = self.open_channel(), math.inf
+                self._channel, self._dead_at = (
+                    self.open_channel(_MAX_SHORT_RESPONSE_BYTES),
+                    math.inf,
+                )
             self._dead_at = min(self._dead_at, time.monotonic() + timeout_s)
             method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(
                 service_path + method_name
@@ -96,6 +103,21 @@ class Connection:
             future = method.future(message, timeout=timeout_s)
         future.add_done_callback(lambda _: self._record_completion(future.code()))
         return future
+
+    def fetch_handover(self, timeout_s: float) -> bytes:
+        """Returns the validator's latest handover, unverified."""
+        channel = self.open_channel()
+        try:
+            with self._lock:
+                if self._is_closed:
+                    raise MorrowError("the client is closed")
+                method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(
+                    "/morrow.v1.Membership/GetHandover"
+                )
+                call = method.future(b"", timeout=timeout_s)
+            return proto.GetHandoverResponse.FromString(get_response(call)).handover
+        finally:
+            self.close_channel(channel)
 
     def _record_completion(self, code: grpc.StatusCode) -> None:
         # It takes no lock, because closing a channel waits for the thread that calls it.
@@ -105,8 +127,7 @@ class Connection:
     def check_identity(self, status: proto.GetStatusResponse) -> None:
         """Raises `ProofError` unless `status` has the expected network id and validator index.
 
-        Another network truthfully denies every transfer, and two addresses of one validator would
-        count twice toward f + 1.
+        Another network truthfully denies every transfer.
         """
         if status.network_id != self._network_id:
             raise ProofError(f"the validator is not in network {self._network_id.hex()}")
@@ -118,6 +139,11 @@ class Connection:
     def suspend_until(self, end: float, *, is_merely_late: bool = False) -> None:
         if end >= self.suspended_until:
             self.suspended_until, self.is_merely_late = end, is_merely_late
+
+
+def get_response(call: "grpc.Future[bytes]") -> bytes:
+    """gRPC lets a unary call succeed without a message, and its result is then `None`."""
+    return check_bytes("the response", call.result())
 
 
 def parse_target(node: Node) -> str:
@@ -143,11 +169,11 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _build_channel_factory(node: Node) -> Callable[[], grpc.Channel]:
+def _build_channel_factory(node: Node) -> tuple[Callable[[_Options], grpc.Channel], _Options]:
     # The scheme keeps a host named `unix` from selecting another resolver.
     target, options = "dns:///" + parse_target(node), list(_CHANNEL_OPTIONS)
     if node.tls is None:
-        return partial(grpc.insecure_channel, target, [*options, ("grpc.enable_http_proxy", 0)])
+        return partial(grpc.insecure_channel, target), [*options, ("grpc.enable_http_proxy", 0)]
     if node.tls.server_name is not None:
         options.append(("grpc.ssl_target_name_override", node.tls.server_name))
     credentials = grpc.ssl_channel_credentials(
@@ -161,7 +187,7 @@ def _build_channel_factory(node: Node) -> Callable[[], grpc.Channel]:
             f"{node.tls.private_key} holds a private key but has mode {mode:o}; "
             "run `chmod 600` on it"
         )
-    return partial(grpc.secure_channel, target, credentials, options)
+    return partial(grpc.secure_channel, target, credentials), options
 
 
 def _read_pem_file(path: Path, label: str) -> bytes:

@@ -5,21 +5,20 @@ import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import Generic
 
 import grpc
 from google.protobuf.message import DecodeError
 
-from ._connection import SILENCE_CODES, Connection, describe_error
+from ._connection import SILENCE_CODES, Connection, describe_error, get_response
 from ._epoch_proof import EpochProver
 from ._proto import morrow_pb2 as proto
+from ._request_queue import MAX_PENDING_REQUESTS, RequestQueue
 from ._requests import Request, Result, RetryAction
-from .errors import FormatError, ProofError, UnavailableError
+from .errors import FormatError, ProofError
 from .outcome import Unknown, UnknownCause
 
-MAX_PENDING_REQUESTS = 4096
-
+_MIN_LOOKUP_TIMEOUT_S = 10.0
 # Bounds the time for which starting requests delays the handling of answers.
 _MAX_START_COUNT = 256
 _TICK_S = 0.05
@@ -39,23 +38,25 @@ _FAN_OUT_DELAY_FACTOR = 1 / 6
 @dataclass(frozen=True)
 class _Call:
     # A plain `Future` is the proof of the current epoch, which is the last step of an expiry.
-    future: "grpc.Future[bytes] | Future[bytes]"
-    overdue_at: float
-    # If set, the call asks for the validator's identity, on which this answer depends.
-    expiry: proto.TransferResult | None
-    # If above 0, the identity is checked, and the call asks for the proof of this claimed epoch.
-    epoch: int
+    future: "grpc.Future[bytes] | Future[bool]"
+    started_at: float
+    # If set, this answer depends on the call: the proof, or the trusted validator's identity.
+    expiry: proto.TransferResult | None = None
+    # The signers of the expiry before the proof was requested.
+    claimants: frozenset[bytes] = frozenset()
 
 
 @dataclass(eq=False)
 class Pending(Generic[Result]):
     index: int
     request: Request[Result]
-    deadline: float
+    started_at: float
     calls: dict[Connection, _Call] = field(default_factory=dict)
     excluded: set[Connection] = field(default_factory=set)
     retry_at: dict[Connection, float] = field(default_factory=dict)
     retry_count: int = 0
+    # The validators that have refused or failed in the current round of retries.
+    failed_in_round: set[Connection] = field(default_factory=set)
     paused_until: float = 0.0
     # The start times of the calls to other validators than the preferred one.
     failover_times: list[float] = field(default_factory=list)
@@ -71,40 +72,51 @@ class Pending(Generic[Result]):
 
 
 class Dispatcher(Generic[Result]):
-    """Runs on the calling thread. gRPC threads only put completed calls into a queue."""
+    """Runs on one thread. gRPC threads only put completed calls into a queue."""
 
     def __init__(
         self,
         connections: Sequence[Connection],
         epochs: EpochProver,
         method_name: str,
-        attempt_timeout_s: float,
-        timeout_s: float,
+        timeout_s: float | None,
     ) -> None:
         self._connections = connections
         self._epochs = epochs
         self._method_name = method_name
-        self._attempt_timeout_s = attempt_timeout_s
-        self._timeout_s = timeout_s
+        self._requested_timeout_s = timeout_s
+        self._update_timing()
         # More than a third of the validators, so that f failures in a row cost no delay.
         self._max_immediate_retries = len(connections) // 3 + 1
-        self._completed = queue.SimpleQueue[tuple[Pending[Result], Connection]]()
+        self._completed = queue.SimpleQueue[tuple[Pending[Result], Connection] | None]()
+        self._unstarted = RequestQueue[Request[Result]]()
         self._pending: dict[int, Pending[Result]] = {}
         self._results: dict[int, Result] = {}
 
     def run_requests(self, requests: Iterable[Request[Result]]) -> list[Result]:
         """Returns the results in the order of `requests`, which is consumed as calls complete."""
-        unstarted, next_tick = enumerate(requests), 0.0
+        self._unstarted.feed_consumer(requests, self._run_loop, lambda: self._completed.put(None))
+        return [self._results[index] for index in range(len(self._results))]
+
+    def _update_timing(self) -> None:
+        """Derives the timeouts of a lookup from the latest verified epoch."""
+        latest = self._epochs.membership.latest
+        self._attempt_timeout_s = 3 * latest.parameters.delay_bound_ms / 1000
+        default_s = max(_MIN_LOOKUP_TIMEOUT_S, len(latest.identities) * self._attempt_timeout_s)
+        self._timeout_s = self._requested_timeout_s or default_s
+
+    def _run_loop(self) -> None:
+        unstarted, next_tick = self._unstarted, 0.0
         try:
-            while True:
+            while not unstarted.is_cancelled:
+                if unstarted.is_complete and not unstarted.items and not self._pending:
+                    return
                 capacity = min(MAX_PENDING_REQUESTS - len(self._pending), _MAX_START_COUNT)
-                started = list(islice(unstarted, capacity))
-                if not started and not self._pending:
-                    return [self._results[index] for index in range(len(self._results))]
-                for index, request in started:
-                    self._start_request(Pending(index, request, time.monotonic() + self._timeout_s))
-                self._handle_completed_calls(0 if started else _TICK_S)
+                for _ in range(start_count := min(capacity, len(unstarted.items))):
+                    self._start_request(Pending(*unstarted.items.popleft(), time.monotonic()))
+                self._handle_completed_calls(0 if start_count else _TICK_S)
                 if time.monotonic() >= next_tick:
+                    self._update_timing()
                     for pending in list(self._pending.values()):
                         self._advance_request(pending)
                     next_tick = time.monotonic() + _TICK_S
@@ -121,12 +133,18 @@ class Dispatcher(Generic[Result]):
         """Handles only what is queued now, so that fast refusals cannot starve the timers."""
         for _ in range(max(1, self._completed.qsize())):
             try:
-                pending, connection = self._completed.get(timeout=wait_s)
+                completed = self._completed.get(timeout=wait_s)
             except queue.Empty:
                 return
-            if pending.index in self._pending:
-                self._handle_call(pending, connection)
-                self._advance_request(pending)
+            if completed and completed[0].index in self._pending:
+                self._handle_call(*completed)
+                self._advance_request(completed[0])
+
+    def _is_overdue(self, call: _Call, now: float) -> bool:
+        # A change of the timing makes honest validators look late.
+        if is_overdue := now >= call.started_at + self._attempt_timeout_s:
+            self._epochs.refresh_parameters()
+        return is_overdue
 
     def _handle_call(self, pending: Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
@@ -134,17 +152,17 @@ class Dispatcher(Generic[Result]):
             if (answer := self._read_answer(pending, connection, call, now)) is None:
                 return
             action = request.handle_answer(connection.index, answer)
+            if self._needs_another_proof(call):
+                action = RetryAction.RETRY_LATER
             # A refusal takes one round trip. A late one holds a transfer as silence does.
-            if request.result is None and now >= call.overdue_at - self._attempt_timeout_s / 2:
+            is_late = call.expiry is None and now >= call.started_at + self._attempt_timeout_s / 2
+            if request.result is None and is_late:
                 self._suspend_connection(connection, now)
         except grpc.RpcError as error:
             is_silent = error.code() in SILENCE_CODES
             cause = UnknownCause.NO_ANSWER if is_silent else UnknownCause.UNREACHABLE
             request.last_failure = Unknown(cause, f"{connection.url}: {describe_error(error)}")
             self._suspend_connection(connection, now, is_merely_late=is_silent)
-            action = RetryAction.RETRY_LATER
-        except UnavailableError as error:
-            request.last_failure = Unknown(UnknownCause.UNCONFIRMED_EXPIRY, str(error))
             action = RetryAction.RETRY_LATER
         except (DecodeError, FormatError, ProofError) as error:
             request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, f"{connection.url}: {error}")
@@ -153,9 +171,15 @@ class Dispatcher(Generic[Result]):
         if action is RetryAction.RETRY_LATER:
             # The delay grows with every refusal, so that an overloaded network gets fewer calls.
             delay_s = _MIN_RETRY_DELAY_S * 2 ** min(pending.retry_count, 16)
+            # The preferred validator is always asked again, which must not delay untried ones.
+            has_tried_all = len(pending.retry_at.keys() | pending.excluded) == len(
+                self._connections
+            )
+            may_pause = connection is not self._connections[0] or has_tried_all
             pending.retry_at[connection] = now + min(delay_s, _MAX_RETRY_DELAY_S)
             pending.retry_count += 1
-            if pending.retry_count > self._max_immediate_retries:
+            pending.failed_in_round.add(connection)
+            if may_pause and pending.retry_count > self._max_immediate_retries:
                 pending.paused_until = pending.retry_at[connection]
         else:
             pending.excluded.add(connection)
@@ -165,36 +189,53 @@ class Dispatcher(Generic[Result]):
     def _read_answer(
         self, pending: Pending[Result], connection: Connection, call: _Call, now: float
     ) -> proto.TransferResult | None:
-        """Returns `None` after it starts a further call that an expiry needs before it counts."""
-        request, response = pending.request, call.future.result()
-        if call.expiry is None:
-            answer = proto.TransferResult.FromString(response)
-            if not answer.HasField("expired"):
-                return answer
-            self._start_call(pending, connection, now, expiry=answer)
-            return None
+        """Returns `None` if it confirms an expiry, or starts a further call that one needs."""
+        request, latest = pending.request, self._epochs.membership.latest
         if isinstance(call.future, Future):
-            return call.expiry
-        if call.epoch:
-            handover = proto.GetHandoverResponse.FromString(response).handover
-            request.membership.apply_handover(handover, call.epoch)
-        else:
-            status = proto.GetStatusResponse.FromString(response)
-            connection.check_identity(status)
-            if connection.index == request.trusted:
+            if not call.future.result() or latest.count_missing_claims(call.claimants):
                 return call.expiry
-            if status.epoch > request.membership.epoch:
-                self._start_call(pending, connection, now, expiry=call.expiry, epoch=status.epoch)
-                return None
-        proof = _Call(self._epochs.start_proof(), now + self._attempt_timeout_s, call.expiry, 0)
-        self._add_call(pending, connection, proof)
+        elif call.expiry is not None:
+            connection.check_identity(proto.GetStatusResponse.FromString(get_response(call.future)))
+        else:
+            answer = proto.TransferResult.FromString(get_response(call.future))
+            if answer.HasField("expired"):
+                self._start_expiry_check(pending, connection, answer, now)
+            return None if connection in pending.calls else answer
+        request.confirm_expiry()
         return None
+
+    def _start_expiry_check(
+        self,
+        pending: Pending[Result],
+        connection: Connection,
+        answer: proto.TransferResult,
+        now: float,
+    ) -> None:
+        request, latest = pending.request, self._epochs.membership.latest
+        signature = answer.expiries.signature
+        if connection.index == request.trusted:
+            self._start_call(pending, connection, now, expiry=answer)
+        elif request.record_claimant(signature) and (
+            signature.epoch > latest.epoch or not latest.count_missing_claims(request.claimants)
+        ):
+            proof = _Call(self._epochs.start_proof(), now, answer, request.claimants)
+            self._add_call(pending, connection, proof)
+
+    def _needs_another_proof(self, call: _Call) -> bool:
+        """Returns whether `call` left an expiry unconfirmed only because too few were ready."""
+        return (
+            bool(call.claimants)
+            and not self._epochs.membership.latest.count_missing_claims(call.claimants)
+            and self._epochs.has_enough_nodes()
+        )
 
     def _advance_request(self, pending: Pending[Result]) -> None:
         request, now = pending.request, time.monotonic()
         if request.result is not None:
             return self._finish_request(pending, request.result, now)
-        if now >= pending.deadline or len(pending.excluded) == len(self._connections):
+        if now >= pending.started_at + self._timeout_s or len(pending.excluded) == len(
+            self._connections
+        ):
             return self._finish_request(pending, request.get_fallback_result(), now)
         if now >= pending.paused_until:
             self._start_missing_calls(pending, now)
@@ -211,13 +252,17 @@ class Dispatcher(Generic[Result]):
             ), 0 if is_restored else connection.suspended_until
 
         # A preferred validator that is only busy or late always gets the request too, so that
-        # hostile ones cannot hold it. While it is suspended, another is asked beside it.
+        # hostile ones cannot hold it. If it is suspended or has refused, another is asked too.
         is_suspended = now < preferred.suspended_until
         if pending.can_call(preferred, now) and (not is_suspended or preferred.is_merely_late):
             self._start_call(pending, preferred, now)
-        timely = {connection for connection, call in pending.calls.items() if now < call.overdue_at}
+        timely = {
+            connection
+            for connection, call in pending.calls.items()
+            if not self._is_overdue(call, now)
+        }
         other_count = len(timely - {preferred})
-        timely_count = other_count if is_suspended else len(timely)
+        timely_count = other_count if is_suspended or preferred in pending.retry_at else len(timely)
         missing_count = max(0, pending.request.get_concurrency() - timely_count)
         if missing_count == 0:
             return
@@ -242,17 +287,13 @@ class Dispatcher(Generic[Result]):
         connection: Connection,
         now: float,
         expiry: proto.TransferResult | None = None,
-        epoch: int = 0,
     ) -> None:
         timeout_s = max(_CALL_TIMEOUT_FACTOR * self._attempt_timeout_s, _MIN_CALL_TIMEOUT_S)
         if expiry is None:
             future = connection.start_call(self._method_name, pending.request.message, timeout_s)
-        elif epoch:
-            future = connection.start_call("GetHandover", b"", timeout_s, "/morrow.v1.Membership/")
         else:
             future = connection.start_call("GetStatus", b"", timeout_s)
-        call = _Call(future, now + self._attempt_timeout_s, expiry, epoch)
-        self._add_call(pending, connection, call)
+        self._add_call(pending, connection, _Call(future, now, expiry))
 
     def _add_call(self, pending: Pending[Result], connection: Connection, call: _Call) -> None:
         pending.calls[connection] = call
@@ -261,8 +302,9 @@ class Dispatcher(Generic[Result]):
     def _finish_request(self, pending: Pending[Result], result: Result, now: float) -> None:
         self._results[pending.index] = result
         del self._pending[pending.index]
+        self._unstarted.record_result()
         for connection, call in pending.calls.items():
-            if call.future.cancel() and now >= call.overdue_at:
+            if call.future.cancel() and self._is_overdue(call, now):
                 self._suspend_connection(connection, now)
 
     def _suspend_connection(

@@ -1,81 +1,115 @@
-"""Finds the current epoch in a certified header, so that no claimant's own report decides it.
+"""Shows by fresh, signed statuses that the latest verified epoch is the current one.
 
-After the network has grown, its f hostile members outnumber the f of an earlier epoch.
+After the network has grown, its f hostile members outnumber the f of an earlier epoch, so the
+claimants of an expiry cannot decide that. `docs/epochs.md` gives the rule and its reasons.
 """
 
 import math
+import secrets
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import Future
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 
-from ._block_time import fetch_latest_header
-from ._connection import Connection
-from ._hedging import ask_validators, start_thread
+from ._claims import encode_status_claim, is_validly_signed
+from ._connection import Connection, get_response
+from ._hedging import FETCH_ERRORS, start_thread
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
-from .errors import UnavailableError
 from .network import get_fault_count
 
-# A view holds its epoch above this many bits.
-_VIEW_BITS = 36
+_OBSERVER_INDEX = 2**32 - 1
 _CALL_TIMEOUT_S = 5.0
-# How long one proof serves further claims, if it succeeds and if it fails.
-_PROOF_LIFETIME_S = 5.0
-_FAILURE_LIFETIME_S = 0.5
-_MIN_RECENT_AGE_MS = 2000
+# A proof calls every node, which limits how often one starts for an expiry and for the timing.
+_MIN_PROOF_INTERVAL_S = 0.1
+_MIN_REFRESH_INTERVAL_S = 10.0
+# How long one node is asked alone for a handover.
+_FETCH_HEDGE_DELAY_S = 0.5
 
 
 class EpochProver:
     """Shared by all of a client's requests."""
 
     def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
-        self._membership = membership
+        self.membership = membership
         self._connections = connections
         self._lock = threading.Lock()
-        self._proof: Future[bytes] | None = None
-        self._expires_at = -math.inf
+        self._proof_lock = threading.Lock()
+        self._fetch_lock = threading.Lock()
+        # The proof that has not sent its requests yet.
+        self._next_proof: Future[bool] | None = None
+        self._started_at = -math.inf
 
-    def start_proof(self) -> "Future[bytes]":
-        """Returns a future that completes once the membership has reached the current epoch.
-
-        It raises `UnavailableError` if the validators do not prove that epoch.
-        """
+    def start_proof(self) -> "Future[bool]":
+        """The result is whether the latest verified epoch was current at a time after this call."""
         with self._lock:
-            if self._proof is None or time.monotonic() >= self._expires_at:
-                self._expires_at = math.inf
-                self._proof = start_thread(self._prove_epoch)
-            return self._proof
+            self._next_proof = self._next_proof or start_thread(self._run_proof)
+            return self._next_proof
 
-    def _prove_epoch(self) -> bytes:
-        lifetime_s = _FAILURE_LIFETIME_S
+    def refresh_parameters(self) -> None:
+        """Looks for a later epoch in the background, unless that was done recently."""
+        if time.monotonic() >= self._started_at + _MIN_REFRESH_INTERVAL_S:
+            self.start_proof()
+
+    def has_enough_nodes(self) -> bool:
+        return len(self._connections) >= _get_quorum(len(self.membership.latest.identities))
+
+    def _run_proof(self) -> bool:
+        with self._proof_lock:
+            time.sleep(max(0, self._started_at + _MIN_PROOF_INTERVAL_S - time.monotonic()))
+            with self._lock:
+                self._next_proof, self._started_at = None, time.monotonic()
+            calls = {start_thread(partial(self._fetch_status, it)): it for it in self._connections}
+            statuses: dict[Connection, proto.GetStatusResponse] = {}
+            while calls:
+                for call in wait(calls, return_when=FIRST_COMPLETED).done:
+                    connection = calls.pop(call)
+                    if not isinstance(call.exception(), FETCH_ERRORS):
+                        statuses[connection] = call.result()
+                if self._has_quorum(statuses, is_complete=not calls):
+                    return True
+            return False
+
+    def _has_quorum(
+        self, statuses: dict[Connection, proto.GetStatusResponse], *, is_complete: bool
+    ) -> bool:
+        latest, ready, other_count = self.membership.latest, set[bytes](), 0
+        identities = set(latest.identities.values())
+        for connection in self._connections:
+            status = statuses.get(connection, proto.GetStatusResponse())
+            if status.is_ready and status.signature.identity in identities:
+                ready.add(status.signature.identity)
+            elif status.validator_index != _OBSERVER_INDEX:
+                other_count += not latest.has_departed(connection.index)
+        node_count = len(ready) + other_count
+        list_threshold = get_fault_count(node_count) + 1 if is_complete else _get_quorum(node_count)
+        return len(ready) >= max(_get_quorum(len(identities)), list_threshold)
+
+    def _fetch_status(self, connection: Connection) -> proto.GetStatusResponse:
+        """Verifies the epoch that the status reports, and removes an invalid signature."""
+        nonce = secrets.token_bytes(32)
+        request = proto.GetStatusRequest(nonce=nonce).SerializeToString()
+        response = get_response(connection.start_call("GetStatus", request, _CALL_TIMEOUT_S))
+        status = proto.GetStatusResponse.FromString(response)
+        claim = encode_status_claim(nonce, status)
+        if not is_validly_signed(self.membership.network, claim, status.signature):
+            status.ClearField("signature")
+        if (epoch := max(status.epoch, status.signature.epoch)) > self.membership.latest.epoch:
+            self._fetch_handover(connection, epoch)
+        return status
+
+    def _fetch_handover(self, connection: Connection, min_epoch: int) -> None:
+        has_lock = self._fetch_lock.acquire(timeout=_FETCH_HEDGE_DELAY_S)
         try:
-            epoch = self._find_epoch()
-            handovers = ask_validators(self._connections, partial(self._fetch_handover, epoch))
-            if epoch > self._membership.epoch and not any(handovers):
-                raise UnavailableError(f"no validator provides the handover into epoch {epoch}")
-            lifetime_s = _PROOF_LIFETIME_S
-            return b""
+            if min_epoch > self.membership.latest.epoch:
+                self.membership.apply_handover(
+                    connection.fetch_handover(_CALL_TIMEOUT_S), min_epoch
+                )
         finally:
-            self._expires_at = time.monotonic() + lifetime_s
+            if has_lock:
+                self._fetch_lock.release()
 
-    def _find_epoch(self) -> int:
-        """Reads headers until one is recent, or two thirds of the validators have answered."""
-        network, node_count = self._membership.network, len(self._connections)
-        parameters = network.parameters
-        max_age_ms = 2 * parameters.block_interval_ms + 10 * parameters.delay_bound_ms
-        epochs = []
-        for header in ask_validators(self._connections, partial(fetch_latest_header, network)):
-            epochs.append(header.view >> _VIEW_BITS)
-            age_ms = abs(header.timestamp_ms - time.time() * 1000)
-            has_quorum = len(epochs) >= node_count - get_fault_count(node_count)
-            if has_quorum or age_ms <= max(max_age_ms, _MIN_RECENT_AGE_MS):
-                return max(epochs)
-        raise UnavailableError("no recent block proves the current members")
 
-    def _fetch_handover(self, epoch: int, connection: Connection) -> bool:
-        call = connection.start_call("GetHandover", b"", _CALL_TIMEOUT_S, "/morrow.v1.Membership/")
-        response = proto.GetHandoverResponse.FromString(call.result())
-        self._membership.apply_handover(response.handover, epoch)
-        return True
+def _get_quorum(count: int) -> int:
+    return count - get_fault_count(count)

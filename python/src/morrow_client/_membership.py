@@ -2,21 +2,49 @@
 
 import struct
 import threading
+from collections.abc import Mapping, Set
+from dataclasses import dataclass
 
 from ._encoding import hash_value
 from .errors import FormatError, ProofError
 from .header import HEADER_BYTES, CertifiedHeader, Header
-from .network import Network, get_fault_count
+from .network import Network, Parameters, get_fault_count
 
 MAX_MEMBER_IDS = 512
+# A view holds its epoch above this many bits.
+_VIEW_BITS = 36
 _LANE_COUNT_OFFSET = HEADER_BYTES + 48
-# A configuration up to its first member. Only the epoch and the member count are read.
-_CONFIGURATION_PREFIX = struct.Struct("<36xQ87xI")
+# A configuration up to its first member. The epoch, the parameters, the next member id and the
+# member count are read.
+_CONFIGURATION_PREFIX = struct.Struct("<36xQ44x5QxHI")
 # A member's id and the length of its name.
 _MEMBER_PREFIX = struct.Struct("<HI")
 # Its two keys, its lane's weight, and whether a rate cap follows.
-_MEMBER_SUFFIX = struct.Struct("<66x?")
+_MEMBER_SUFFIX = struct.Struct("<32s34x?")
 _RATE_CAP_BYTES = 4
+
+
+@dataclass(frozen=True)
+class Configuration:
+    epoch: int
+    parameters: Parameters
+    next_member_id: int
+    # By member id.
+    identities: Mapping[int, bytes]
+
+    @property
+    def honest_threshold(self) -> int:
+        return get_fault_count(len(self.identities)) + 1
+
+    def has_departed(self, member_id: int) -> bool:
+        return member_id < self.next_member_id and member_id not in self.identities
+
+    def count_members(self, identities: Set[bytes]) -> int:
+        return sum(identity in identities for identity in self.identities.values())
+
+    def count_missing_claims(self, identities: Set[bytes]) -> int:
+        """Returns how many members must join `identities` before they include an honest one."""
+        return max(0, self.honest_threshold - self.count_members(identities))
 
 
 class Membership:
@@ -24,14 +52,12 @@ class Membership:
 
     def __init__(self, network: Network) -> None:
         self.network = network
-        self.epoch = 0
-        self._members = frozenset(range(network.validator_count))
+        founders = dict(enumerate(network.identities))
+        self.latest = Configuration(0, network.parameters, network.validator_count, founders)
         self._lock = threading.Lock()
 
-    def count_missing_claims(self, claimants: set[int]) -> int:
-        """Returns how many members must join `claimants` before they include an honest one."""
-        members = self._members
-        return max(0, get_fault_count(len(members)) + 1 - len(claimants & members))
+    def is_outdated_by(self, header: Header) -> bool:
+        return header.view >> _VIEW_BITS > self.latest.epoch
 
     def apply_handover(self, handover: bytes, min_epoch: int) -> None:
         """Raises `FormatError` or `ProofError` unless `handover` proves at least `min_epoch`."""
@@ -44,22 +70,23 @@ class Membership:
         if header.proposal != hash_value("morrow/v1/configuration", configuration):
             raise ProofError("the handover's header does not name its configuration")
         CertifiedHeader(header, handover[HEADER_BYTES:_LANE_COUNT_OFFSET]).verify(self.network)
-        epoch, members = _decode_members(configuration)
-        if epoch < min_epoch:
+        decoded = _decode_configuration(configuration)
+        if (epoch := decoded.epoch) < min_epoch:
             raise ProofError(f"the handover starts epoch {epoch}, expected at least {min_epoch}")
         with self._lock:
-            if epoch > self.epoch:
-                self._members, self.epoch = members, epoch
+            if epoch > self.latest.epoch:
+                self.latest = decoded
 
 
-def _decode_members(configuration: bytes) -> tuple[int, frozenset[int]]:
-    """Returns the epoch and the member ids of a certified, and so well-formed, configuration."""
-    epoch, member_count = _CONFIGURATION_PREFIX.unpack_from(configuration)
-    members, offset = set[int](), _CONFIGURATION_PREFIX.size
+def _decode_configuration(configuration: bytes) -> Configuration:
+    """`configuration` is certified, and so well-formed."""
+    epoch, *parameters, next_member_id, member_count = _CONFIGURATION_PREFIX.unpack_from(
+        configuration
+    )
+    identities, offset = dict[int, bytes](), _CONFIGURATION_PREFIX.size
     for _ in range(member_count):
         member_id, name_length = _MEMBER_PREFIX.unpack_from(configuration, offset)
         offset += _MEMBER_PREFIX.size + name_length
-        (has_rate_cap,) = _MEMBER_SUFFIX.unpack_from(configuration, offset)
+        identities[member_id], has_rate_cap = _MEMBER_SUFFIX.unpack_from(configuration, offset)
         offset += _MEMBER_SUFFIX.size + has_rate_cap * _RATE_CAP_BYTES
-        members.add(member_id)
-    return epoch, frozenset(members)
+    return Configuration(epoch, Parameters(*parameters), next_member_id, identities)

@@ -6,6 +6,7 @@ from enum import Enum, auto
 from typing import Generic, TypeVar
 from uuid import UUID
 
+from ._claims import encode_expiry_claim, is_validly_signed
 from ._connection import decode_receipt
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
@@ -39,14 +40,25 @@ class RetryAction(Enum):
 class Request(ABC, Generic[Result]):
     """One submission or lookup. It has ended once `result` is set."""
 
-    def __init__(self, membership: Membership, trusted: int | None, message: bytes) -> None:
+    def __init__(
+        self,
+        membership: Membership,
+        trusted: int | None,
+        message: bytes,
+        sender: bytes,
+        transfer_id: UUID,
+    ) -> None:
         self.message = message
         self.result: Result | None = None
         self.last_failure = Unknown(UnknownCause.NO_ANSWER)
         self.membership = membership
         self._network = membership.network
         self.trusted = trusted
+        self._sender = sender
+        self._transfer_id = transfer_id
+        # The validators that have answered `expired`, and the identity keys that have signed it.
         self._expired_by: set[int] = set()
+        self.claimants = frozenset[bytes]()
 
     @abstractmethod
     def get_concurrency(self) -> int:
@@ -60,20 +72,33 @@ class Request(ABC, Generic[Result]):
     def get_fallback_result(self) -> Result:
         """Returns the result after the timeout, or once no validator is left to ask."""
 
-    def _verify_receipt(self, message: proto.Receipt, sender: bytes, transfer_id: UUID) -> Receipt:
+    @abstractmethod
+    def confirm_expiry(self) -> None:
+        """Ends the request as expired."""
+
+    def record_claimant(self, signature: proto.ClaimSignature) -> bool:
+        """Returns whether `signature` is a valid one of this transfer's expiry."""
+        claim = encode_expiry_claim(self._sender, self._transfer_id.bytes)
+        if is_valid := is_validly_signed(self._network, claim, signature):
+            self.claimants |= {signature.identity}
+        return is_valid
+
+    def _verify_receipt(self, message: proto.Receipt) -> Receipt:
         receipt = decode_receipt(message)
-        if (receipt.transfer.fields.sender, receipt.transfer.fields.id) != (sender, transfer_id):
+        if (receipt.transfer.fields.sender, receipt.transfer.fields.id) != (
+            self._sender,
+            self._transfer_id,
+        ):
             raise ProofError("the receipt is for another sender or id")
         receipt.verify(self._network)
         return receipt
 
-    def _confirm_expiry(self, validator: int) -> bool:
+    def _record_expiry(self, validator: int) -> None:
         self._expired_by.add(validator)
         self.last_failure = Unknown(UnknownCause.UNCONFIRMED_EXPIRY)
-        return validator == self.trusted or self._count_missing_claims() == 0
 
     def _count_missing_claims(self) -> int:
-        return self.membership.count_missing_claims(self._expired_by)
+        return self.membership.latest.count_missing_claims(self.claimants)
 
     def _handle_refusal(self, answer: proto.TransferResult) -> RetryAction:
         match kind := answer.WhichOneof("result"):
@@ -90,8 +115,17 @@ class Request(ABC, Generic[Result]):
 class Submission(Request[Outcome]):
     def __init__(self, membership: Membership, trusted: int | None, transfer: Transfer) -> None:
         message = proto.SubmitRequest(transfer=transfer.encode())
-        super().__init__(membership, trusted, message.SerializeToString())
+        super().__init__(
+            membership,
+            trusted,
+            message.SerializeToString(),
+            transfer.fields.sender,
+            transfer.fields.id,
+        )
         self._transfer = transfer
+
+    def confirm_expiry(self) -> None:
+        self.result = Expired()
 
     def get_concurrency(self) -> int:
         if self._expired_by and self._may_have_expired():
@@ -104,13 +138,12 @@ class Submission(Request[Outcome]):
         match kind := answer.WhichOneof("result"):
             case "receipt" | "conflict":
                 # The contents decide between the two, whatever the validator called it.
-                receipt = self._verify_receipt(getattr(answer, kind), fields.sender, fields.id)
+                receipt = self._verify_receipt(getattr(answer, kind))
                 is_same = receipt.transfer.fields == fields
                 self.result = Acknowledged(receipt) if is_same else Conflict(receipt)
             case "expired":
-                if self._confirm_expiry(validator):
-                    self.result = Expired()
-                elif not self._may_have_expired():
+                self._record_expiry(validator)
+                if not self._may_have_expired():
                     # The local clock may be wrong, so the claim still counts.
                     return RetryAction.EXCLUDE_AND_SUSPEND
             case "invalid" if not self._transfer.has_valid_signature(self._network):
@@ -135,28 +168,28 @@ class ReceiptLookup(Request[Lookup]):
         self, membership: Membership, trusted: int | None, sender: bytes, transfer_id: UUID
     ) -> None:
         message = proto.GetReceiptRequest(sender=sender, id=transfer_id.bytes)
-        super().__init__(membership, trusted, message.SerializeToString())
-        self._sender = sender
-        self._transfer_id = transfer_id
+        super().__init__(membership, trusted, message.SerializeToString(), sender, transfer_id)
         self._not_yet_known_count = 0
+
+    def confirm_expiry(self) -> None:
+        self.result = Expired()
 
     def get_concurrency(self) -> int:
         if not self._expired_by and not self._not_yet_known_count:
             return 1
-        missing_count = self._network.honest_threshold - self._not_yet_known_count
+        missing_count = self.membership.latest.honest_threshold - self._not_yet_known_count
         return max(1, min(missing_count, self._count_missing_claims()))
 
     def handle_answer(self, validator: int, answer: proto.TransferResult) -> RetryAction:
         match answer.WhichOneof("result"):
             case "receipt":
-                receipt = self._verify_receipt(answer.receipt, self._sender, self._transfer_id)
+                receipt = self._verify_receipt(answer.receipt)
                 self.result = Found(receipt)
             case "expired":
-                if self._confirm_expiry(validator):
-                    self.result = Expired()
+                self._record_expiry(validator)
             case "not_yet_known":
                 self._not_yet_known_count += 1
-                if self._not_yet_known_count >= self._network.honest_threshold:
+                if self._not_yet_known_count >= self.membership.latest.honest_threshold:
                     self.result = NotYetKnown()
             case _:
                 return self._handle_refusal(answer)

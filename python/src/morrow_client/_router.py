@@ -82,6 +82,13 @@ class Router:
         self._backlog_growth = 0
         self._growth_period_count = 0
 
+    def set_timing(self, delay_bound_s: float, attempt_timeout_s: float) -> None:
+        self.attempt_timeout_s = attempt_timeout_s
+        if delay_bound_s != self._delay_bound_s:
+            self._delay_bound_s = delay_bound_s
+            for link in self._links:
+                link.pacer = Pacer(delay_bound_s)
+
     def record_outcome(self) -> None:
         self._backlog_growth -= 1
 

@@ -1,13 +1,21 @@
 """Sends each submission where the router chooses, and tells the router what becomes of it."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ._connection import Connection
 from ._dispatcher import Dispatcher, Pending
 from ._epoch_proof import EpochProver
 from ._router import PREFERRED, Router
+from .network import Parameters
 from .outcome import Acknowledged, Conflict, Expired, Outcome, Unknown, UnknownCause
+
+_MIN_SUBMIT_TIMEOUT_S = 60.0
+
+
+def get_attempt_timeout_s(parameters: Parameters) -> float:
+    """The wait for a proposal, six message delays between validators and two to the client."""
+    return (parameters.block_interval_ms + 8 * parameters.delay_bound_ms) / 1000
 
 
 class SubmitDispatcher(Dispatcher[Outcome]):
@@ -16,13 +24,21 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         connections: Sequence[Connection],
         epochs: EpochProver,
         router: Router,
-        timeout_s: float,
+        timeout_s: float | None,
         *,
         sheds_overload: bool,
     ) -> None:
-        super().__init__(connections, epochs, "Submit", router.attempt_timeout_s, timeout_s)
         self._router = router
         self._sheds_overload = sheds_overload
+        super().__init__(connections, epochs, "Submit", timeout_s)
+
+    def _update_timing(self) -> None:
+        parameters = self._epochs.membership.latest.parameters
+        self._attempt_timeout_s = get_attempt_timeout_s(parameters)
+        default_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * self._attempt_timeout_s)
+        self._timeout_s = self._requested_timeout_s or default_s
+        with self._router.lock:
+            self._router.set_timing(parameters.delay_bound_ms / 1000, self._attempt_timeout_s)
 
     def _start_request(self, pending: Pending[Outcome]) -> None:
         with self._router.lock:
@@ -35,7 +51,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         super()._finish_request(pending, result, now)
 
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
-        sent_at = pending.calls[connection].overdue_at - self._attempt_timeout_s
+        sent_at = pending.calls[connection].started_at
         super()._handle_call(pending, connection)
         router, now, position = self._router, time.monotonic(), self._connections.index(connection)
         if connection in pending.calls:
@@ -44,6 +60,8 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             match pending.request.result or pending.request.last_failure:
                 case Acknowledged(receipt) | Conflict(receipt):
                     router.record_receipt(now, position, sent_at, receipt.height)
+                    if self._epochs.membership.is_outdated_by(receipt.certified.header):
+                        self._epochs.refresh_parameters()
                     if not pending.calls:
                         router.record_delivery(now, position, sent_at, receipt.height)
                 case Expired():
@@ -62,7 +80,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             # The confirmations of an expiry take no capacity in a lane.
             return super()._start_missing_calls(pending, now)
         with self._router.lock:
-            if all(now >= call.overdue_at for call in pending.calls.values()):
+            if all(self._is_overdue(call, now) for call in pending.calls.values()):
                 self._start_attempt(pending, now)
             self._return_to_preferred(pending, now)
         return None
@@ -70,7 +88,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
     def _start_attempt(self, pending: Pending[Outcome], now: float) -> None:
         router, held_since = self._router, pending.held_since
         if held_since is None:
-            if self._sheds_overload and router.is_excess(now, pending.deadline - self._timeout_s):
+            if self._sheds_overload and router.is_excess(now, pending.started_at):
                 router.record_shedding()
                 pending.request.result = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
                 return
@@ -89,22 +107,43 @@ class SubmitDispatcher(Dispatcher[Outcome]):
     def _choose_validator(self, pending: Pending[Outcome], now: float) -> int | None:
         """Suspended validators serve only if they are the majority, or no other is left."""
 
+        def can_call(position: int) -> bool:
+            return pending.can_call(self._connections[position], now)
+
         def is_healthy(position: int) -> bool:
-            connection = self._connections[position]
-            return now >= connection.suspended_until and pending.can_call(connection, now)
+            return now >= self._connections[position].suspended_until and can_call(position)
+
+        def needs_suspended() -> bool:
+            count = len(self._connections)
+            suspended_count = sum(now < it.suspended_until for it in self._connections)
+            return 2 * suspended_count > count or not any(map(is_healthy, range(count)))
 
         if self._router.is_saturated(now):
             return None
+        if pending.failed_in_round:
+            filters = [is_healthy, can_call] if needs_suspended() else [is_healthy]
+            if (position := self._choose_untried(pending, now, filters)) is not None:
+                return position
         if (position := self._router.choose_validator(now, is_healthy)) is not None:
             return position
-        count = len(self._connections)
-        suspended_count = sum(now < it.suspended_until for it in self._connections)
-        if 2 * suspended_count > count or not any(map(is_healthy, range(count))):
-            return self._router.choose_validator(
-                now, lambda position: pending.can_call(self._connections[position], now)
-            )
+        if needs_suspended():
+            return self._router.choose_validator(now, can_call)
         if not (pending.calls or pending.retry_at or pending.excluded):
             self._router.record_saturation(now)
+        return None
+
+    def _choose_untried(
+        self, pending: Pending[Outcome], now: float, filters: Sequence[Callable[[int], bool]]
+    ) -> int | None:
+        """Gives each validator one turn in a round, so that the preferred one cannot take all."""
+        connections = enumerate(self._connections)
+        untried = [position for position, it in connections if it not in pending.failed_in_round]
+        for is_allowed in filters:
+            allowed = set(filter(is_allowed, untried))
+            if (position := self._router.choose_validator(now, allowed.__contains__)) is not None:
+                return position
+        if not allowed:
+            pending.failed_in_round.clear()
         return None
 
     def _return_to_preferred(self, pending: Pending[Outcome], now: float) -> None:

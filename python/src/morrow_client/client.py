@@ -14,18 +14,16 @@ from ._encoding import StrPath, check_bytes, check_integer
 from ._epoch_proof import EpochProver
 from ._follower import Follower
 from ._membership import MAX_MEMBER_IDS, Membership
+from ._request_queue import MAX_PENDING_REQUESTS
 from ._requests import ReceiptLookup, Submission
 from ._router import Router
-from ._submit_dispatcher import SubmitDispatcher
+from ._submit_dispatcher import SubmitDispatcher, get_attempt_timeout_s
 from .chain import Block
 from .errors import FormatError
 from .network import Network
 from .nodes import Node, load_nodes
 from .outcome import Expired, Lookup, Outcome
 from .transfer import Transfer, check_transfer_id, generate_transfer_id
-
-_MIN_SUBMIT_TIMEOUT_S = 60.0
-_MIN_LOOKUP_TIMEOUT_S = 10.0
 
 
 class Client:
@@ -58,9 +56,7 @@ class Client:
         self._block_time = BlockTimeCache(network, self._connections)
         self._sheds_overload = sheds_overload
         delay_bound_s = network.parameters.delay_bound_ms / 1000
-        # The wait for a proposal, six message delays between validators and two to the client.
-        attempt_timeout_s = network.parameters.block_interval_ms / 1000 + 8 * delay_bound_s
-        self._router = Router(len(nodes), delay_bound_s, attempt_timeout_s)
+        self._router = Router(len(nodes), delay_bound_s, get_attempt_timeout_s(network.parameters))
 
     @classmethod
     def from_directory(
@@ -112,8 +108,6 @@ class Client:
 
         The log may order them differently. `timeout_s` applies to each transfer.
         """
-        if timeout_s is None:
-            timeout_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * self._router.attempt_timeout_s)
         dispatcher = SubmitDispatcher(
             self._connections,
             self._epochs,
@@ -127,10 +121,13 @@ class Client:
             creation_times.append(transfer.fields.created_ms)
             return Submission(self._membership, self._trusted, transfer)
 
-        outcomes = dispatcher.run_requests(map(create_submission, transfers))
-        for created_ms, outcome in zip(creation_times, outcomes, strict=True):
-            if isinstance(outcome, Expired):
-                self._block_time.record_expiry(created_ms)
+        submissions = map(create_submission, transfers)
+        # A list cannot block, so a short one needs no second thread.
+        is_short_list = isinstance(transfers, list) and len(transfers) <= MAX_PENDING_REQUESTS
+        outcomes = dispatcher.run_requests(list(submissions) if is_short_list else submissions)
+        pairs = zip(creation_times, outcomes, strict=True)
+        if expired_times := [it for it, outcome in pairs if isinstance(outcome, Expired)]:
+            self._block_time.record_expiry(max(expired_times))
         return outcomes
 
     def get_receipt(
@@ -138,14 +135,10 @@ class Client:
     ) -> Lookup:
         """Looks up a transfer without submitting it. No single validator's denial is believed."""
         check_bytes("sender", sender, 32)
-        attempt_timeout_s = 3 * self.network.parameters.delay_bound_ms / 1000
-        if timeout_s is None:
-            timeout_s = max(_MIN_LOOKUP_TIMEOUT_S, self.network.validator_count * attempt_timeout_s)
         dispatcher = Dispatcher[Lookup](
             self._connections,
             self._epochs,
             "GetReceipt",
-            attempt_timeout_s,
             _check_timeout(timeout_s),
         )
         lookup = ReceiptLookup(
@@ -173,8 +166,8 @@ class Client:
         ).iter_blocks()
 
 
-def _check_timeout(timeout_s: float) -> float:
-    if not timeout_s > 0:
+def _check_timeout(timeout_s: float | None) -> float | None:
+    if timeout_s is not None and not timeout_s > 0:
         raise FormatError(f"timeout_s is {timeout_s}, expected a positive number")
     return timeout_s
 

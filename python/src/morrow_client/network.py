@@ -60,6 +60,7 @@ class Network:
     group_key: bytes
     validator_count: int
     parameters: Parameters
+    identities: tuple[bytes, ...] = field(default=(), repr=False)
     verified_time: VerifiedTime = field(
         default_factory=VerifiedTime, init=False, repr=False, compare=False
     )
@@ -94,7 +95,8 @@ class Network:
             _encode_lanes(genesis, len(members)),
         ]
         network_id = hash_value("morrow/v1/genesis", b"".join(parts))
-        return cls(network_id, polynomial[0], len(members), Parameters(**parameters))
+        identities = tuple(member[-32:] for member in members)
+        return cls(network_id, polynomial[0], len(members), Parameters(**parameters), identities)
 
     @property
     def honest_threshold(self) -> int:

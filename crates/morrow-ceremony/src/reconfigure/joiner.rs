@@ -64,12 +64,13 @@ pub(super) fn create_vote_log(
 ) -> Result<Option<String>> {
     let directory = &store.config.data_directory;
     let default_path = store.directory.join(NODE_LIST_FILE_NAME);
-    let network_epoch = RunningNetwork::open(&store.config.genesis, nodes_path.unwrap_or(&default_path))
-        .and_then(|network| network.fetch_confirmed_epoch())
-        .context("cannot confirm that this joiner has never voted; pass --nodes with a list of running validators")?;
-    if network_epoch >= change.proposed.change.epoch {
+    let epoch = change.proposed.change.epoch;
+    let has_started = RunningNetwork::open(&store.config.genesis, nodes_path.unwrap_or(&default_path))
+        .and_then(|network| network.has_epoch_started(epoch))
+        .context("cannot confirm that this joiner has never voted; pass --nodes with a list of at least a quorum of the members")?;
+    if has_started {
         return Ok(Some(format!(
-            "The network is already in epoch {network_epoch}, so this member may have voted. Its validator will recover before it votes."
+            "The network is already in epoch {epoch} or later, so this member may have voted. Its validator will recover before it votes."
         )));
     }
     let Err(error) =

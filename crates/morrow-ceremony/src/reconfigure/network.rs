@@ -2,16 +2,18 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_client::{ClientError, Connector, NodeList};
+use morrow_client::{Client, ClientConfig, ClientError, Connector, NodeList};
 use morrow_crypto::GroupVerifier;
-use morrow_types::{Configuration, Genesis, Handover, get_quorum};
+use morrow_types::{Configuration, Genesis, Handover};
 
 /// How long to wait for each further answer once enough validators have answered.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long to ask again while fewer than a quorum are ready, as just after a restart.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The validators that a command asks, and the genesis that verifies their answers.
 pub struct RunningNetwork {
@@ -47,31 +49,9 @@ impl RunningNetwork {
 
     /// Returns the latest handover that any validator proves, or `None` in epoch 0.
     pub(super) fn fetch_handover(&self) -> Result<Option<Arc<Handover>>> {
-        self.collect_handovers(1)
-    }
-
-    /// Returns the latest epoch after answers from a quorum of the listed validators. A validator
-    /// can conceal a handover, so one answer does not show that no later epoch exists.
-    pub(super) fn fetch_confirmed_epoch(&self) -> Result<u64> {
-        // The list may also have joiners and departed members, which need not be running.
-        let member_count = self.fetch_configuration()?.change.members.len();
-        let handover =
-            self.collect_handovers(get_quorum(member_count.min(self.connectors.len())))?;
-        Ok(handover.map_or(0, |handover| handover.get_epoch()))
-    }
-
-    /// Returns the successful answers. Fails if there is none.
-    pub(super) fn call_validators<T>(
-        &self,
-        call: impl AsyncFn(&Connector) -> Result<T, ClientError>,
-    ) -> Result<Vec<T>> {
-        self.collect_answers(1, call)
-    }
-
-    fn collect_handovers(&self, min_count: usize) -> Result<Option<Arc<Handover>>> {
         let network = self.genesis.to_network();
         let handovers = self
-            .collect_answers(min_count, async |connector| {
+            .call_validators(async |connector| {
                 connector.get_handover(None, &network, &self.verifier).await
             })
             .context("cannot get the current configuration")?;
@@ -81,15 +61,29 @@ impl RunningNetwork {
             .max_by_key(|handover| handover.get_epoch()))
     }
 
-    fn collect_answers<T>(
+    /// A validator can miss or conceal a handover, so only a quorum of the members can deny it.
+    pub(super) fn has_epoch_started(&self, epoch: u64) -> Result<bool> {
+        let verifier = Arc::new(GroupVerifier::new(&self.genesis.threshold.get_group_key())?);
+        let (network, connectors) = (self.genesis.to_network(), self.connectors.clone());
+        let client =
+            Client::from_connectors(network, verifier, connectors, ClientConfig::default())?;
+        let deadline = Instant::now() + READINESS_TIMEOUT;
+        run_future(async {
+            loop {
+                match client.has_epoch_started(epoch).await {
+                    Err(ClientError::UnknownEpoch(_)) if Instant::now() < deadline => {}
+                    result => return Ok(result?),
+                }
+            }
+        })
+    }
+
+    /// Returns the successful answers. Fails if there is none.
+    pub(super) fn call_validators<T>(
         &self,
-        min_count: usize,
         call: impl AsyncFn(&Connector) -> Result<T, ClientError>,
     ) -> Result<Vec<T>> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        runtime.block_on(async {
+        run_future(async {
             let mut calls: FuturesUnordered<_> = self
                 .connectors
                 .iter()
@@ -101,19 +95,25 @@ impl RunningNetwork {
                     Ok(answer) => answers.push(answer),
                     Err(error) => errors.push(format!("{:#}", anyhow::Error::new(error))),
                 }
-                if answers.len() >= min_count {
+                if !answers.is_empty() {
                     timeout = ANSWER_TIMEOUT;
                 }
             }
             anyhow::ensure!(
-                answers.len() >= min_count,
-                "{} validators answered, expected at least {min_count}\n{}",
-                answers.len(),
+                !answers.is_empty(),
+                "0 validators answered, expected at least 1\n{}",
                 errors.join("\n")
             );
             Ok(answers)
         })
     }
+}
+
+fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(future)
 }
 
 /// Returns the configuration that `handover` starts, or that of epoch 0.

@@ -35,7 +35,7 @@ impl<C> Submitter<C> {
             path,
             transfer,
         };
-        self.handle_answer(now, from, tag, Answer::Receipt(receipt));
+        self.handle_answer(now, from, tag, Answer::Receipt(receipt), None);
     }
 
     pub(super) fn handle_answer(
@@ -44,6 +44,7 @@ impl<C> Submitter<C> {
         from: ValidatorIndex,
         tag: u64,
         answer: Answer,
+        claimant: Option<ValidatorIndex>,
     ) {
         let is_receipt = matches!(answer, Answer::Receipt(_) | Answer::Conflict(_));
         let Some(pending) = self.pending.get_mut(&tag) else {
@@ -70,7 +71,12 @@ impl<C> Submitter<C> {
             Answer::Receipt(receipt) | Answer::Conflict(receipt) => {
                 self.handle_receipt(now, from, tag, receipt)
             }
-            Answer::Expired => self.handle_expired(now, from, tag, is_awaited),
+            Answer::Expired => {
+                if let Some(member) = claimant {
+                    pending.expiry_claimants.insert(member);
+                }
+                self.handle_expired(now, from, tag, is_awaited);
+            }
             Answer::Busy(BusyReason::Overloaded) if !is_awaited && from == pending.preferred => {
                 self.statistics.busy_count += 1;
                 self.record_refusal(now, from, now);
@@ -126,8 +132,10 @@ impl<C> Submitter<C> {
         self.links[from.as_usize()].pacer.forget_outage();
         let is_new_claim = pending.expired_by.insert(from);
         let claim_count = pending.expired_by.len();
-        let missing_count = self.expiry_rule.count_missing_claims(&pending.expired_by);
-        if missing_count == 0 {
+        let missing_count = self
+            .expiry_rule
+            .count_missing_claims(&pending.expiry_claimants);
+        if missing_count == 0 || self.config.trusted == Some(from) {
             self.record_progress(now);
             return self.finish(tag, Outcome::Expired);
         }

@@ -55,6 +55,13 @@ pub enum Input {
         tag: u64,
         answer: Answer,
     },
+    /// The answer `expired`, which counts as the claim of `member`, if any. In [`Input::Answer`],
+    /// it counts as that of `from`.
+    Expiry {
+        from: ValidatorIndex,
+        tag: u64,
+        member: Option<ValidatorIndex>,
+    },
     /// Receipts or conflicts from one block, each with its tag.
     Receipts {
         from: ValidatorIndex,
@@ -131,7 +138,9 @@ struct Pending<C> {
     failover_duration: Duration,
     attempt_count: u32,
     tried: ValidatorSet,
+    /// The validators that have answered `expired`, and the members whose claims those were.
     expired_by: ValidatorSet,
+    expiry_claimants: ValidatorSet,
     cause: UnknownCause,
 }
 
@@ -231,6 +240,29 @@ impl<C> Submitter<C> {
         sibling
     }
 
+    /// Derives the timeouts from the parameters of `network`, except a given submission `timeout`.
+    #[cfg(feature = "transport")]
+    pub(crate) fn set_timing(&mut self, network: &Network, timeout: Option<Duration>) {
+        if network.parameters == self.network.parameters {
+            return;
+        }
+        let defaults = SubmitterConfig::new(network);
+        self.network.parameters = network.parameters;
+        self.config.timeout = timeout.unwrap_or(defaults.timeout);
+        self.config.attempt_timeout = defaults.attempt_timeout;
+        self.config.silence_timeout = defaults.silence_timeout;
+        let delay_bound = self.get_delay_bound();
+        for link in &mut self.links {
+            link.pacer = pacer::Pacer::new(delay_bound);
+        }
+    }
+
+    /// Returns the context of a submission without an outcome.
+    #[cfg(feature = "transport")]
+    pub(crate) fn get_context_mut(&mut self, tag: u64) -> Option<&mut C> {
+        Some(&mut self.pending.get_mut(&tag)?.context)
+    }
+
     fn with_verifier(
         network: Network,
         verifier: Arc<Mutex<ReceiptVerifier>>,
@@ -256,7 +288,7 @@ impl<C> Submitter<C> {
             (link.position, link.last_received_at) = (position, Some(now));
         }
         Self {
-            expiry_rule: ExpiryRule::new(&network, config.trusted),
+            expiry_rule: ExpiryRule::new(&network),
             network,
             config,
             verifier,
@@ -319,6 +351,7 @@ impl<C> Submitter<C> {
             attempt_count: 0,
             tried: ValidatorSet::default(),
             expired_by: ValidatorSet::default(),
+            expiry_claimants: ValidatorSet::default(),
             cause: UnknownCause::Unreachable,
         };
         self.pending.insert(self.next_tag, Box::new(pending));
@@ -333,6 +366,7 @@ impl<C> Submitter<C> {
             Input::Heartbeat { from, .. }
             | Input::Disconnected(from)
             | Input::Answer { from, .. }
+            | Input::Expiry { from, .. }
             | Input::Receipts { from, .. }
                 if !self.configured.contains(from) => {}
             Input::Heartbeat { from, is_ready } => {
@@ -349,7 +383,11 @@ impl<C> Submitter<C> {
             }
             Input::Answer { from, tag, answer } => {
                 self.links[from.as_usize()].last_received_at = Some(now);
-                self.handle_answer(now, from, tag, answer);
+                self.handle_answer(now, from, tag, answer, Some(from));
+            }
+            Input::Expiry { from, tag, member } => {
+                self.links[from.as_usize()].last_received_at = Some(now);
+                self.handle_answer(now, from, tag, Answer::Expired, member);
             }
             Input::Receipts {
                 from,

@@ -51,6 +51,9 @@ impl AttemptLog {
         };
         match input {
             Input::Answer { from, tag, answer } => record(tag, *from, get_answer_name(answer)),
+            Input::Expiry { from, tag, .. } => {
+                record(tag, *from, get_answer_name(&Answer::Expired))
+            }
             Input::Receipts {
                 from, inclusions, ..
             } => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use morrow_api::NodeList;
+use morrow_api::{NodeList, NodeListError};
 use morrow_crypto::{CertificateVerifier, PublicKey};
 use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -55,19 +55,14 @@ pub(super) struct Shared {
     /// The preferred validator, then the others in random order.
     pub connectors: Vec<(ValidatorIndex, Connector)>,
     pub submitter_config: SubmitterConfig,
+    /// The timeout that the application has set.
+    pub timeout: Option<Duration>,
     pub allows_failover: bool,
     pub epochs: Arc<EpochTracker>,
     pub block_time: Arc<BlockTimeCache>,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
     lookups: OnceLock<LookupClient>,
-}
-
-impl Shared {
-    /// Returns the time without an answer to a unary call after which more validators are asked.
-    pub fn get_hedge_delay(&self) -> Duration {
-        3 * Duration::from_millis(self.network.parameters.delay_bound_ms)
-    }
 }
 
 /// A client of one network. Clones share their connections, which open on first use inside a
@@ -93,7 +88,37 @@ impl Client {
             }
             connectors.insert(node.index, Connector::from_node(node)?);
         }
-        let preferred = config.preferred.unwrap_or(nodes.nodes[0].index);
+        Self::create(network, verifier, connectors, nodes.nodes[0].index, config)
+    }
+
+    /// Like [`Self::new`], for nodes whose member ids are not known. Wherever the client takes or
+    /// reports a validator index, it is a position in `connectors`.
+    pub fn from_connectors(
+        network: Network,
+        verifier: Arc<dyn CertificateVerifier>,
+        connectors: Vec<Connector>,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        if connectors.is_empty() {
+            return Err(NodeListError::Empty.into());
+        }
+        if connectors.len() > MAX_MEMBER_IDS {
+            return Err(ClientError::UnknownValidator(ValidatorIndex(
+                MAX_MEMBER_IDS as u16,
+            )));
+        }
+        let connectors = (0..).map(ValidatorIndex).zip(connectors).collect();
+        Self::create(network, verifier, connectors, ValidatorIndex(0), config)
+    }
+
+    fn create(
+        network: Network,
+        verifier: Arc<dyn CertificateVerifier>,
+        mut connectors: BTreeMap<ValidatorIndex, Connector>,
+        first_index: ValidatorIndex,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        let preferred = config.preferred.unwrap_or(first_index);
         if !connectors.contains_key(&preferred) {
             return Err(ClientError::UnknownValidator(preferred));
         }
@@ -116,11 +141,15 @@ impl Client {
             connectors: connectors.iter().map(|(_, it)| it.clone()).collect(),
         };
         let shared = Shared {
-            epochs: Arc::new(EpochTracker::new(headers)),
+            epochs: Arc::new(EpochTracker::new(
+                headers,
+                connectors.iter().map(|(index, _)| *index).collect(),
+            )),
             network,
             verifier,
             connectors,
             submitter_config,
+            timeout: config.timeout,
             allows_failover: true,
             block_time: Arc::default(),
             capacity: Arc::new(Semaphore::new(
@@ -142,6 +171,7 @@ impl Client {
             verifier: self.shared.verifier.clone(),
             connectors: self.shared.connectors.clone(),
             submitter_config: self.shared.submitter_config.clone(),
+            timeout: self.shared.timeout,
             allows_failover: false,
             epochs: self.shared.epochs.clone(),
             block_time: self.shared.block_time.clone(),
@@ -253,13 +283,12 @@ impl Client {
 
     /// Returns the parameters of the latest epoch that the client has verified.
     pub fn get_parameters(&self) -> Parameters {
-        let latest = self.shared.epochs.get_latest();
-        latest.map_or(self.shared.network.parameters, |it| it.change.parameters)
+        self.shared.epochs.get_network().parameters
     }
 
     /// Returns the listed validators, the preferred one first.
     pub(super) fn get_targets(&self) -> &[Arc<Target>] {
-        &self.get_lookups().targets
+        self.shared.epochs.get_targets()
     }
 
     fn get_lookups(&self) -> &LookupClient {

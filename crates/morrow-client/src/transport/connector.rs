@@ -10,11 +10,11 @@ use hyper_util::client::legacy::connect::dns::Name;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
 use morrow_types::{MemberId, read_text_file};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
 
 use super::hedge::run_hedged;
 use super::resolver::Resolver;
-use super::{CALL_TIMEOUT, ClientError, await_response, describe_error};
+use super::{CALL_TIMEOUT, ClientError, FilteredChannel, await_response, describe_error};
 
 /// For TCP, and again for the TLS handshake. tonic keeps a socket until these end, even after the
 /// call and its channel were dropped.
@@ -56,6 +56,9 @@ impl Connector {
             .max_frame_size(MAX_FRAME_BYTES)
             .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
             .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES);
+        if has_invalid_port(endpoint.uri()) {
+            return Err(refuse("the port is not a number from 0 to 65535"));
+        }
         let endpoint = match (endpoint.uri().scheme_str(), credentials) {
             (Some("http"), None) if endpoint.uri().host().is_some_and(is_loopback) => endpoint,
             // A validator would refuse it only after the transfers had left in the clear.
@@ -94,18 +97,18 @@ impl Connector {
     }
 
     /// Returns a client with a connection of its own, which its first call opens.
-    pub fn open_channel(&self) -> ValidatorClient<Channel> {
+    pub fn open_channel(&self) -> ValidatorClient<FilteredChannel> {
         ValidatorClient::new(self.create_channel()).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
-    pub(super) fn create_channel(&self) -> Channel {
+    pub(super) fn create_channel(&self) -> FilteredChannel {
         let resolver = self.resolver.clone();
         let resolve = move |name: Name| resolver.clone().resolve_host(name.as_str().to_owned());
         let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(resolve));
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        self.endpoint.connect_with_connector_lazy(tcp)
+        FilteredChannel(self.endpoint.connect_with_connector_lazy(tcp))
     }
 
     pub(super) fn create_error(&self, reason: impl ToString) -> ClientError {
@@ -118,7 +121,7 @@ impl Connector {
     /// Asks for the validator's own, unproven report of its state.
     pub async fn get_status(&self) -> Result<proto::GetStatusResponse, ClientError> {
         let mut channel = self.open_channel();
-        let call = channel.get_status(proto::GetStatusRequest {});
+        let call = channel.get_status(proto::GetStatusRequest::default());
         await_response(call)
             .await
             .map_err(|reason| self.create_error(reason))
@@ -144,6 +147,11 @@ pub async fn get_first_status(
         tracing::warn!("{first_url} gave no status; this is the status of {url}");
     }
     Ok(status)
+}
+
+/// `Uri` reports such a port as absent, which would select the scheme's default port.
+fn has_invalid_port(uri: &Uri) -> bool {
+    (uri.authority()).is_some_and(|it| it.port().is_none() && !it.as_str().ends_with(it.host()))
 }
 
 fn is_loopback(host: &str) -> bool {

@@ -1,18 +1,22 @@
 //! The task that runs the submitters over the submit streams.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_api::{MAX_MESSAGE_ENTRIES, MAX_REQUEST_BYTES, proto};
+use morrow_api::{ExpiryKey, MAX_MESSAGE_ENTRIES, MAX_REQUEST_BYTES, proto};
+use morrow_crypto::PublicKey;
 use morrow_types::{Transfer, ValidatorIndex, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::attempt_log::{AttemptLog, AttemptRecord};
+use super::epoch_tracker::EpochTracker;
+use super::expiry_queue::{ExpiryQueue, ProofResult};
 use super::get_unix_ms;
-use super::stream::{IDLE_TIMEOUT, RequestSender, StreamEvent, SubmitStream};
+use super::stream::{RequestSender, StreamEvent, SubmitStream};
 use super::submitter_group::SubmitterGroup;
-use crate::{Client, Input, Outcome, Output, Statistics, Submitter};
+use crate::{Client, Input, Outcome, Output, Statistics, Submitter, SubmitterConfig, UnknownCause};
 
 /// Decoded responses that await the driver. When it is full, flow control stops the validators.
 const MAX_QUEUED_EVENTS: usize = 64;
@@ -20,8 +24,8 @@ const MAX_QUEUED_EVENTS: usize = 64;
 const COMMAND_BATCH_SIZE: usize = 4096;
 /// An upper bound on the protobuf bytes around one transfer.
 const SUBMISSION_OVERHEAD_BYTES: usize = 24;
-/// A stream without a result is reopened after this many attempt timeouts.
-const PROGRESS_TIMEOUT_FACTOR: u32 = 8;
+/// Keeps a deadline within the range of `Instant`.
+const MAX_PROOF_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// The state of a client's submissions and streams.
 #[derive(Clone, Debug, Default)]
@@ -50,6 +54,18 @@ pub enum Command {
         completion: Completion,
     },
     GetSnapshot(oneshot::Sender<Snapshot>),
+}
+
+/// A submission without a final outcome.
+struct Submission {
+    transfer: Transfer,
+    preferred: ValidatorIndex,
+    completion: Completion,
+    submitted_at: Duration,
+    tag: u64,
+    /// The epoch by whose identity keys its first claim of an expiry was attributed.
+    claim_epoch: Option<u64>,
+    has_trusted_claim: bool,
 }
 
 /// The submissions for one validator that go into its next message.
@@ -86,7 +102,16 @@ impl Outbox {
 }
 
 pub struct Driver {
-    submitters: SubmitterGroup<(u64, Completion)>,
+    submitters: SubmitterGroup<Submission>,
+    expiries: ExpiryQueue<Submission>,
+    epochs: Arc<EpochTracker>,
+    /// The epoch that the submitters have entered, and its members by identity key.
+    epoch: Option<u64>,
+    members: BTreeMap<PublicKey, ValidatorIndex>,
+    trusted: Option<ValidatorIndex>,
+    /// The timeout that the application has set.
+    timeout: Option<Duration>,
+    default_timeout: Duration,
     attempt_log: AttemptLog,
     started_at: Instant,
     outboxes: BTreeMap<ValidatorIndex, Outbox>,
@@ -99,14 +124,11 @@ impl Driver {
     pub fn spawn(client: &Client) -> mpsc::UnboundedSender<Command> {
         let shared = &client.shared;
         let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let progress_timeout = PROGRESS_TIMEOUT_FACTOR * shared.submitter_config.attempt_timeout;
         let outboxes = shared.connectors.iter().map(|(validator, connector)| {
             let stream = SubmitStream {
                 connector: connector.clone(),
                 validator: *validator,
                 epochs: shared.epochs.clone(),
-                is_trusted: shared.submitter_config.trusted == Some(*validator),
-                progress_timeout: progress_timeout.max(IDLE_TIMEOUT),
                 events: event_sender.clone(),
             };
             let outbox = Outbox {
@@ -128,6 +150,13 @@ impl Driver {
                 ),
                 shared.allows_failover,
             ),
+            expiries: ExpiryQueue::new(shared.epochs.clone()),
+            epochs: shared.epochs.clone(),
+            epoch: None,
+            members: BTreeMap::new(),
+            trusted: shared.submitter_config.trusted,
+            timeout: shared.timeout,
+            default_timeout: shared.submitter_config.timeout,
             attempt_log: AttemptLog::default(),
             started_at: Instant::now(),
             outboxes: outboxes.collect(),
@@ -145,19 +174,23 @@ impl Driver {
     ) {
         let (mut command_batch, mut event_batch) = (Vec::new(), Vec::new());
         let mut is_open = true;
-        while is_open || self.submitters.get_pending_count() > 0 {
+        while is_open || self.get_pending_count() > 0 {
             let deadline = self.submitters.get_deadline();
             let wake_at = self.started_at + deadline.unwrap_or_default();
             tokio::select! {
                 count = commands.recv_many(&mut command_batch, COMMAND_BATCH_SIZE), if is_open => {
                     is_open = count > 0;
                     let (now, unix_ms) = (self.started_at.elapsed(), get_unix_ms());
+                    self.enter_latest_epoch(now);
                     for command in command_batch.drain(..) {
                         self.handle_command(now, unix_ms, command);
                     }
                 }
                 1.. = events.recv_many(&mut event_batch, MAX_QUEUED_EVENTS) => {
                     event_batch.drain(..).for_each(|event| self.handle_event(event));
+                }
+                Some((result, submissions)) = self.expiries.wait_for_proof() => {
+                    self.finish_expiries(result, submissions);
                 }
                 () = sleep_until(wake_at), if deadline.is_some() => {
                     // Heartbeats that have arrived must count before silence is judged.
@@ -178,12 +211,16 @@ impl Driver {
                 preferred,
                 completion,
             } => {
-                let submitter = self.submitters.get_or_create_member(now, preferred);
-                let tag = submitter.get_next_tag();
-                if completion.is_traced {
-                    self.attempt_log.start_trace(tag);
-                }
-                submitter.submit(now, unix_ms, transfer, preferred, (tag, completion));
+                let submission = Submission {
+                    transfer,
+                    preferred,
+                    completion,
+                    submitted_at: now,
+                    tag: 0,
+                    claim_epoch: None,
+                    has_trusted_claim: false,
+                };
+                self.start_submission(now, unix_ms, submission);
             }
             Command::GetSnapshot(reply) => {
                 let mut statistics = Statistics::default();
@@ -197,7 +234,7 @@ impl Driver {
                         .values()
                         .filter(|outbox| outbox.is_ready)
                         .count(),
-                    pending_count: self.submitters.get_pending_count(),
+                    pending_count: self.get_pending_count(),
                     failures: self.failures.clone(),
                     statistics,
                 });
@@ -205,8 +242,88 @@ impl Driver {
         }
     }
 
+    fn get_pending_count(&self) -> usize {
+        self.submitters.get_pending_count() + self.expiries.count_entries()
+    }
+
+    fn start_submission(&mut self, now: Duration, unix_ms: u64, mut submission: Submission) {
+        let (transfer, preferred) = (submission.transfer.clone(), submission.preferred);
+        let submitter = self.submitters.get_or_create_member(now, preferred);
+        (submission.tag, submission.claim_epoch) = (submitter.get_next_tag(), None);
+        if submission.completion.is_traced {
+            self.attempt_log.start_trace(submission.tag);
+        }
+        submitter.submit(now, unix_ms, transfer, preferred, submission);
+    }
+
+    fn finish_submission(&mut self, submission: Submission, outcome: Outcome) {
+        (submission.completion.callback)(outcome, self.attempt_log.finish_trace(submission.tag));
+    }
+
+    fn get_submission_deadline(&self, submission: &Submission) -> Instant {
+        let timeout = self.timeout.unwrap_or(self.default_timeout);
+        self.started_at + submission.submitted_at + timeout.min(MAX_PROOF_TIMEOUT)
+    }
+
+    fn finish_expiries(&mut self, result: ProofResult, submissions: Vec<Submission>) {
+        let (now, unix_ms) = (self.started_at.elapsed(), get_unix_ms());
+        self.enter_latest_epoch(now);
+        for submission in submissions {
+            let deadline = self.get_submission_deadline(&submission);
+            let has_time = self.started_at + now < deadline;
+            let is_outdated = submission.claim_epoch != self.epoch;
+            match result {
+                _ if is_outdated && has_time => {
+                    self.attempt_log.finish_trace(submission.tag);
+                    self.start_submission(now, unix_ms, submission);
+                }
+                ProofResult::Proven if !is_outdated => {
+                    self.finish_submission(submission, Outcome::Expired)
+                }
+                ProofResult::Failed if has_time => self.expiries.push(submission, deadline),
+                _ => self.finish_submission(
+                    submission,
+                    Outcome::Unknown(UnknownCause::UnconfirmedExpiry),
+                ),
+            }
+        }
+    }
+
+    fn enter_latest_epoch(&mut self, now: Duration) {
+        let latest = self.epochs.get_latest();
+        let Some(latest) = latest.filter(|latest| Some(latest.change.epoch) > self.epoch) else {
+            return;
+        };
+        let (members, network) = (latest.change.members.iter(), self.epochs.get_network());
+        self.epoch = Some(latest.change.epoch);
+        self.members = members
+            .map(|member| (member.identity, member.id.to_address()))
+            .collect();
+        self.default_timeout = SubmitterConfig::new(&network).timeout;
+        self.submitters.set_timing(&network, self.timeout);
+        self.submitters.handle(now, Input::Epoch(latest));
+    }
+
+    /// `signed` is the transfer that the answer's signature covers, and the signer.
+    fn attribute_expiry(
+        &mut self,
+        from: ValidatorIndex,
+        tag: u64,
+        signed: Option<(ExpiryKey, PublicKey)>,
+    ) -> Input {
+        let member = self.submitters.get_context_mut(tag).and_then(|submission| {
+            submission.has_trusted_claim |= self.trusted == Some(from);
+            let (_, signer) =
+                signed.filter(|(key, _)| *key == submission.transfer.to_ref().into())?;
+            submission.claim_epoch = submission.claim_epoch.or(self.epoch);
+            self.members.get(&signer).copied()
+        });
+        Input::Expiry { from, tag, member }
+    }
+
     fn handle_event(&mut self, event: StreamEvent) {
         let now = self.started_at.elapsed();
+        self.enter_latest_epoch(now);
         let instant = (self.started_at + now).into_std();
         match event {
             StreamEvent::Inputs(inputs) => {
@@ -217,6 +334,14 @@ impl Driver {
                             .entry(from)
                             .and_modify(|outbox| outbox.is_ready = is_ready);
                     }
+                    self.attempt_log.record_input(instant, &input);
+                    self.submitters.handle(now, input);
+                }
+            }
+            StreamEvent::Expiries(from, expiries) => {
+                let attribute = |(tag, signed)| self.attribute_expiry(from, tag, signed);
+                let inputs: Vec<_> = expiries.into_iter().map(attribute).collect();
+                for input in inputs {
                     self.attempt_log.record_input(instant, &input);
                     self.submitters.handle(now, input);
                 }
@@ -253,9 +378,13 @@ impl Driver {
                         .and_modify(|outbox| outbox.push(tag, &transfer));
                 }
                 Output::Done {
-                    context: (tag, completion),
-                    outcome,
-                } => (completion.callback)(outcome, self.attempt_log.finish_trace(tag)),
+                    context,
+                    outcome: Outcome::Expired,
+                } if !context.has_trusted_claim => {
+                    let deadline = self.get_submission_deadline(&context);
+                    self.expiries.push(context, deadline);
+                }
+                Output::Done { context, outcome } => self.finish_submission(context, outcome),
             }
         }
         for validator in recipients.iter() {

@@ -3,80 +3,221 @@
 //! The claimants' own reports cannot decide that. After the network has grown, the f hostile
 //! members of today are more than f of an earlier epoch, and they would report that one.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
-use morrow_types::{Configuration, LogHeader, ValidatorIndex, get_quorum};
-use tokio::time::Instant;
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
+use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES};
+use morrow_crypto::PublicKey;
+use morrow_types::{Configuration, Height, Network, ValidatorIndex, get_quorum};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use super::headers::{HeaderSource, is_recent};
+use super::headers::HeaderSource;
 use super::hedge::run_hedged;
-use super::{ClientError, Connector};
-use crate::expiry::ExpiryRule;
+use super::status_quorum::{StatusQuorum, StatusReport};
+use super::target::Target;
+use super::{CALL_TIMEOUT, ClientError, Connector};
 
-/// How long one search for the current epoch serves further claims, if it succeeds and if it fails.
-const PROOF_LIFETIME: Duration = Duration::from_secs(5);
-const FAILURE_LIFETIME: Duration = Duration::from_millis(500);
+/// A proof calls every node, so one client starts at most ten a second.
+const MIN_PROOF_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a silent node is awaited because it might prove a later epoch.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one node is asked alone for a configuration, which has up to 60 kB.
+const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 /// The latest verified configuration, which all of a client's connections share.
 pub(super) struct EpochTracker {
     pub headers: HeaderSource,
-    /// `None` in epoch 0.
+    /// The index of each connector of `headers`.
+    indexes: Vec<ValidatorIndex>,
+    targets: OnceLock<Vec<Arc<Target>>>,
+    /// `None` until a node has provided genesis or a handover.
     latest: Mutex<Option<Arc<Configuration>>>,
-    /// The result of the latest search for the current epoch, and when it expires.
-    search: tokio::sync::Mutex<Option<(Result<u64, String>, Instant)>>,
+    fetch_lock: tokio::sync::Mutex<()>,
+    /// The start and the result of the latest proof.
+    proof: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
 }
 
 impl EpochTracker {
-    pub fn new(headers: HeaderSource) -> Self {
+    pub fn new(headers: HeaderSource, indexes: Vec<ValidatorIndex>) -> Self {
         Self {
             headers,
+            indexes,
+            targets: OnceLock::new(),
             latest: Mutex::default(),
-            search: Default::default(),
+            fetch_lock: Default::default(),
+            proof: Default::default(),
         }
+    }
+
+    /// Returns the listed nodes, the preferred one first. It needs a tokio runtime.
+    pub fn get_targets(&self) -> &[Arc<Target>] {
+        self.targets.get_or_init(|| {
+            (self.indexes.iter().zip(self.headers.connectors.clone()))
+                .map(|(index, connector)| {
+                    Target::new(self.headers.network.id, *index, connector).into()
+                })
+                .collect()
+        })
     }
 
     pub fn get_latest(&self) -> Option<Arc<Configuration>> {
         (self.latest.lock().unwrap_or_else(PoisonError::into_inner)).clone()
     }
 
-    /// Returns the rule of the latest verified configuration.
-    pub fn create_rule(&self, trusted: Option<ValidatorIndex>) -> ExpiryRule {
-        let mut rule = ExpiryRule::new(&self.headers.network, trusted);
-        if let Some(configuration) = self.get_latest() {
-            rule.enter_epoch(&configuration);
+    /// Returns the network with the size and the parameters of the latest verified configuration.
+    pub fn get_network(&self) -> Network {
+        let mut network = self.headers.network;
+        if let Some(latest) = self.get_latest() {
+            network.validator_count = latest.change.members.len();
+            network.quorum = get_quorum(network.validator_count);
+            network.parameters = latest.change.parameters;
         }
-        rule
+        network
     }
 
-    /// Must succeed before a claim of the validator at `connector` counts. That validator may also
-    /// prove a `claimed_epoch` that is later than any header shows.
-    pub async fn prove_epoch(
-        self: &Arc<Self>,
-        connector: &Connector,
-        claimed_epoch: u64,
-    ) -> Result<(), ClientError> {
-        self.fetch_configuration(connector, claimed_epoch).await?;
-        self.prove_current_epoch(None).await
+    /// Returns the time without an answer to a unary call after which more validators are asked.
+    pub fn get_hedge_delay(&self) -> Duration {
+        self.get_network().get_delay(300)
     }
 
-    /// Verifies the configuration of the epoch that a recent certified header names. `header` is a
-    /// verified one that the caller holds. If no header is recent by the local clock, the highest
-    /// one that two thirds of the listed validators send decides.
-    pub async fn prove_current_epoch(
+    /// Returns how many members of the latest verified epoch must join `identities` to be f + 1.
+    pub fn count_missing_claims(&self, identities: &BTreeSet<PublicKey>) -> usize {
+        let claim_count = self.get_latest().map_or(0, |latest| {
+            let members = latest.change.members.iter();
+            members
+                .filter(|member| identities.contains(&member.identity))
+                .count()
+        });
+        self.get_network()
+            .get_honest_threshold()
+            .saturating_sub(claim_count)
+    }
+
+    /// Returns whether `identities`, which have signed a claim, include f + 1 current members.
+    pub async fn confirm_claim(
         self: &Arc<Self>,
-        header: Option<&LogHeader>,
-    ) -> Result<(), ClientError> {
-        let epoch = match header.filter(|header| is_recent(&self.headers.network, header)) {
-            Some(header) => header.view.get_epoch(),
-            None => self.search_current_epoch().await?,
+        identities: &BTreeSet<PublicKey>,
+    ) -> Result<bool, ClientError> {
+        if self.count_missing_claims(identities) > 0 {
+            return Ok(false);
+        }
+        // A proof that fails can still reveal a later epoch, whose members may yet answer.
+        let result = self.prove_current_epoch().await;
+        match self.count_missing_claims(identities) {
+            0 => result.map(|()| true),
+            _ => Ok(false),
+        }
+    }
+
+    /// Succeeds if the latest verified configuration was current at some time after this call.
+    /// Concurrent calls share one proof.
+    pub async fn prove_current_epoch(self: &Arc<Self>) -> Result<(), ClientError> {
+        let requested_at = Instant::now();
+        let mut proof = self.proof.lock().await;
+        let result = match &*proof {
+            Some((started_at, result)) if *started_at > requested_at => result.clone(),
+            previous => {
+                if let Some((started_at, _)) = previous {
+                    sleep_until(*started_at + MIN_PROOF_INTERVAL).await;
+                }
+                let (started_at, result) = (Instant::now(), self.wait_for_quorum().await);
+                *proof = Some((started_at, result.clone()));
+                result
+            }
         };
-        self.reach_epoch(epoch).await
+        let (node_count, quorum) = (self.indexes.len(), self.get_network().quorum);
+        result.map_err(|reason| match node_count < quorum {
+            true => ClientError::TooFewNodes { node_count, quorum },
+            false => ClientError::UnknownEpoch(reason),
+        })
     }
 
-    /// Verifies the configuration of `epoch`, unless that of a later one is known.
-    pub async fn reach_epoch(self: &Arc<Self>, epoch: u64) -> Result<(), ClientError> {
+    async fn wait_for_quorum(self: &Arc<Self>) -> Result<(), String> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let (mut results, mut reason) = (pin!(self.stream_quorum_heights()), String::new());
+        while let Ok(Some(result)) = timeout_at(deadline, results.next()).await {
+            match result {
+                Ok(_) => return Ok(()),
+                Err(latest_reason) => reason = latest_reason,
+            }
+        }
+        Err(reason)
+    }
+
+    /// Asks every node for a signed status, and evaluates the reports after each answer.
+    pub fn stream_quorum_heights(
+        self: &Arc<Self>,
+    ) -> impl Stream<Item = Result<Height, String>> + use<> {
+        let (calls, mut reports) = (FuturesUnordered::new(), Vec::new());
+        for (position, target) in self.get_targets().iter().cloned().enumerate() {
+            let tracker = self.clone();
+            reports.push((target.connector.listed_member, StatusReport::Missing));
+            calls.push(tokio::spawn(async move {
+                Some((position, tracker.request_report(&target).await?))
+            }));
+        }
+        let quorum = StatusQuorum {
+            reports,
+            is_complete: false,
+        };
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        stream::unfold(
+            (self.clone(), calls, quorum),
+            move |(tracker, mut calls, mut quorum)| async move {
+                tokio::select! {
+                    biased;
+                    joined = calls.next() => {
+                        if let Ok(Some((position, report))) = joined? {
+                            quorum.reports[position].1 = report;
+                        }
+                        quorum.is_complete |= calls.is_empty();
+                    }
+                    () = sleep_until(deadline), if !quorum.is_complete => quorum.is_complete = true,
+                }
+                let result = match tracker.get_latest() {
+                    Some(latest) => quorum.find_quorum_height(&latest.change),
+                    None => Err("no validator has signed its status".to_owned()),
+                };
+                Some((result, (tracker, calls, quorum)))
+            },
+        )
+    }
+
+    async fn request_report(&self, target: &Target) -> Option<StatusReport> {
+        let nonce: [u8; STATUS_NONCE_BYTES] = rand::random();
+        let status = target.send_status_request(&nonce).await.ok()?;
+        if status.validator_index == OBSERVER_INDEX {
+            self.follow_claimed_epoch(&target.connector, status.epoch)
+                .await;
+            return Some(StatusReport::Observer);
+        }
+        let claim = Claim::from_status(&nonce, &status);
+        let claimant = claim.verify_signature(&self.headers.network, status.signature.as_ref()?)?;
+        self.follow_claimed_epoch(&target.connector, claimant.epoch)
+            .await;
+        status.is_ready.then_some(StatusReport::Ready {
+            claimant,
+            finalized_height: Height(status.finalized_height),
+        })
+    }
+
+    /// Asks `connector` to prove the `epoch` that it reports, unless that is verified already.
+    pub async fn follow_claimed_epoch(&self, connector: &Connector, epoch: u64) {
         if self.has_reached(epoch) {
+            return;
+        }
+        let _guard = timeout(FETCH_HEDGE_DELAY, self.fetch_lock.lock()).await;
+        if let Err(error) = self.fetch_configuration(connector, epoch).await {
+            tracing::debug!(%error, epoch, "a node does not prove the epoch that it reports");
+        }
+    }
+
+    /// Verifies the handover into `epoch`, unless that of a later one is known.
+    pub async fn reach_epoch(self: &Arc<Self>, epoch: u64) -> Result<(), ClientError> {
+        if epoch == 0 || self.has_reached(epoch) {
             return Ok(());
         }
         let fetch = |connector: Connector| {
@@ -89,27 +230,9 @@ impl EpochTracker {
         result.map(drop).ok_or(ClientError::UnknownEpoch(reason))
     }
 
-    async fn search_current_epoch(&self) -> Result<u64, ClientError> {
-        let mut search = self.search.lock().await;
-        if let Some((result, expires_at)) = &*search
-            && Instant::now() < *expires_at
-        {
-            return result.clone().map_err(ClientError::UnknownEpoch);
-        }
-        let min_answer_count = get_quorum(self.headers.connectors.len());
-        let (result, lifetime) = match self.headers.find_latest_header(min_answer_count).await {
-            (_, Err(error)) => (Err(error.to_string()), FAILURE_LIFETIME),
-            (header, Ok(())) => (
-                Ok(header.map_or(0, |it| it.view.get_epoch())),
-                PROOF_LIFETIME,
-            ),
-        };
-        *search = Some((result.clone(), Instant::now() + lifetime));
-        result.map_err(ClientError::UnknownEpoch)
-    }
-
-    fn has_reached(&self, epoch: u64) -> bool {
-        self.get_latest().map_or(0, |latest| latest.change.epoch) >= epoch
+    pub fn has_reached(&self, epoch: u64) -> bool {
+        self.get_latest()
+            .is_some_and(|latest| latest.change.epoch >= epoch)
     }
 
     async fn fetch_configuration(
@@ -123,15 +246,12 @@ impl EpochTracker {
         let HeaderSource {
             network, verifier, ..
         } = &self.headers;
-        let handover = connector
-            .get_handover(Some(epoch), network, &**verifier)
+        let configuration = connector
+            .get_configuration(epoch, network, &**verifier)
             .await?;
-        let handover = handover.ok_or_else(|| {
-            connector.create_error(format!("the validator has no handover into epoch {epoch}"))
-        })?;
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if latest.as_ref().is_none_or(|it| it.change.epoch < epoch) {
-            *latest = Some(handover.configuration.clone());
+            *latest = Some(configuration);
         }
         Ok(())
     }

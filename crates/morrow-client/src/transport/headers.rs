@@ -20,12 +20,10 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 impl Client {
     /// Returns a recent header. An old one costs time and never safety, because its ids have expired.
     pub async fn fetch_latest_header(&self) -> Result<LogHeader, ClientError> {
-        let threshold = self.get_network().get_honest_threshold();
-        let (header, result) = self
-            .shared
-            .epochs
+        let epochs = &self.shared.epochs;
+        let (header, result) = epochs
             .headers
-            .find_latest_header(threshold)
+            .find_latest_header(&epochs.get_network())
             .await;
         header.ok_or_else(|| result.expect_err("a search without a header has failed"))
     }
@@ -56,10 +54,10 @@ pub(super) struct HeaderSource {
 
 impl HeaderSource {
     /// Returns the highest header that it has seen. The search succeeds at the first recent header,
-    /// or once `min_answer_count` validators have sent their latest.
+    /// or once f + 1 validators have sent their latest. `network` describes the latest known epoch.
     pub async fn find_latest_header(
         &self,
-        min_answer_count: usize,
+        network: &Network,
     ) -> (Option<LogHeader>, Result<(), ClientError>) {
         let mut answers = self.ask_validators(None);
         let (mut headers, mut result) = (Vec::new(), Ok(()));
@@ -67,7 +65,9 @@ impl HeaderSource {
             match answer {
                 Ok(header) => {
                     headers.push(header);
-                    if is_recent(&self.network, &header) || headers.len() >= min_answer_count {
+                    if is_recent(network, &header)
+                        || headers.len() >= network.get_honest_threshold()
+                    {
                         result = Ok(());
                         break;
                     }

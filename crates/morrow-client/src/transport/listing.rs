@@ -4,16 +4,18 @@
 //! that it invented nothing. If f + 1 members count as many transfers in that range, one of them is
 //! honest, so the source omitted nothing either.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_api::proto;
+use morrow_api::{Claim, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{LogHeader, LogPosition, TransferPage, ValidatorSet};
+use morrow_types::{LogHeader, LogPosition, TransferPage, ValidatorIndex, ValidatorSet};
 use tokio::time::{Instant, timeout};
 
+use super::epoch_tracker::EpochTracker;
 use super::headers::is_recent;
 use super::hedge::run_hedged;
 use super::target::Target;
@@ -26,6 +28,27 @@ const MAX_JOIN_DURATION: Duration = Duration::from_millis(500);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long another source replaces the preferred one.
 const FAILOVER_DURATION: Duration = Duration::from_secs(60);
+
+/// Who states the count of every page of one range.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct CountOrigin {
+    /// The identity key that has signed them.
+    signer: Option<PublicKey>,
+    /// Whether the node reports its listed index, which suffices for the trusted validator.
+    is_identified: bool,
+}
+
+impl CountOrigin {
+    /// Pages from different origins have none: each signer may have understated another page.
+    fn merge_page(joined: &mut Option<Self>, page_origin: Self) -> Self {
+        let is_same = joined.is_none_or(|origin| origin == page_origin);
+        *joined.insert(if is_same {
+            page_origin
+        } else {
+            Self::default()
+        })
+    }
+}
 
 /// Lists one sender's transfers, and remembers which validators answer.
 pub struct TransferLister {
@@ -91,13 +114,15 @@ impl TransferLister {
             error.get_or_insert_with(|| sources[index].connector.create_error(reason));
         };
         let calls = sources.iter().cloned().map(read).collect();
-        let Some((index, (page, confirmed_by))) = run_hedged(calls, record_failure).await else {
+        let Some((index, (page, origin))) = run_hedged(calls, record_failure).await else {
             return Err(error.unwrap_or(ClientError::UnconfirmedListing));
         };
-        let result = self.confirm_page(start, &page, confirmed_by).await;
+        let result = self
+            .confirm_page(start, &page, (sources[index].index, origin))
+            .await;
         // A source that lies or lags loses its turn. So does each one during a long catch-up.
-        let is_current =
-            get_header(&page).is_some_and(|it| is_recent(self.client.get_network(), it));
+        let is_current = get_header(&page)
+            .is_some_and(|it| is_recent(&self.client.shared.epochs.get_network(), it));
         let step = index + usize::from(!(is_current && matches!(result, Ok(true))));
         self.source_index = (self.source_index + step) % target_count;
         Ok(result?.then_some(page))
@@ -109,41 +134,54 @@ impl TransferLister {
         &mut self,
         start: LogPosition,
         page: &TransferPage,
-        mut confirmed_by: ValidatorSet,
+        (source, origin): (ValidatorIndex, CountOrigin),
     ) -> Result<bool, ClientError> {
-        let shared = &self.client.shared;
-        let trusted = shared.submitter_config.trusted;
-        if page.end == start || trusted.is_some_and(|index| confirmed_by.contains(index)) {
+        let (epochs, trusted) = (
+            &self.client.shared.epochs,
+            self.client.shared.submitter_config.trusted,
+        );
+        let is_trusted =
+            |index, origin: CountOrigin| origin.is_identified && trusted == Some(index);
+        if page.end == start || is_trusted(source, origin) {
             return Ok(true);
         }
-        shared.epochs.prove_current_epoch(get_header(page)).await?;
-        let rule = shared.epochs.create_rule(trusted);
         let mut unasked = self.confirmers.clone();
-        unasked.retain(|target| !confirmed_by.contains(target.index));
+        unasked.retain(|target| target.index != source);
         let (mut unasked, mut calls) = (unasked.into_iter(), FuturesUnordered::new());
         let (deadline, mut is_hedged) = (Instant::now() + CONFIRMATION_TIMEOUT, false);
-        let mut contradicted_by = ValidatorSet::default();
-        while let missing_count @ 1.. = rule.count_missing_claims(&confirmed_by) {
-            let concurrency = if is_hedged { usize::MAX } else { missing_count };
+        let mut confirmed_by = ValidatorSet::from_iter([source]);
+        let (mut agreeing, mut contradicting) =
+            (BTreeSet::from_iter(origin.signer), BTreeSet::new());
+        while !epochs.confirm_claim(&agreeing).await? {
+            let concurrency = if is_hedged {
+                usize::MAX
+            } else {
+                epochs.count_missing_claims(&agreeing).max(1)
+            };
             for target in unasked
                 .by_ref()
                 .take(concurrency.saturating_sub(calls.len()))
             {
-                let (sender, range) = (self.sender, start..page.end);
+                let (epochs, sender, range) = (epochs.clone(), self.sender, start..page.end);
                 calls.push(tokio::spawn(async move {
                     (
                         target.index,
-                        count_transfers(&target, sender, range, deadline).await,
+                        count_transfers(&epochs, &target, sender, range, deadline).await,
                     )
                 }));
             }
-            match timeout(shared.get_hedge_delay(), calls.next()).await {
-                Ok(Some(Ok((index, Some(count))))) if count == page.transfer_count => {
-                    confirmed_by.insert(index);
+            match timeout(epochs.get_hedge_delay(), calls.next()).await {
+                Ok(Some(Ok((index, Some((count, origin)))))) if count == page.transfer_count => {
+                    if is_trusted(index, origin) {
+                        break;
+                    }
+                    if origin.signer.is_some_and(|signer| agreeing.insert(signer)) {
+                        confirmed_by.insert(index);
+                    }
                 }
-                Ok(Some(Ok((index, Some(_))))) => {
-                    contradicted_by.insert(index);
-                    if rule.count_missing_claims(&contradicted_by) == 0 {
+                Ok(Some(Ok((_, Some((_, origin)))))) => {
+                    contradicting.extend(origin.signer);
+                    if epochs.count_missing_claims(&contradicting) == 0 {
                         return Ok(false);
                     }
                 }
@@ -161,32 +199,31 @@ fn get_header(page: &TransferPage) -> Option<&LogHeader> {
     Some(&page.certified.as_ref()?.header)
 }
 
-/// Returns a verified page, and the source itself if it is the validator that the node list names.
+/// Returns a verified page, and who states its count.
 async fn read_joined_pages(
     client: Client,
     source: Arc<Target>,
     sender: PublicKey,
     start: LogPosition,
     waits_for_block: bool,
-) -> Result<(TransferPage, ValidatorSet), String> {
+) -> Result<(TransferPage, CountOrigin), String> {
     let mut verifier = client.create_receipt_verifier();
     let (mut next, mut receipts, mut first_page_at) = (start, Vec::new(), None);
+    let mut joined_origin = None;
     loop {
         let request = proto::ListTransfersRequest {
             waits_for_block,
             ..proto::ListTransfersRequest::new(&sender, next..LogPosition::END, false)
         };
-        let (mut page, is_identified) = request_page(&source, request).await?;
+        let (mut page, origin) = request_page(&client.shared.epochs, &source, request).await?;
+        let origin = CountOrigin::merge_page(&mut joined_origin, origin);
         verify_page(&mut verifier, &sender, next, &page)?;
         receipts.append(&mut page.receipts);
         next = page.end;
         let duration = first_page_at.get_or_insert_with(Instant::now).elapsed();
         if page.is_last || receipts.len() >= MAX_JOINED_RECEIPTS || duration > MAX_JOIN_DURATION {
             (page.transfer_count, page.receipts) = (receipts.len() as u64, receipts);
-            return Ok((
-                page,
-                is_identified.then_some(source.index).into_iter().collect(),
-            ));
+            return Ok((page, origin));
         }
     }
 }
@@ -209,6 +246,9 @@ fn verify_page(
         next = receipt.into();
         next.position += 1;
     }
+    if page.transfer_count != page.receipts.len() as u64 {
+        return Err("transfer_count differs from the number of receipts".to_owned());
+    }
     let has_other_header = get_header(page).is_some_and(|it| it.height.plus(1) != page.end.height);
     if page.end < next || has_other_header {
         return Err("the end of the page contradicts its receipts or its header".to_owned());
@@ -219,34 +259,49 @@ fn verify_page(
 
 /// Returns `None` if `target` cannot count all of `range` before `deadline`.
 async fn count_transfers(
+    epochs: &EpochTracker,
     target: &Target,
     sender: PublicKey,
     mut range: Range<LogPosition>,
     deadline: Instant,
-) -> Option<u64> {
-    let mut transfer_count = 0u64;
+) -> Option<(u64, CountOrigin)> {
+    let (mut transfer_count, mut joined_origin) = (0u64, None);
     while !range.is_empty() && Instant::now() < deadline {
         let request = proto::ListTransfersRequest::new(&sender, range.clone(), true);
-        let (page, is_identified) = request_page(target, request).await.ok()?;
-        if !is_identified || page.end <= range.start {
+        let (page, origin) = request_page(epochs, target, request).await.ok()?;
+        CountOrigin::merge_page(&mut joined_origin, origin);
+        if page.end <= range.start {
             return None;
         }
         transfer_count = transfer_count.checked_add(page.transfer_count)?;
         range.start = page.end;
     }
-    (range.start == range.end).then_some(transfer_count)
+    (range.start == range.end).then_some((transfer_count, joined_origin?))
 }
 
-/// Also returns whether the response names `target` and its network.
 async fn request_page(
+    epochs: &EpochTracker,
     target: &Target,
     request: proto::ListTransfersRequest,
-) -> Result<(TransferPage, bool), String> {
+) -> Result<(TransferPage, CountOrigin), String> {
     let request = &request;
     let call = target
         .send_request(|mut channel| async move { channel.list_transfers(request.clone()).await });
-    let response = call.await?;
+    let mut response = call.await?;
+    let signature = response.signature.take();
     let identity = target.check_identity(&response.network_id, response.validator_index);
     let page = TransferPage::try_from(response).map_err(|error| error.to_string())?;
-    Ok((page, identity.is_ok()))
+    let (sender, range) = request.parse().map_err(|error| error.to_string())?;
+    let claim = Claim::from_count(&sender, range.start..page.end, page.transfer_count);
+    let claimant = signature.and_then(|it| claim.verify_signature(&epochs.headers.network, &it));
+    if let Some(claimant) = claimant {
+        epochs
+            .follow_claimed_epoch(&target.connector, claimant.epoch)
+            .await;
+    }
+    let origin = CountOrigin {
+        signer: claimant.map(|claimant| claimant.identity),
+        is_identified: identity.is_ok(),
+    };
+    Ok((page, origin))
 }

@@ -1,11 +1,11 @@
 //! Looks up a receipt by sender and id, believing no single validator's denial.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
 
-use morrow_api::{Answer, proto};
+use morrow_api::{Answer, ExpiryKey, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{Receipt, TransferId, ValidatorIndex, ValidatorSet};
+use morrow_types::{Receipt, TransferId, ValidatorIndex};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -21,7 +21,7 @@ use crate::{ReceiptVerifier, UnknownCause};
 pub enum Lookup {
     /// The verified receipt of the transfer with that sender and id. Compare its contents.
     Found(Receipt),
-    /// No such transfer is in the log or ever will be, according to f + 1 validators or the
+    /// No such transfer is in the log or ever will be, according to f + 1 members or the
     /// trusted one.
     Expired,
     /// No validator that was asked has a receipt. The transfer may still be, or become, final.
@@ -31,56 +31,60 @@ pub enum Lookup {
 }
 
 pub(super) struct LookupClient {
-    pub targets: Vec<Arc<Target>>,
     verifier: Mutex<ReceiptVerifier>,
     trusted: Option<ValidatorIndex>,
     epochs: Arc<EpochTracker>,
-    /// The time without an answer after which more validators are asked.
-    hedge_delay: Duration,
 }
 
 /// The answers so far, other than a valid receipt.
 #[derive(Default)]
 struct Tally {
-    expired_by: ValidatorSet,
-    unknown_to: ValidatorSet,
+    /// The identity keys that have signed the expiry.
+    expired_by: BTreeSet<PublicKey>,
+    has_expiry: bool,
+    not_yet_known_count: usize,
     cause: Option<UnknownCause>,
     error: Option<ClientError>,
 }
 
 impl LookupClient {
     pub fn new(shared: &Shared) -> Self {
-        let targets = shared.connectors.iter().map(|(index, connector)| {
-            Arc::new(Target::new(shared.network.id, *index, connector.clone()))
-        });
         Self {
-            targets: targets.collect(),
             epochs: shared.epochs.clone(),
             verifier: Mutex::new(ReceiptVerifier::new(
                 shared.network,
                 shared.verifier.clone(),
             )),
             trusted: shared.submitter_config.trusted,
-            hedge_delay: shared.get_hedge_delay(),
         }
     }
 
-    /// Asks the preferred validator, then as many as could complete f + 1 equal denials.
+    /// Asks the preferred validator, then as many as could complete f + 1 equal denials. One that
+    /// was recently silent comes last, so that it does not delay every lookup.
     pub async fn get_receipt(
         &self,
         sender: PublicKey,
         id: TransferId,
     ) -> Result<Lookup, ClientError> {
-        let request = proto::GetReceiptRequest::new(&sender, &id);
-        let mut unasked = self.targets.iter().enumerate();
+        let mut targets = self.epochs.get_targets().to_vec();
+        targets.sort_by_cached_key(|target| target.is_late());
+        let mut unanswered = BTreeSet::new();
+        let (mut unasked, mut has_proof_failed) = (targets.iter().enumerate(), false);
         let (mut calls, mut tally, mut concurrency) = (JoinSet::new(), Tally::default(), 1usize);
         loop {
             for (position, target) in unasked
                 .by_ref()
                 .take(concurrency.saturating_sub(calls.len()))
             {
-                let epochs = (self.trusted != Some(target.index)).then(|| self.epochs.clone());
-                let call = tokio::spawn(request_answer(target.clone(), epochs, request.clone()));
+                unanswered.insert(position);
+                let is_trusted = self.trusted == Some(target.index);
+                let call = tokio::spawn(request_answer(
+                    target.clone(),
+                    self.epochs.clone(),
+                    is_trusted,
+                    sender,
+                    id,
+                ));
                 calls.spawn(async move {
                     (
                         position,
@@ -88,46 +92,55 @@ impl LookupClient {
                     )
                 });
             }
-            let (position, answer) = match timeout(self.hedge_delay, calls.join_next()).await {
-                Ok(Some(Ok(result))) => result,
-                Ok(_) => return tally.into_result(),
-                Err(_) => {
-                    concurrency = calls.len() + self.count_missing_denials(&tally);
-                    continue;
-                }
-            };
-            let target = &self.targets[position];
-            match answer.and_then(|answer| self.check_answer(answer, sender, id)) {
+            let (position, answer) =
+                match timeout(self.epochs.get_hedge_delay(), calls.join_next()).await {
+                    Ok(Some(Ok(result))) => result,
+                    Ok(_) => return tally.into_result(),
+                    Err(_) => {
+                        unanswered
+                            .iter()
+                            .for_each(|&position| targets[position].set_late(true));
+                        concurrency = calls.len() + self.count_missing_denials(&tally);
+                        continue;
+                    }
+                };
+            unanswered.remove(&position);
+            let target = &targets[position];
+            target.set_late(answer.is_err());
+            let signer = answer.as_ref().ok().and_then(|(_, signer)| *signer);
+            match answer.and_then(|(answer, _)| self.check_answer(answer, sender, id)) {
                 Ok(Answer::Receipt(receipt)) => return Ok(Lookup::Found(receipt)),
+                Ok(Answer::Expired) if self.trusted == Some(target.index) => {
+                    return Ok(Lookup::Expired);
+                }
                 Ok(Answer::Expired) => {
-                    tally.expired_by.insert(target.index);
+                    tally.has_expiry = true;
+                    tally.expired_by.extend(signer);
                 }
                 Ok(Answer::Busy(reason)) => tally.cause = Some(UnknownCause::Busy(reason)),
                 Ok(Answer::Pruned) => tally.cause = Some(UnknownCause::Pruned),
-                Ok(_) => {
-                    tally.unknown_to.insert(target.index);
-                }
+                Ok(_) => tally.not_yet_known_count += 1,
                 Err(reason) => tally.error = Some(target.connector.create_error(reason)),
             }
-            concurrency = self.count_missing_denials(&tally);
-            if concurrency == 0 {
-                let is_expired = self.count_missing_claims(&tally) == 0;
-                return Ok(if is_expired {
-                    Lookup::Expired
-                } else {
-                    Lookup::NotYetKnown
-                });
+            if !has_proof_failed {
+                match self.epochs.confirm_claim(&tally.expired_by).await {
+                    Ok(true) => return Ok(Lookup::Expired),
+                    result => has_proof_failed = result.is_err(),
+                }
             }
+            if tally.not_yet_known_count >= self.epochs.get_network().get_honest_threshold() {
+                return Ok(Lookup::NotYetKnown);
+            }
+            concurrency = self.count_missing_denials(&tally);
         }
     }
 
+    /// It is at least 1, because another validator may have the receipt.
     fn count_missing_denials(&self, tally: &Tally) -> usize {
-        let rule = self.epochs.create_rule(None);
-        (rule.count_missing_claims(&tally.unknown_to)).min(self.count_missing_claims(tally))
-    }
-
-    fn count_missing_claims(&self, tally: &Tally) -> usize {
-        (self.epochs.create_rule(self.trusted)).count_missing_claims(&tally.expired_by)
+        let threshold = self.epochs.get_network().get_honest_threshold();
+        (threshold.saturating_sub(tally.not_yet_known_count))
+            .min(self.epochs.count_missing_claims(&tally.expired_by))
+            .max(1)
     }
 
     fn check_answer(
@@ -160,10 +173,13 @@ impl Tally {
     /// The result once every validator has been asked and no denial has f + 1 votes.
     fn into_result(self) -> Result<Lookup, ClientError> {
         match self {
-            Self { unknown_to, .. } if !unknown_to.is_empty() => Ok(Lookup::NotYetKnown),
-            Self { expired_by, .. } if !expired_by.is_empty() => {
-                Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry))
-            }
+            Self {
+                not_yet_known_count: 1..,
+                ..
+            } => Ok(Lookup::NotYetKnown),
+            Self {
+                has_expiry: true, ..
+            } => Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry)),
             Self {
                 cause: None,
                 error: Some(error),
@@ -174,22 +190,30 @@ impl Tally {
     }
 }
 
-/// `epochs` is `None` for the trusted validator, whose claim does not depend on the members.
+/// Also returns the identity key that has signed the expiry of `(sender, id)`, if any.
 async fn request_answer(
     target: Arc<Target>,
-    epochs: Option<Arc<EpochTracker>>,
-    request: proto::GetReceiptRequest,
-) -> Result<Answer, String> {
-    let request = &request;
+    epochs: Arc<EpochTracker>,
+    is_trusted: bool,
+    sender: PublicKey,
+    id: TransferId,
+) -> Result<(Answer, Option<PublicKey>), String> {
+    let request = &proto::GetReceiptRequest::new(&sender, &id);
     let call = target
         .send_request(|mut channel| async move { channel.get_receipt(request.clone()).await });
-    let answer = Answer::try_from(call.await?).map_err(|error| error.to_string())?;
-    if matches!(answer, Answer::Expired | Answer::NotYetKnown) {
-        let status = target.request_status().await?;
-        if let (Answer::Expired, Some(epochs)) = (&answer, epochs) {
-            let result = epochs.prove_epoch(&target.connector, status.epoch).await;
-            result.map_err(|error| error.to_string())?;
+    let mut response = call.await?;
+    let claimant = (response.expiries.take())
+        .filter(|expiries| expiries.iter_keys().eq([ExpiryKey::new(&sender, &id)]))
+        .and_then(|expiries| expiries.verify_signature(&epochs.headers.network));
+    let answer = Answer::try_from(response).map_err(|error| error.to_string())?;
+    match (&answer, claimant) {
+        (Answer::Expired, Some(claimant)) if !is_trusted => {
+            epochs
+                .follow_claimed_epoch(&target.connector, claimant.epoch)
+                .await;
         }
+        (Answer::Expired | Answer::NotYetKnown, _) => drop(target.request_status().await?),
+        _ => {}
     }
-    Ok(answer)
+    Ok((answer, claimant.map(|claimant| claimant.identity)))
 }

@@ -4,11 +4,21 @@ use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Handover, MemberId, Network, Package, encode};
+use morrow_types::{Configuration, Genesis, Handover, MemberId, Network, Package, encode};
 
 use super::{Client, ClientError, Connector, await_response};
 
 impl Client {
+    /// Returns whether `epoch` has started. One handover proves that it has. That it has not needs
+    /// the signed status of a quorum of the current members.
+    pub async fn has_epoch_started(&self, epoch: u64) -> Result<bool, ClientError> {
+        let result = self.shared.epochs.prove_current_epoch().await;
+        match self.shared.epochs.has_reached(epoch) {
+            true => Ok(true),
+            false => result.map(|()| false),
+        }
+    }
+
     /// Returns whether `member` has left by `epoch`, or by a later epoch that the client has verified.
     pub async fn has_departed(&self, member: MemberId, epoch: u64) -> Result<bool, ClientError> {
         let epochs = &self.shared.epochs;
@@ -18,6 +28,40 @@ impl Client {
 }
 
 impl Connector {
+    /// Returns the verified configuration of `epoch`. The network id is the proof for epoch 0.
+    pub(super) async fn get_configuration(
+        &self,
+        epoch: u64,
+        network: &Network,
+        verifier: &dyn CertificateVerifier,
+    ) -> Result<Arc<Configuration>, ClientError> {
+        let configuration = if epoch == 0 {
+            let response = self.request_handover(Some(epoch)).await?;
+            (borsh::from_slice::<Genesis>(&response.genesis).ok())
+                .filter(|genesis| genesis.to_network().id == network.id)
+                .map(|genesis| Arc::new(Configuration::from_genesis(&genesis)))
+        } else {
+            let handover = self.get_handover(Some(epoch), network, verifier).await?;
+            handover.map(|handover| handover.configuration.clone())
+        };
+        configuration.ok_or_else(|| {
+            self.create_error(format!(
+                "the node does not prove the members of epoch {epoch}"
+            ))
+        })
+    }
+
+    async fn request_handover(
+        &self,
+        epoch: Option<u64>,
+    ) -> Result<proto::GetHandoverResponse, ClientError> {
+        let mut client = MembershipClient::new(self.create_channel());
+        let call = client.get_handover(proto::GetHandoverRequest { epoch });
+        await_response(call)
+            .await
+            .map_err(|reason| self.create_error(reason))
+    }
+
     /// Returns the verified handover into `epoch`, or else the latest one, if the validator holds it.
     /// A hostile validator can withhold a handover, but cannot forge one.
     pub async fn get_handover(
@@ -26,9 +70,6 @@ impl Connector {
         network: &Network,
         verifier: &dyn CertificateVerifier,
     ) -> Result<Option<Arc<Handover>>, ClientError> {
-        let mut client = MembershipClient::new(self.create_channel());
-        let response =
-            await_response(client.get_handover(proto::GetHandoverRequest { epoch })).await;
         let decode = |response: proto::GetHandoverResponse| {
             if response.handover.is_empty() {
                 return Ok(None);
@@ -46,9 +87,7 @@ impl Connector {
                 None => Ok(Some(Arc::new(handover))),
             }
         };
-        response
-            .and_then(decode)
-            .map_err(|reason| self.create_error(reason))
+        decode(self.request_handover(epoch).await?).map_err(|reason| self.create_error(reason))
     }
 
     /// Returns once the validator has verified and synced `package`. It passes it to the others.

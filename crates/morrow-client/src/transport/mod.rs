@@ -5,6 +5,8 @@ mod client;
 mod connector;
 mod driver;
 mod epoch_tracker;
+mod expiry_queue;
+mod filtered_channel;
 mod follower;
 mod headers;
 mod hedge;
@@ -15,6 +17,7 @@ mod listing;
 mod lookup;
 mod membership;
 mod resolver;
+mod status_quorum;
 mod stream;
 mod submitter_group;
 mod survey;
@@ -28,13 +31,14 @@ pub use attempt_log::AttemptRecord;
 pub use client::{Client, ClientConfig};
 pub use connector::{Connector, get_first_status};
 pub use driver::Snapshot;
+pub use filtered_channel::FilteredChannel;
 pub use follower::{FollowConfig, Follower};
 pub use headers::is_recent;
 pub use listing::TransferLister;
 pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
-use morrow_types::{FileError, Height, ValidatorIndex};
+use morrow_types::{FileError, Height, MemberId, ValidatorIndex};
 pub use survey::{NodeSurvey, claims_membership};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,8 +61,12 @@ pub enum ClientError {
     ExposedPrivateKey { path: PathBuf, mode: u32 },
     #[error("request to {url} failed: {reason}")]
     Request { url: String, reason: String },
-    #[error("no recent block proves the current members: {0}")]
+    #[error("cannot determine the current members: {0}")]
     UnknownEpoch(String),
+    #[error(
+        "{node_count} nodes are listed, but only a quorum of {quorum} members can confirm the current epoch"
+    )]
+    TooFewNodes { node_count: usize, quorum: usize },
     #[error("fewer than f + 1 members confirm the list of the sender's transfers")]
     UnconfirmedListing,
     #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]
@@ -87,11 +95,11 @@ async fn await_response<T>(
     }
 }
 
-/// Compares a validator's reported network id and index with the expected ones. Another network
-/// truthfully denies every transfer, and two addresses of one validator would count twice toward f + 1.
+/// Compares a validator's reported network id and index with the expected ones. That detects a
+/// wrong address, but not a lie.
 fn check_identity(
     (network_id, index): (&[u8], u32),
-    (expected_network_id, expected_index): (Digest, ValidatorIndex),
+    (expected_network_id, expected_index): (Digest, Option<MemberId>),
 ) -> Result<(), String> {
     if network_id != expected_network_id.0 {
         return Err(format!(
@@ -104,7 +112,9 @@ fn check_identity(
                 .to_owned(),
         );
     }
-    if index != u32::from(expected_index.0) {
+    if let Some(expected_index) = expected_index
+        && index != u32::from(expected_index.0)
+    {
         return Err(format!(
             "the validator has index {index}, expected {expected_index}"
         ));

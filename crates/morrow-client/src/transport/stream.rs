@@ -7,21 +7,30 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use morrow_api::proto::submit_stream_response::Response;
-use morrow_api::{Answer, DecodeError, decode_block_receipts, proto};
+use morrow_api::{Answer, DecodeError, ExpiryKey, decode_block_receipts, proto};
+use morrow_crypto::PublicKey;
 use morrow_types::ValidatorIndex;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::epoch_tracker::EpochTracker;
 use super::{Connector, check_identity, describe_error};
-use crate::Input;
+use crate::{Input, SubmitterConfig};
 
 /// Messages that await a validator's flow control. Further ones are dropped and time out.
 const MAX_QUEUED_REQUESTS: usize = 4096;
 /// A stream without any message for this long is reopened on a new connection.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A ready validator may hold submissions without any result for this many attempt timeouts.
+/// Heartbeats test only the direction toward the client, and only the validator's API task.
+const PROGRESS_TIMEOUT_FACTOR: u32 = 8;
+/// Messages without a result are read at most at this interval, after a burst of the given length.
+/// Heartbeats that have queued up during a pause fit the burst.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+const HEARTBEAT_BURST_LENGTH: u32 = 1000;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
 
@@ -32,6 +41,8 @@ type StreamError = Box<dyn Error + Send + Sync>;
 /// What a stream reports to the driver.
 pub enum StreamEvent {
     Inputs(Vec<Input>),
+    /// Answers of `expired`: each tag, and the transfer and identity key of its valid signature.
+    Expiries(ValidatorIndex, Vec<(u64, Option<(ExpiryKey, PublicKey)>)>),
     /// The stream failed. `requests` feeds the next one.
     Closed {
         validator: ValidatorIndex,
@@ -44,11 +55,6 @@ pub struct SubmitStream {
     pub connector: Connector,
     pub validator: ValidatorIndex,
     pub epochs: Arc<EpochTracker>,
-    /// Whether this validator's claim of an expiry suffices, whoever the members are.
-    pub is_trusted: bool,
-    /// How long a ready validator may hold submissions without any result. Heartbeats test only
-    /// the direction toward the client, and only the validator's API task.
-    pub progress_timeout: Duration,
     pub events: mpsc::Sender<StreamEvent>,
 }
 
@@ -108,20 +114,28 @@ impl SubmitStream {
         };
         let call = channel.submit_stream(requests);
         let mut responses = timeout(IDLE_TIMEOUT, call).await??.into_inner();
-        let mut epoch = 0;
+        let (mut epoch_fetches, mut heartbeat_due_at) = (JoinSet::new(), Instant::now());
         let (mut is_identified, mut is_ready, mut progress_at) = (false, false, Instant::now());
         loop {
             // A stalled network makes validators unready, and a new stream would not help.
             if (is_identified && !is_ready) || unanswered_count.load(Ordering::SeqCst) == 0 {
                 progress_at = Instant::now();
-            } else if progress_at.elapsed() > self.progress_timeout {
-                return Err(format!("no result within {:?}", self.progress_timeout).into());
+            } else if progress_at.elapsed() > IDLE_TIMEOUT
+                && progress_at.elapsed() > self.get_progress_timeout()
+            {
+                return Err(format!("no result within {:.0?}", progress_at.elapsed()).into());
             }
             let message = timeout(IDLE_TIMEOUT, responses.message()).await??;
-            let inputs = match message.ok_or("the validator ended the stream")?.response {
+            let response = message.ok_or("the validator ended the stream")?.response;
+            if matches!(response, Some(Response::Heartbeat(_)) | None) {
+                limit_heartbeat_rate(&mut heartbeat_due_at).await;
+            }
+            let inputs = match response {
                 Some(Response::Heartbeat(heartbeat)) => {
-                    (is_identified, is_ready, epoch) = (true, heartbeat.is_ready, heartbeat.epoch);
-                    vec![self.decode_heartbeat(&heartbeat)?]
+                    (is_identified, is_ready) = (true, heartbeat.is_ready);
+                    let input = self.decode_heartbeat(&heartbeat)?;
+                    self.start_epoch_fetch(&mut epoch_fetches, heartbeat.epoch);
+                    vec![input]
                 }
                 _ if !is_identified => {
                     return Err("the stream did not start with a heartbeat".into());
@@ -139,37 +153,42 @@ impl SubmitStream {
                 Some(Response::Results(results)) => {
                     count_results(results.results.len())?;
                     progress_at = Instant::now();
-                    let mut inputs = self.decode_results(results)?;
-                    // Only an expiry depends on the members, so no receipt waits for a configuration.
-                    let is_expiry = |input: &Input| {
-                        matches!(
-                            input,
-                            Input::Answer {
-                                answer: Answer::Expired,
-                                ..
-                            }
-                        )
-                    };
-                    if !self.is_trusted && inputs.iter().any(is_expiry) {
-                        self.epochs.prove_epoch(&self.connector, epoch).await?;
-                        inputs.splice(..0, self.epochs.get_latest().map(Input::Epoch));
-                    }
-                    inputs
+                    self.handle_results(results).await?
                 }
                 // A kind of message from a newer version.
                 None => continue,
             };
-            self.events
-                .send(StreamEvent::Inputs(inputs))
-                .await
-                .map_err(|_| "the client was dropped")?;
+            self.send_event(StreamEvent::Inputs(inputs)).await?;
+        }
+    }
+
+    async fn send_event(&self, event: StreamEvent) -> Result<(), &'static str> {
+        self.events
+            .send(event)
+            .await
+            .map_err(|_| "the client was dropped")
+    }
+
+    fn get_progress_timeout(&self) -> Duration {
+        PROGRESS_TIMEOUT_FACTOR * SubmitterConfig::new(&self.epochs.get_network()).attempt_timeout
+    }
+
+    /// The timeouts depend on the parameters of `epoch`. No receipt waits for its handover.
+    fn start_epoch_fetch(&self, fetches: &mut JoinSet<()>, epoch: u64) {
+        fetches.try_join_next();
+        if epoch > 0 && fetches.is_empty() && !self.epochs.has_reached(epoch) {
+            let (epochs, connector) = (self.epochs.clone(), self.connector.clone());
+            fetches.spawn(async move {
+                epochs.follow_claimed_epoch(&connector, epoch).await;
+                sleep(MAX_RECONNECT_DELAY).await;
+            });
         }
     }
 
     fn decode_heartbeat(&self, heartbeat: &proto::Heartbeat) -> Result<Input, String> {
         check_identity(
             (&heartbeat.network_id, heartbeat.validator_index),
-            (self.epochs.headers.network.id, self.validator),
+            (self.epochs.headers.network.id, self.connector.listed_member),
         )?;
         Ok(Input::Heartbeat {
             from: self.validator,
@@ -177,17 +196,46 @@ impl SubmitStream {
         })
     }
 
-    fn decode_results(&self, message: proto::TaggedResults) -> Result<Vec<Input>, StreamError> {
-        let decode = |proto::TaggedResult { tag, result }| {
-            let answer = result
+    /// Reports the expiries in `message`, and returns its other answers.
+    async fn handle_results(
+        &self,
+        message: proto::TaggedResults,
+    ) -> Result<Vec<Input>, StreamError> {
+        let (from, mut inputs, mut expired_tags) = (self.validator, Vec::new(), Vec::new());
+        for proto::TaggedResult { tag, result } in message.results {
+            match result
                 .ok_or(DecodeError::MissingField("result"))?
-                .try_into()?;
-            Ok(Input::Answer {
-                from: self.validator,
-                tag,
-                answer,
-            })
-        };
-        message.results.into_iter().map(decode).collect()
+                .try_into()?
+            {
+                Answer::Expired => expired_tags.push(tag),
+                answer => inputs.push(Input::Answer { from, tag, answer }),
+            }
+        }
+        if !expired_tags.is_empty() {
+            let signed = message.expiries.unwrap_or_default();
+            let claimant = signed.verify_signature(&self.epochs.headers.network);
+            if let Some(claimant) = claimant {
+                self.epochs
+                    .follow_claimed_epoch(&self.connector, claimant.epoch)
+                    .await;
+            }
+            let (mut keys, signer) = (signed.iter_keys(), claimant.map(|it| it.identity));
+            let expiries = expired_tags
+                .into_iter()
+                .map(|tag| (tag, keys.next().zip(signer)))
+                .collect();
+            self.send_event(StreamEvent::Expiries(from, expiries))
+                .await?;
+        }
+        Ok(inputs)
+    }
+}
+
+/// `due_at` is when the messages so far would have been read at the limit.
+async fn limit_heartbeat_rate(due_at: &mut Instant) {
+    let now = Instant::now();
+    *due_at = now.max(*due_at) + MIN_HEARTBEAT_INTERVAL;
+    if *due_at > now + HEARTBEAT_BURST_LENGTH * MIN_HEARTBEAT_INTERVAL {
+        sleep(MIN_HEARTBEAT_INTERVAL).await;
     }
 }

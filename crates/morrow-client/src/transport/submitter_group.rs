@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use morrow_types::ValidatorIndex;
+use morrow_types::{Network, ValidatorIndex};
 
 use crate::{Input, Output, Submitter};
 
@@ -51,9 +51,23 @@ impl<C> SubmitterGroup<C> {
         self.members.values()
     }
 
+    pub fn get_context_mut(&mut self, tag: u64) -> Option<&mut C> {
+        self.members
+            .get_mut(&get_preferred(tag))?
+            .get_context_mut(tag)
+    }
+
+    pub fn set_timing(&mut self, network: &Network, timeout: Option<Duration>) {
+        for submitter in self.members.values_mut().chain([&mut self.template]) {
+            submitter.set_timing(network, timeout);
+        }
+    }
+
     pub fn handle(&mut self, now: Duration, input: Input) {
         match input {
-            Input::Answer { tag, .. } => self.forward_input(now, get_preferred(tag), input),
+            Input::Answer { tag, .. } | Input::Expiry { tag, .. } => {
+                self.forward_input(now, get_preferred(tag), input)
+            }
             Input::Receipts {
                 from,
                 certified,

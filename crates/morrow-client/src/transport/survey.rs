@@ -137,6 +137,11 @@ impl NodeSurvey {
             self.configuration.as_ref().map(|latest| &latest.change),
         );
         let claimed_index = status.as_ref().map(|status| status.validator_index);
+        if connector.listed_member.is_none() {
+            let is_member =
+                |status| claimed_index != Some(OBSERVER_INDEX) && self.is_current(status);
+            self.listed_member_count += usize::from(status.as_ref().is_none_or(is_member));
+        }
         if let Some(member) = connector.listed_member
             && claimed_index != Some(OBSERVER_INDEX)
         {

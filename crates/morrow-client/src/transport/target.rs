@@ -1,20 +1,24 @@
 //! One validator, and the connection that its unary calls share.
 
 use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use morrow_api::proto::{self, validator_client::ValidatorClient};
 use morrow_crypto::Digest;
 use morrow_types::ValidatorIndex;
-use tonic::transport::Channel;
 
-use super::{Connector, await_response, check_identity};
+use super::{Connector, FilteredChannel, await_response, check_identity};
+
+const LATENESS_MEMORY: Duration = Duration::from_secs(30);
 
 pub(super) struct Target {
     pub index: ValidatorIndex,
     pub connector: Connector,
     network_id: Digest,
     /// The connection, and the number of connections before it.
-    channel: Mutex<(ValidatorClient<Channel>, u64)>,
+    channel: Mutex<(ValidatorClient<FilteredChannel>, u64)>,
+    /// Until when lookups ask this validator after the others.
+    late_until: Mutex<Instant>,
 }
 
 impl Target {
@@ -23,8 +27,25 @@ impl Target {
             index,
             network_id,
             channel: Mutex::new((connector.open_channel(), 0)),
+            late_until: Mutex::new(Instant::now()),
             connector,
         }
+    }
+
+    pub fn is_late(&self) -> bool {
+        Instant::now()
+            < *self
+                .late_until
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set_late(&self, is_late: bool) {
+        *self
+            .late_until
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner) =
+            Instant::now() + LATENESS_MEMORY * u32::from(is_late);
     }
 
     /// A failure replaces the connection, and the call is repeated once on the new one.
@@ -33,7 +54,7 @@ impl Target {
     /// never reach its timeout and be replaced.
     pub async fn send_request<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
         &self,
-        call: impl Fn(ValidatorClient<Channel>) -> F,
+        call: impl Fn(ValidatorClient<FilteredChannel>) -> F,
     ) -> Result<T, String> {
         let (channel, generation) = self.get_channel(0);
         if let Ok(response) = await_response(call(channel)).await {
@@ -44,20 +65,31 @@ impl Target {
 
     /// Returns the status, if it names this validator and network.
     pub async fn request_status(&self) -> Result<proto::GetStatusResponse, String> {
-        let request = proto::GetStatusRequest {};
-        let call =
-            self.send_request(|mut channel| async move { channel.get_status(request).await });
-        let status = call.await?;
+        let status = self.send_status_request(&[]).await?;
         self.check_identity(&status.network_id, status.validator_index)?;
         Ok(status)
     }
 
+    pub async fn send_status_request(
+        &self,
+        nonce: &[u8],
+    ) -> Result<proto::GetStatusResponse, String> {
+        self.send_request(|mut channel| async move {
+            let nonce = nonce.to_vec().into();
+            channel.get_status(proto::GetStatusRequest { nonce }).await
+        })
+        .await
+    }
+
     pub fn check_identity(&self, network_id: &[u8], validator_index: u32) -> Result<(), String> {
-        check_identity((network_id, validator_index), (self.network_id, self.index))
+        check_identity(
+            (network_id, validator_index),
+            (self.network_id, self.connector.listed_member),
+        )
     }
 
     /// Calls that fail together ask for the same `min_generation`, and share one new connection.
-    fn get_channel(&self, min_generation: u64) -> (ValidatorClient<Channel>, u64) {
+    fn get_channel(&self, min_generation: u64) -> (ValidatorClient<FilteredChannel>, u64) {
         let mut current = self.channel.lock().unwrap_or_else(PoisonError::into_inner);
         if current.1 < min_generation {
             *current = (self.connector.open_channel(), min_generation);

@@ -71,6 +71,25 @@ async fn lookup_replaces_a_forgotten_connection() {
 }
 
 #[tokio::test]
+async fn silent_preferred_validator_does_not_delay_every_lookup() {
+    let mock = MockNetwork::start(&[Frozen, Honest, Honest, Honest]).await;
+    let transfer = sign_transfer(&mock.network, get_unix_ms(), 0);
+    let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+    mock.log
+        .lock()
+        .unwrap()
+        .append_block(get_unix_ms(), &[transfer]);
+    let client = mock.create_client(ClientConfig::default());
+    for _ in 0..20 {
+        assert!(matches!(
+            client.get_receipt(sender, id).await,
+            Ok(Lookup::Found(_))
+        ));
+    }
+    assert!(mock.count_calls(0) < 20);
+}
+
+#[tokio::test]
 async fn follower_replaces_a_forgotten_connection() {
     let (mock, proxy) = start_behind_proxy(Honest).await;
     let mut follower = mock.create_follower(FollowConfig::new(Height(1)));

@@ -105,3 +105,12 @@ async fn socket_to_a_silent_server_closes_after_its_call_is_dropped() {
         assert!(result.is_ok(), "the {scheme} socket is still open");
     }
 }
+
+#[test]
+fn port_above_65535_is_refused() {
+    for url in ["http://127.0.0.1:99999", "http://[::1]:65536"] {
+        let error = Connector::new(url, None).unwrap_err();
+        assert!(error.to_string().contains("port"), "{error}");
+    }
+    assert!(Connector::new("http://[::1]", None).is_ok());
+}

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use morrow_client::{
     ClientConfig, ClientError, FollowConfig, Lookup, Outcome, UnknownCause, get_unix_ms,
 };
-use morrow_types::{Height, LogHeader, MAX_MEMO_BYTES, ValidatorIndex, View};
+use morrow_types::{Height, MAX_MEMO_BYTES, ValidatorIndex};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -121,37 +121,6 @@ async fn second_address_or_another_network_does_not_confirm_an_expiry() {
         assert!(matches!(outcome, Outcome::Unknown(_)), "{outcome:?}");
         let lookup = client.get_receipt(fields.sender, fields.id).await.unwrap();
         assert_eq!(lookup, Lookup::Unknown(UnknownCause::UnconfirmedExpiry));
-    }
-}
-
-/// The claimants are f + 1 of epoch 0, and nobody provides the members of the later epoch.
-#[tokio::test]
-async fn claims_under_an_earlier_epoch_do_not_confirm_an_expiry() {
-    for (epoch, age_ms) in [(0, 0), (1, 0), (0, 60_000), (1, 60_000)] {
-        let mock = MockNetwork::start(&[Lagging, Lagging, Stalling, Stalling]).await;
-        {
-            let mut log = mock.log.lock().unwrap();
-            log.append_block(get_unix_ms() - HOUR_MS, &[]);
-            let header = log
-                .append_block(get_unix_ms() - age_ms, &[])
-                .certified
-                .header;
-            let certified = log.certify(LogHeader {
-                view: View::from_epoch(epoch).plus(2),
-                ..header
-            });
-            std::sync::Arc::get_mut(&mut log.blocks[1])
-                .unwrap()
-                .certified = certified;
-        }
-        let client = mock.create_client(ClientConfig {
-            timeout: (epoch > 0).then_some(Duration::from_secs(3)),
-            ..ClientConfig::default()
-        });
-        let outcome = client
-            .submit(sign_transfer(&mock.network, get_unix_ms() - 2 * HOUR_MS, 1))
-            .await;
-        assert_eq!(outcome == Outcome::Expired, epoch == 0, "{outcome:?}");
     }
 }
 

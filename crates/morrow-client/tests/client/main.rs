@@ -7,6 +7,8 @@ mod connector;
 mod failover;
 mod grpc;
 mod listing;
+mod malformed_responses;
+mod membership;
 mod receipt_file;
 mod routing;
 mod spreading;

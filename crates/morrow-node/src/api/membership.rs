@@ -57,6 +57,7 @@ pub fn find_handover(
         handovers.rfind(|handover| epoch.is_none_or(|epoch| epoch == handover.get_epoch()));
     Response::new(proto::GetHandoverResponse {
         handover: handover.map(encode).unwrap_or_default().into(),
+        ..Default::default()
     })
 }
 
@@ -71,10 +72,12 @@ impl Membership for MembershipService {
         request: Request<proto::GetHandoverRequest>,
     ) -> Result<Response<proto::GetHandoverResponse>> {
         let snapshot = self.api.snapshot.get();
-        Ok(find_handover(
-            &snapshot.membership.handovers,
-            request.get_ref().epoch,
-        ))
+        let epoch = request.get_ref().epoch;
+        let mut response = find_handover(&snapshot.membership.handovers, epoch);
+        if epoch == Some(0) {
+            response.get_mut().genesis = self.api.genesis.clone();
+        }
+        Ok(response)
     }
 
     async fn submit_package(

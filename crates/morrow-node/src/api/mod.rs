@@ -25,11 +25,11 @@ mod tls;
 use std::sync::Arc;
 
 use anyhow::Result;
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
-use morrow_api::Answer;
+use morrow_api::{Answer, ClaimSigner};
 use morrow_core::Ticket;
-use morrow_crypto::Digest;
-use morrow_types::{Height, Transfer};
+use morrow_types::{Height, Network, Transfer, encode};
 use prometheus::IntCounter;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -64,7 +64,10 @@ pub struct ApiParts {
 
 /// The state that all requests share.
 struct Api {
-    network_id: Digest,
+    network: Network,
+    /// The canonical encoding.
+    genesis: Bytes,
+    roster: Arc<Roster>,
     own_sender: morrow_core::Sender,
     clients: Vec<Arc<Client>>,
     authenticator: Authenticator,
@@ -77,6 +80,16 @@ struct Api {
     blocks: Arc<BlockSource>,
     metrics: Arc<Metrics>,
     results: ResultCounters,
+}
+
+impl Api {
+    fn create_signer(&self) -> ClaimSigner {
+        ClaimSigner {
+            network: self.network,
+            epoch: self.snapshot.get().status.epoch,
+            key: self.roster.get_listener_identity(),
+        }
+    }
 }
 
 /// The consensus thread's ends of the two queues.
@@ -104,7 +117,9 @@ pub fn spawn_api(
     }
     let metrics = reader.metrics.clone();
     let api = Api {
-        network_id: setup.network.id,
+        network: setup.network,
+        genesis: encode(&setup.genesis).into(),
+        roster: setup.keyring.roster.clone(),
         own_sender: morrow_core::Sender {
             member: setup.index,
             identity: setup.keyring.roster.get_listener_identity().public_key(),

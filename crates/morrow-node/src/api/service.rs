@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use morrow_api::proto::validator_server::Validator;
-use morrow_api::{Answer, BusyReason, proto};
+use morrow_api::{Answer, BusyReason, Claim, ExpiryKey, STATUS_NONCE_BYTES, proto};
 use morrow_types::Height;
 use tokio::sync::oneshot;
 use tonic::{Request, Response, Status, Streaming};
@@ -39,8 +39,11 @@ impl Validator for Service {
         while session.has_pending() {
             results = session.receive_results().await;
         }
+        let key = results.expired_keys.pop();
         let answer = take_single_answer(results).unwrap_or(Answer::Busy(BusyReason::Behind));
-        Ok(Response::new(answer.into()))
+        Ok(Response::new(
+            self.0.create_signer().encode_result(answer, key),
+        ))
     }
 
     async fn submit_stream(
@@ -55,9 +58,13 @@ impl Validator for Service {
         &self,
         request: Request<proto::GetReceiptRequest>,
     ) -> RpcResult<proto::TransferResult> {
+        let (sender, id) = request.get_ref().parse()?;
+        let key = Some(ExpiryKey::new(&sender, &id));
         let answer = find_receipt(&self.0.lookups, request).await?;
         self.0.results.record_answer(&answer);
-        Ok(Response::new(answer.into()))
+        Ok(Response::new(
+            self.0.create_signer().encode_result(answer, key),
+        ))
     }
 
     async fn list_transfers(
@@ -65,7 +72,15 @@ impl Validator for Service {
         request: Request<proto::ListTransfersRequest>,
     ) -> RpcResult<proto::ListTransfersResponse> {
         let index = self.0.snapshot.get().status.index;
-        list_transfers(&self.0.blocks, request, self.0.network_id, index.0.into()).await
+        let (sender, range) = request.get_ref().parse()?;
+        let mut response =
+            list_transfers(&self.0.blocks, request, self.0.network.id, index.0.into()).await?;
+        let page = response.get_mut();
+        page.signature = page.end.map(|end| {
+            let claim = Claim::from_count(&sender, range.start..end.into(), page.transfer_count);
+            self.0.create_signer().sign_claim(&claim)
+        });
+        Ok(response)
     }
 
     async fn stream_blocks(
@@ -77,15 +92,16 @@ impl Validator for Service {
 
     async fn get_status(
         &self,
-        _: Request<proto::GetStatusRequest>,
+        request: Request<proto::GetStatusRequest>,
     ) -> RpcResult<proto::GetStatusResponse> {
         let snapshot = self.0.snapshot.get();
         let status = &snapshot.status;
         let own_lane = status.peers.get(usize::from(status.index.0));
-        Ok(Response::new(proto::GetStatusResponse {
-            network_id: Bytes::copy_from_slice(&self.0.network_id.0),
+        let mut response = proto::GetStatusResponse {
+            network_id: Bytes::copy_from_slice(&self.0.network.id.0),
             validator_index: status.index.0.into(),
             epoch: status.epoch,
+            signature: None,
             members: encode_ids(&status.members),
             participation: crate::metrics::get_variant_name(status.participation),
             unconfirmed_members: encode_ids(&status.unconfirmed_members),
@@ -121,7 +137,19 @@ impl Validator for Service {
                 .zip(&status.peers)
                 .filter_map(|(index, peer)| peer.is_skipped.then_some(index))
                 .collect(),
-        }))
+        };
+        let nonce = &request.get_ref().nonce[..];
+        if !nonce.is_empty() {
+            let nonce = nonce.try_into().map_err(|_| {
+                Status::invalid_argument(format!(
+                    "nonce has {} bytes, expected 0 or {STATUS_NONCE_BYTES}",
+                    nonce.len()
+                ))
+            })?;
+            let claim = Claim::from_status(nonce, &response);
+            response.signature = Some(self.0.create_signer().sign_claim(&claim));
+        }
+        Ok(Response::new(response))
     }
 }
 

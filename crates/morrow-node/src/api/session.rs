@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use morrow_api::{Answer, BusyReason, OrderedSubmission, proto};
+use morrow_api::{Answer, BusyReason, ExpiryKey, OrderedSubmission, proto};
 use morrow_core::Refusal;
 use morrow_types::{DurableBlock, Transfer, TransferError};
 use slab::Slab;
@@ -31,6 +31,8 @@ struct Pending {
 #[derive(Default)]
 pub struct Results {
     pub answers: Vec<(u64, Answer)>,
+    /// The transfer of each `Answer::Expired` in `answers`.
+    pub expired_keys: Vec<ExpiryKey>,
     pub blocks: Vec<(Arc<DurableBlock>, Vec<OrderedSubmission>)>,
 }
 
@@ -177,6 +179,9 @@ impl Session {
 
     fn answer_slot(&mut self, results: &mut Results, slot: usize, answer: Answer) {
         if let Some(pending) = self.pending.try_remove(slot) {
+            if answer == Answer::Expired {
+                results.expired_keys.push(pending.transfer.to_ref().into());
+            }
             self.add_answer(results, pending.tag, answer);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use morrow_api::{HEARTBEAT_INTERVAL, encode_block_receipts, encode_results, proto};
+use morrow_api::{HEARTBEAT_INTERVAL, encode_block_receipts, proto};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tonic::{Status, Streaming};
 
@@ -57,12 +57,12 @@ impl SubmitStream {
         Ok(tokio::select! {
             biased;
             _ = self.heartbeats.tick() => vec![create_heartbeat(&self.api)],
-            results = self.session.receive_results() => encode_messages(results),
+            results = self.session.receive_results() => encode_messages(&self.api, results),
             request = self.requests.message(), if self.has_more_requests => {
                 let request = request?;
                 self.has_more_requests = request.is_some();
                 let submissions = request.unwrap_or_default().submissions;
-                encode_messages(self.session.submit(submissions))
+                encode_messages(&self.api, self.session.submit(submissions))
             }
         })
     }
@@ -71,15 +71,18 @@ impl SubmitStream {
 fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
     let heartbeat = proto::Heartbeat {
         epoch: api.snapshot.get().status.epoch,
-        network_id: Bytes::copy_from_slice(&api.network_id.0),
+        network_id: Bytes::copy_from_slice(&api.network.id.0),
         validator_index: api.own_sender.member.0.into(),
         is_ready: api.snapshot.get().is_ready(),
     };
     heartbeat.into()
 }
 
-fn encode_messages(results: Results) -> Vec<proto::SubmitStreamResponse> {
+fn encode_messages(api: &Api, results: Results) -> Vec<proto::SubmitStreamResponse> {
     let blocks = results.blocks.into_iter();
     let receipts = blocks.flat_map(|(block, ordered)| encode_block_receipts(&block, ordered));
-    receipts.chain(encode_results(results.answers)).collect()
+    let answers = api
+        .create_signer()
+        .encode_results(results.answers, results.expired_keys);
+    receipts.chain(answers).collect()
 }

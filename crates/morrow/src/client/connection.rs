@@ -1,5 +1,6 @@
 //! The flags that say which network to use and how to reach its validators.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +12,13 @@ use morrow_client::{
 };
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
-use morrow_types::{Genesis, MAX_MEMBER_IDS, Network, ValidatorIndex};
+use morrow_types::{Genesis, Network, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use crate::output::UsageError;
 
-/// How long other `--node` URLs may take to identify themselves once one has.
-const IDENTIFICATION_GRACE: Duration = Duration::from_secs(1);
+/// How long other `--node` URLs may take to answer once one has.
+const STATUS_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Where the validators are.
 #[derive(clap::Args)]
@@ -106,23 +107,27 @@ impl NodeArguments {
             connectors.truncate(1);
         }
         let status = get_first_status(&connectors).await?;
-        if let Some((network, _)) = &genesis {
-            ensure!(
-                status.network_id[..] == network.id.0,
-                "the node is not in network {}, which genesis defines",
-                network.id
-            );
-        }
-        if is_named || (status.is_ready && claims_membership(&status)) {
+        let other_network = (genesis.as_ref().map(|(network, _)| network.id))
+            .filter(|network_id| status.network_id[..] != network_id.0)
+            .map(|network_id| {
+                format!("the node is not in network {network_id}, which genesis defines")
+            });
+        if other_network.is_none() && (is_named || (status.is_ready && claims_membership(&status)))
+        {
             return Ok(status);
         }
         let genesis = (genesis.as_ref()).map(|(network, verifier)| (network, &**verifier as _));
         let survey = NodeSurvey::query_nodes(&connectors, genesis).await;
         let problem = survey.describe_problem();
         let Some((url, status)) = survey.current.into_iter().next() else {
-            bail!("{}; update it", problem.unwrap_or_default());
+            bail!(
+                other_network
+                    .unwrap_or_else(|| format!("{}; update it", problem.unwrap_or_default()))
+            );
         };
-        if let Some(problem) = problem {
+        if let Some(problem) =
+            problem.or(other_network.map(|_| "a listed node is in another network".to_owned()))
+        {
             tracing::warn!("{problem}; this is the status of {url}");
         }
         Ok(status)
@@ -165,26 +170,29 @@ impl NodeArguments {
         Ok(list)
     }
 
-    /// Asks each `--node` for its index, and leaves out those that do not give a usable one.
-    async fn identify_nodes(&self, network: &Network) -> Result<NodeList> {
+    /// Returns a connector for each distinct `--node`, and fails if none answers in `network`. A
+    /// node that does not answer is kept, because it may return. Observers, which take no
+    /// submissions, come last.
+    async fn check_nodes(&self, network: &Network) -> Result<Vec<Connector>> {
+        let (mut connectors, mut urls) = (self.get_connectors()?, BTreeSet::new());
+        connectors.retain(|connector| urls.insert(connector.get_url().to_owned()));
         let mut calls = JoinSet::new();
-        for (position, connector) in self.get_connectors()?.into_iter().enumerate() {
-            let network = *network;
-            calls.spawn(async move { (position, identify_node(&connector, &network).await) });
+        for connector in &connectors {
+            calls.spawn(check_node(connector.clone(), *network));
         }
-        let (mut identified, mut last_error) = (Vec::new(), None);
+        let (mut identified, mut last_error) = (BTreeMap::new(), None);
         loop {
             let limit = if identified.is_empty() {
                 Duration::MAX
             } else {
-                IDENTIFICATION_GRACE
+                STATUS_GRACE_PERIOD
             };
             let Ok(Some(joined)) = tokio::time::timeout(limit, calls.join_next()).await else {
                 break;
             };
             match joined? {
-                (position, Ok(index)) => identified.push((position, index)),
-                (_, Err(error)) => {
+                Ok((url, is_observer)) => drop(identified.insert(url, is_observer)),
+                Err(error) => {
                     last_error
                         .replace(error)
                         .inspect(|error| tracing::warn!("{error:#}"));
@@ -195,27 +203,8 @@ impl NodeArguments {
             ensure!(!identified.is_empty(), error);
             tracing::warn!("{error:#}");
         }
-        identified.sort_unstable_by_key(|(position, index)| (index.is_none(), *position));
-        let mut nodes: Vec<Node> = Vec::new();
-        for (position, index) in identified {
-            let url = self.node[position].clone();
-            // The client checks the identity behind each denial, so only an observer's receipts count.
-            let is_unused = |index: &_| nodes.iter().all(|node| node.index != *index);
-            let mut indexes = (0..MAX_MEMBER_IDS as u16).map(ValidatorIndex);
-            let index = index
-                .or_else(|| indexes.find(is_unused))
-                .unwrap_or_default();
-            if !is_unused(&index) {
-                tracing::warn!(url, %index, "ignoring a second URL for one validator");
-            } else {
-                nodes.push(Node {
-                    index,
-                    url,
-                    tls: self.get_credentials(),
-                });
-            }
-        }
-        Ok(NodeList::new(nodes))
+        connectors.sort_by_key(|connector| identified.get(connector.get_url()) == Some(&true));
+        Ok(connectors)
     }
 }
 
@@ -238,16 +227,20 @@ impl ConnectionArguments {
     /// Builds a client whose preferred validator is the one that the flags name first.
     pub async fn connect(&self, mut config: ClientConfig) -> Result<Client> {
         let (network, verifier) = self.load_network()?;
-        let list = match self.nodes.node.first() {
-            None => self.nodes.read_node_list()?,
-            Some(first_url) => {
-                let list = self.nodes.identify_nodes(&network).await?;
-                // Trust must not pass to another validator when the first is unreachable.
-                config.is_preferred_trusted &= list.nodes[0].url == *first_url;
-                list
-            }
+        let Some(first_url) = self.nodes.node.first() else {
+            return Ok(Client::new(
+                network,
+                verifier,
+                &self.nodes.read_node_list()?,
+                config,
+            )?);
         };
-        Ok(Client::new(network, verifier, &list, config)?)
+        let connectors = self.nodes.check_nodes(&network).await?;
+        // Trust must not pass to another node when the first is an observer.
+        config.is_preferred_trusted &= connectors[0].get_url() == first_url;
+        Ok(Client::from_connectors(
+            network, verifier, connectors, config,
+        )?)
     }
 }
 
@@ -278,25 +271,13 @@ fn resolve_path(file: &Option<PathBuf>, directory: &Option<PathBuf>, file_name: 
         .unwrap_or_else(|| directory.clone().unwrap_or_default().join(file_name))
 }
 
-/// Returns `None` for an observer.
-async fn identify_node(connector: &Connector, network: &Network) -> Result<Option<ValidatorIndex>> {
+/// Returns the node's URL, and whether it reports that it is an observer.
+async fn check_node(connector: Connector, network: Network) -> Result<(String, bool)> {
     let (status, url) = (connector.get_status().await?, connector.get_url());
     ensure!(
         status.network_id[..] == network.id.0,
         "{url} is not in network {}, which genesis defines",
         network.id
     );
-    if status.validator_index == OBSERVER_INDEX {
-        return Ok(None);
-    }
-    let index = u16::try_from(status.validator_index)
-        .ok()
-        .map(ValidatorIndex);
-    let index = index.filter(|index| index.as_usize() < MAX_MEMBER_IDS);
-    index.map(Some).with_context(|| {
-        format!(
-            "{url} claims index {}, which is above the highest possible member id",
-            status.validator_index
-        )
-    })
+    Ok((url.to_owned(), status.validator_index == OBSERVER_INDEX))
 }

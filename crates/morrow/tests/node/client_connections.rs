@@ -52,3 +52,18 @@ fn name_that_never_resolves_blocks_neither_a_command_nor_its_exit() {
         assert!(child.wait().unwrap().success(), "{line}");
     }
 }
+
+#[test]
+fn status_passes_over_a_node_of_another_network() {
+    let (network, other) = (TestNetwork::start(&[]), TestNetwork::start(&[]));
+    let command = format!(
+        "status --genesis genesis.json --node http://{}",
+        other.get_address(0, 1)
+    );
+    assert_failure(&network.run_client(&command), 1, "is not in network");
+    let status = network.run_json(&format!(
+        "{command} --node http://{}",
+        network.get_address(2, 1)
+    ));
+    assert_eq!(status[0]["validator"], 2);
+}

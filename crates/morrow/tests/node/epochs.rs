@@ -233,15 +233,20 @@ async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() 
     // The joiner's claim counts once the client has verified the handover, and the founder's does not.
     let key = SigningKey::from_seed([7; 32]);
     let fields = create_fields(&key, get_unix_ms() - 3_600_000, 0);
-    for (ids, is_expired) in [([0, 1], false), ([JOINER, 1], true)] {
+    for (ids, is_expired) in [
+        (&[0, 1][..], false),
+        (&[0, 1, 2], false),
+        (&[JOINER, 1, 2], true),
+    ] {
         let mut nodes = network.read_nodes();
         nodes.nodes = ids
-            .map(|id| Node {
+            .iter()
+            .map(|&id| Node {
                 index: MemberId(id as u16).to_address(),
                 url: operators.connect(id).get_url().to_owned(),
                 tls: None,
             })
-            .to_vec();
+            .collect();
         fs::write(
             network.directory.path().join("nodes.json"),
             serde_json::to_vec(&nodes).unwrap(),

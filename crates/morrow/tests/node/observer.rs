@@ -94,7 +94,7 @@ async fn submissions_are_refused_and_expiry_claims_do_not_count() {
     let answer = channel.get_receipt(request).await.unwrap().into_inner();
     assert!(matches!(answer.try_into(), Ok(morrow_api::Answer::Expired)));
     let mut list = network.read_nodes();
-    list.nodes.truncate(2);
+    list.nodes.truncate(3);
     for (second_url, is_expired) in [(list.nodes[1].url.clone(), true), (url, false)] {
         list.nodes[1].url = second_url;
         let (genesis, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();

@@ -59,7 +59,7 @@ async fn connect(
 async fn get_network_id(network: &TestNetwork) -> Vec<u8> {
     let status = connect(network, 0)
         .await
-        .get_status(proto::GetStatusRequest {})
+        .get_status(proto::GetStatusRequest::default())
         .await;
     status.unwrap().into_inner().network_id.to_vec()
 }

@@ -4,7 +4,7 @@ isort:skip_file
 The client API of a Morrow validator.
 
 A validator may be hostile. Receipts and blocks carry proofs, which a client must verify.
-Nothing else in a response is proven.
+Nothing else in a response is proven. A `ClaimSignature` shows only who makes a claim.
 
 Limits: a request has at most 1 MiB and a response at most 2 MiB. Digests and keys have
 32 bytes, ids 16 bytes and certificates 48 bytes.
@@ -112,6 +112,7 @@ class TransferResult(_message.Message):
     BUSY_FIELD_NUMBER: _builtins.int
     PRUNED_FIELD_NUMBER: _builtins.int
     NOT_YET_KNOWN_FIELD_NUMBER: _builtins.int
+    EXPIRIES_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def receipt(self) -> Global___Receipt:
         """The transfer is final and durable. A retry gets the original receipt, whose transfer may
@@ -124,7 +125,7 @@ class TransferResult(_message.Message):
 
     @_builtins.property
     def expired(self) -> Global___Expired:
-        """The transfer is not in the log and never will be. Believe it only from f + 1 validators."""
+        """The transfer is not in the log and never will be. Believe it only from f + 1 members."""
 
     @_builtins.property
     def invalid(self) -> Global___Invalid:
@@ -142,6 +143,10 @@ class TransferResult(_message.Message):
     def not_yet_known(self) -> Global___NotYetKnown:
         """Lookups only: the transfer is in no durable block so far, and a later one may order it."""
 
+    @_builtins.property
+    def expiries(self) -> Global___SignedExpiries:
+        """With `expired` in the response to a unary call, unless it is an observer's."""
+
     def __init__(
         self,
         *,
@@ -152,16 +157,71 @@ class TransferResult(_message.Message):
         busy: Global___Busy | None = ...,
         pruned: Global___Pruned | None = ...,
         not_yet_known: Global___NotYetKnown | None = ...,
+        expiries: Global___SignedExpiries | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "expired", b"expired", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "expired", b"expired", "expiries", b"expiries", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "expired", b"expired", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "expired", b"expired", "expiries", b"expiries", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_result: _TypeAlias = _typing.Literal["receipt", "conflict", "expired", "invalid", "busy", "pruned", "not_yet_known"]  # noqa: Y015
     _WhichOneofArgType_result: _TypeAlias = _typing.Literal["result", b"result"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_result) -> _WhichOneofReturnType_result | None: ...
 
 Global___TransferResult: _TypeAlias = TransferResult  # noqa: Y015
+
+@_typing.final
+class ClaimSignature(_message.Message):
+    """A validator's signature over a claim. docs/formats.md defines the signed bytes."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    IDENTITY_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
+    SIGNATURE_FIELD_NUMBER: _builtins.int
+    identity: _builtins.bytes
+    """The validator's Ed25519 identity key. Count the claim only if it is a current member's."""
+    epoch: _builtins.int
+    """The validator's epoch."""
+    signature: _builtins.bytes
+    """64 bytes."""
+    def __init__(
+        self,
+        *,
+        identity: _builtins.bytes = ...,
+        epoch: _builtins.int = ...,
+        signature: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["epoch", b"epoch", "identity", b"identity", "signature", b"signature"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ClaimSignature: _TypeAlias = ClaimSignature  # noqa: Y015
+
+@_typing.final
+class SignedExpiries(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TRANSFERS_FIELD_NUMBER: _builtins.int
+    SIGNATURE_FIELD_NUMBER: _builtins.int
+    transfers: _builtins.bytes
+    """The sender and then the id of each expired transfer, concatenated in the order of the results."""
+    @_builtins.property
+    def signature(self) -> Global___ClaimSignature: ...
+    def __init__(
+        self,
+        *,
+        transfers: _builtins.bytes = ...,
+        signature: Global___ClaimSignature | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["signature", b"signature"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["signature", b"signature", "transfers", b"transfers"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SignedExpiries: _TypeAlias = SignedExpiries  # noqa: Y015
 
 @_typing.final
 class Expired(_message.Message):
@@ -462,16 +522,22 @@ class TaggedResults(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RESULTS_FIELD_NUMBER: _builtins.int
+    EXPIRIES_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def results(self) -> _containers.RepeatedCompositeFieldContainer[Global___TaggedResult]: ...
+    @_builtins.property
+    def expiries(self) -> Global___SignedExpiries:
+        """Covers every `expired` in `results`."""
+
     def __init__(
         self,
         *,
         results: _abc.Iterable[Global___TaggedResult] | None = ...,
+        expiries: Global___SignedExpiries | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["expiries", b"expiries"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["results", b"results"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["expiries", b"expiries", "results", b"results"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -644,6 +710,7 @@ class ListTransfersResponse(_message.Message):
     IS_LAST_FIELD_NUMBER: _builtins.int
     NETWORK_ID_FIELD_NUMBER: _builtins.int
     VALIDATOR_INDEX_FIELD_NUMBER: _builtins.int
+    SIGNATURE_FIELD_NUMBER: _builtins.int
     transfer_count: _builtins.int
     """The number of transfers."""
     is_last: _builtins.bool
@@ -664,6 +731,10 @@ class ListTransfersResponse(_message.Message):
     def certified(self) -> Global___CertifiedHeader:
         """The header of the block before `end.height`, if the validator stores it."""
 
+    @_builtins.property
+    def signature(self) -> Global___ClaimSignature:
+        """Covers the sender, the range and `transfer_count`. Absent in an observer's response."""
+
     def __init__(
         self,
         *,
@@ -674,10 +745,11 @@ class ListTransfersResponse(_message.Message):
         is_last: _builtins.bool = ...,
         network_id: _builtins.bytes = ...,
         validator_index: _builtins.int = ...,
+        signature: Global___ClaimSignature | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["certified", b"certified", "end", b"end"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["certified", b"certified", "end", b"end", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["blocks", b"blocks", "certified", b"certified", "end", b"end", "is_last", b"is_last", "network_id", b"network_id", "transfer_count", b"transfer_count", "validator_index", b"validator_index"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["blocks", b"blocks", "certified", b"certified", "end", b"end", "is_last", b"is_last", "network_id", b"network_id", "signature", b"signature", "transfer_count", b"transfer_count", "validator_index", b"validator_index"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -751,12 +823,17 @@ Global___BlockChunk: _TypeAlias = BlockChunk  # noqa: Y015
 class GetStatusRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    NONCE_FIELD_NUMBER: _builtins.int
+    nonce: _builtins.bytes
+    """32 fresh random bytes to get a signed response, or empty."""
     def __init__(
         self,
+        *,
+        nonce: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["nonce", b"nonce"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -786,6 +863,7 @@ class GetStatusResponse(_message.Message):
     SKIPPED_PROPOSERS_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     MEMBERS_FIELD_NUMBER: _builtins.int
+    SIGNATURE_FIELD_NUMBER: _builtins.int
     PARTICIPATION_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_MEMBERS_FIELD_NUMBER: _builtins.int
     DATA_USAGE_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
@@ -859,6 +937,10 @@ class GetStatusResponse(_message.Message):
         """The ids of its members, ascending. Every validator index in this message is such an id."""
 
     @_builtins.property
+    def signature(self) -> Global___ClaimSignature:
+        """Covers the request's nonce, `is_ready` and `finalized_height`. Absent in an observer's response."""
+
+    @_builtins.property
     def unconfirmed_members(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The members that have sent no message of this epoch since the validator started, ascending."""
 
@@ -885,6 +967,7 @@ class GetStatusResponse(_message.Message):
         skipped_proposers: _abc.Iterable[_builtins.int] | None = ...,
         epoch: _builtins.int = ...,
         members: _abc.Iterable[_builtins.int] | None = ...,
+        signature: Global___ClaimSignature | None = ...,
         participation: _builtins.str = ...,
         unconfirmed_members: _abc.Iterable[_builtins.int] | None = ...,
         data_usage_bytes_per_second: _builtins.int = ...,
@@ -894,9 +977,9 @@ class GetStatusResponse(_message.Message):
         is_work_divided: _builtins.bool = ...,
         is_too_slow: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
     _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015
@@ -931,16 +1014,20 @@ class GetHandoverResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     HANDOVER_FIELD_NUMBER: _builtins.int
+    GENESIS_FIELD_NUMBER: _builtins.int
     handover: _builtins.bytes
     """Empty if the validator holds no such handover. Epoch 0 has none."""
+    genesis: _builtins.bytes
+    """Only if epoch 0 was requested: the canonical encoding of genesis, which lists its members."""
     def __init__(
         self,
         *,
         handover: _builtins.bytes = ...,
+        genesis: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["handover", b"handover"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["genesis", b"genesis", "handover", b"handover"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,16 +1,20 @@
 //! gRPC servers on loopback that share one log. Each request becomes a block at once.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use morrow_api::proto::membership_server::{Membership, MembershipServer};
 use morrow_api::proto::validator_server::{Validator, ValidatorServer};
 use morrow_api::{
-    Answer, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Node, NodeList, encode_results, proto,
+    Answer, Claim, ClaimSigner, ExpiryKey, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Node, NodeList,
+    encode_results, proto,
 };
 use morrow_client::{Client, ClientConfig, Connector, FollowConfig, Follower, get_unix_ms};
+use morrow_crypto::SigningKey;
 use morrow_types::{
     BlockChunk, IdAge, LogPosition, Network, Parameters, Transfer, TransferId, TransferKey,
-    TransferPage, ValidatorIndex,
+    TransferPage, ValidatorIndex, encode,
 };
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -18,7 +22,7 @@ use tokio::time::sleep;
 use tokio_stream::wrappers::{ReceiverStream, TcpListenerStream};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{TestLog, split_block};
+use super::{TestLog, deal_members, split_block};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -34,7 +38,7 @@ pub enum Behavior {
     FalseExpired,
     /// It alters the sequence number in every receipt and block.
     Forging,
-    /// It says expired, under the index of validator 0.
+    /// It says expired, under the index and the key of validator 0.
     Alias,
     /// It says expired, as a validator of another network.
     Foreign,
@@ -46,16 +50,24 @@ pub enum Behavior {
     Omitting,
     /// It lists a sender's first transfer in place of the last.
     Repeating,
-    /// It says expired, and reports only the first block.
+    /// It says expired, and reports only the first block and epoch 0.
     Lagging,
     /// It reports a height that no block has.
     Exaggerating,
+    /// It says expired and omits transfers, under its listed index but with no member's key.
+    Impersonating,
+    /// It says expired, with its signature for another transfer.
+    Replaying,
+    /// It reports that it is not ready.
+    Unready,
 }
 
 #[derive(Clone)]
 struct MockValidator {
     index: ValidatorIndex,
     behavior: Behavior,
+    key: SigningKey,
+    call_count: Arc<AtomicUsize>,
     log: Arc<Mutex<TestLog>>,
 }
 
@@ -63,42 +75,68 @@ pub struct MockNetwork {
     pub network: Network,
     pub log: Arc<Mutex<TestLog>>,
     pub nodes: NodeList,
+    call_counts: Vec<Arc<AtomicUsize>>,
 }
 
 impl MockNetwork {
     /// The servers stop with the test's runtime.
     pub async fn start(behaviors: &[Behavior]) -> Self {
+        Self::start_with_founders(behaviors, behaviors.len()).await
+    }
+
+    /// The validators after the first `founder_count` join in epoch 1.
+    pub async fn start_with_founders(behaviors: &[Behavior], founder_count: usize) -> Self {
         let parameters = Parameters {
             block_interval_ms: 100,
             delay_bound_ms: 25,
             ..Parameters::default()
         };
-        let log = TestLog::new(behaviors.len(), parameters);
+        let mut log = TestLog::new(founder_count, parameters);
+        if behaviors.len() > founder_count {
+            log.grow_network(behaviors.len());
+        }
+        let (_, keys) = deal_members(behaviors.len());
         let (network, log) = (log.network, Arc::new(Mutex::new(log)));
-        let mut nodes = Vec::new();
-        for (index, &behavior) in network.iter_validators().zip(behaviors) {
+        let (mut nodes, mut call_counts) = (Vec::new(), Vec::new());
+        for (index, &behavior) in (0..).map(ValidatorIndex).zip(behaviors) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             nodes.push(Node {
                 index,
                 url: format!("http://{}", listener.local_addr().unwrap()),
                 tls: None,
             });
-            let service = ValidatorServer::new(MockValidator {
+            let key = match behavior {
+                Behavior::Alias => keys[0].clone(),
+                Behavior::Impersonating => SigningKey::from_seed([index.0 as u8; 32]),
+                _ => keys[index.as_usize()].clone(),
+            };
+            let validator = MockValidator {
                 index,
                 behavior,
+                key,
+                call_count: Arc::default(),
                 log: log.clone(),
-            });
-            let service = service.max_decoding_message_size(MAX_REQUEST_BYTES);
+            };
+            call_counts.push(validator.call_count.clone());
+            let service = ValidatorServer::new(validator.clone());
             tokio::spawn(
                 tonic::transport::Server::builder()
-                    .serve_with_incoming(service, TcpListenerStream::new(listener)),
+                    .add_service(service.max_decoding_message_size(MAX_REQUEST_BYTES))
+                    .add_service(MembershipServer::new(validator))
+                    .serve_with_incoming(TcpListenerStream::new(listener)),
             );
         }
         Self {
             network,
             log,
             nodes: NodeList::new(nodes),
+            call_counts,
         }
+    }
+
+    /// Returns the number of calls to the validator at `index`, without those for its status.
+    pub fn count_calls(&self, index: usize) -> usize {
+        self.call_counts[index].load(Ordering::SeqCst)
     }
 
     /// Follows the log from the validators in index order.
@@ -117,6 +155,7 @@ impl MockNetwork {
 
 impl MockValidator {
     async fn accept_call(&self) -> Result<(), Status> {
+        self.call_count.fetch_add(1, Ordering::SeqCst);
         match self.behavior {
             Behavior::Unavailable => Err(Status::unavailable("stopping\n\u{1b}[2J")),
             Behavior::Frozen => std::future::pending().await,
@@ -124,12 +163,22 @@ impl MockValidator {
         }
     }
 
+    fn create_signer(&self) -> ClaimSigner {
+        let log = self.log.lock().unwrap();
+        let mut network = log.network;
+        network.id.0[0] ^= u8::from(self.behavior == Behavior::Foreign);
+        ClaimSigner {
+            network,
+            epoch: (log.handover.is_some() && self.behavior != Behavior::Lagging).into(),
+            key: self.key.clone(),
+        }
+    }
+
     fn create_heartbeat(&self) -> proto::Heartbeat {
-        let mut network_id = self.log.lock().unwrap().network.id.0;
-        network_id[0] ^= u8::from(self.behavior == Behavior::Foreign);
+        let ClaimSigner { network, epoch, .. } = self.create_signer();
         proto::Heartbeat {
-            epoch: 0,
-            network_id: network_id.to_vec().into(),
+            epoch,
+            network_id: network.id.0.to_vec().into(),
             validator_index: if self.behavior == Behavior::Alias {
                 0
             } else {
@@ -143,7 +192,12 @@ impl MockValidator {
         let log = self.log.lock().unwrap();
         match (self.behavior, log.find_receipt(key)) {
             (
-                Behavior::FalseExpired | Behavior::Alias | Behavior::Foreign | Behavior::Lagging,
+                Behavior::FalseExpired
+                | Behavior::Alias
+                | Behavior::Foreign
+                | Behavior::Lagging
+                | Behavior::Impersonating
+                | Behavior::Replaying,
                 _,
             ) => Answer::Expired,
             (Behavior::Pruned, _) => Answer::Pruned,
@@ -176,19 +230,23 @@ impl MockValidator {
             current.retain(|transfer| !is_expired(&log.network, transfer.to_ref().get_id()));
             log.append_block(get_unix_ms(), &current);
         }
-        self.create_first_block();
         let answers = transfers
             .iter()
             .map(Transfer::to_ref)
             .map(|transfer| self.look_up(transfer.compute_key(), transfer.get_id()));
-        encode_results(tags.into_iter().zip(answers))
+        let keys = transfers
+            .iter()
+            .map(|it| self.choose_signed_key(it.to_ref().into()));
+        self.create_signer()
+            .encode_results(tags.into_iter().zip(answers), keys)
     }
 
-    /// An expiry counts only with a header that names the current epoch.
-    fn create_first_block(&self) {
-        let mut log = self.log.lock().unwrap();
-        if log.blocks.is_empty() {
-            log.append_block(get_unix_ms(), &[]);
+    fn choose_signed_key(&self, requested: ExpiryKey) -> ExpiryKey {
+        match self.behavior {
+            Behavior::Replaying => {
+                ExpiryKey::new(&self.key.public_key(), &TransferId::new(0, &[0; 10]))
+            }
+            _ => requested,
         }
     }
 
@@ -247,9 +305,10 @@ impl Validator for MockValidator {
     ) -> Result<Response<proto::TransferResult>, Status> {
         self.accept_call().await?;
         let (sender, id) = request.into_inner().parse()?;
-        self.create_first_block();
+        let answer = self.look_up(TransferKey::new(&sender, &id), id);
+        let key = self.choose_signed_key(ExpiryKey::new(&sender, &id));
         Ok(Response::new(
-            self.look_up(TransferKey::new(&sender, &id), id).into(),
+            self.create_signer().encode_result(answer, Some(key)),
         ))
     }
 
@@ -265,7 +324,9 @@ impl Validator for MockValidator {
             .filter(|it| it.transfer.to_ref().get_sender() == sender && range.contains(&it.into()))
             .collect();
         match self.behavior {
-            Behavior::Omitting | Behavior::Alias | Behavior::Foreign => drop(receipts.pop()),
+            Behavior::Omitting | Behavior::Alias | Behavior::Foreign | Behavior::Impersonating => {
+                drop(receipts.pop())
+            }
             Behavior::Repeating => *receipts.last_mut().unwrap() = receipts[0].clone(),
             Behavior::Forging => receipts[0].certified.header.first_sequence += 1,
             Behavior::Pruned => return Err(Status::out_of_range("the block was pruned")),
@@ -279,7 +340,9 @@ impl Validator for MockValidator {
             certified: Some(certified),
             is_last: true,
         };
+        let claim = Claim::from_count(&sender, range.start..page.end, page.transfer_count);
         Ok(Response::new(proto::ListTransfersResponse {
+            signature: Some(self.create_signer().sign_claim(&claim)),
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
             ..page.into()
@@ -324,7 +387,7 @@ impl Validator for MockValidator {
 
     async fn get_status(
         &self,
-        _: Request<proto::GetStatusRequest>,
+        request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
         let heartbeat = self.create_heartbeat();
         let height = match self.behavior {
@@ -332,13 +395,53 @@ impl Validator for MockValidator {
             Behavior::Exaggerating => u64::MAX,
             _ => self.log.lock().unwrap().blocks.len() as u64,
         };
-        Ok(Response::new(proto::GetStatusResponse {
+        let mut status = proto::GetStatusResponse {
+            epoch: heartbeat.epoch,
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
-            is_ready: self.behavior != Behavior::Unavailable,
+            is_ready: !matches!(self.behavior, Behavior::Unavailable | Behavior::Unready),
             durable_height: height,
             finalized_height: height,
             ..Default::default()
+        };
+        if let Ok(nonce) = request.get_ref().nonce[..].try_into() {
+            status.signature = Some(
+                self.create_signer()
+                    .sign_claim(&Claim::from_status(nonce, &status)),
+            );
+        }
+        Ok(Response::new(status))
+    }
+}
+
+#[tonic::async_trait]
+impl Membership for MockValidator {
+    async fn get_handover(
+        &self,
+        _: Request<proto::GetHandoverRequest>,
+    ) -> Result<Response<proto::GetHandoverResponse>, Status> {
+        let log = self.log.lock().unwrap();
+        let handover = log
+            .handover
+            .as_ref()
+            .filter(|_| self.behavior != Behavior::Lagging);
+        Ok(Response::new(proto::GetHandoverResponse {
+            handover: handover.map(encode).unwrap_or_default().into(),
+            genesis: encode(&log.genesis).into(),
         }))
+    }
+
+    async fn submit_package(
+        &self,
+        _: Request<proto::SubmitPackageRequest>,
+    ) -> Result<Response<proto::SubmitPackageResponse>, Status> {
+        Err(Status::unimplemented("the tests submit no package"))
+    }
+
+    async fn get_membership(
+        &self,
+        _: Request<proto::GetMembershipRequest>,
+    ) -> Result<Response<proto::GetMembershipResponse>, Status> {
+        Err(Status::unimplemented("the client believes no such report"))
     }
 }

@@ -9,17 +9,21 @@ use std::sync::Arc;
 
 use morrow_crypto::{Bls, Dealing, Digest, GroupVerifier, SigningKey, deal_keys};
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Genesis, Height, LogHeader, MerkleTree,
-    Network, Parameters, Receipt, Transfer, TransferFields, TransferId, TransferKey, TransferList,
-    View, get_quorum, hash_leaf,
+    BlockBody, BlockChunk, CertifiedHeader, Configuration, DurableBlock, Genesis, Handover, Height,
+    LogHeader, MerkleTree, Network, Parameters, Receipt, Transfer, TransferFields, TransferId,
+    TransferKey, TransferList, View, get_quorum, hash_lane_indexes, hash_leaf,
 };
 
 /// The wall clock at virtual time zero.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 
+const SEED: [u8; 32] = [7; 32];
+
 /// Orders each sender and id once, and certifies every block with the group secret.
 pub struct TestLog {
+    pub genesis: Genesis,
     pub network: Network,
+    pub handover: Option<Handover>,
     pub verifier: Arc<GroupVerifier>,
     pub blocks: Vec<Arc<DurableBlock>>,
     dealing: Dealing,
@@ -28,7 +32,7 @@ pub struct TestLog {
 
 impl TestLog {
     pub fn new(validator_count: usize, parameters: Parameters) -> Self {
-        let (quorum, seed) = (get_quorum(validator_count), [7; 32]);
+        let (quorum, seed) = (get_quorum(validator_count), SEED);
         let (genesis, _) = Genesis::deal::<Bls>(validator_count, quorum, parameters, seed);
         Self {
             network: genesis.to_network(),
@@ -36,6 +40,8 @@ impl TestLog {
             blocks: Vec::new(),
             dealing: deal_keys::<Bls>(validator_count, quorum, seed),
             positions: HashMap::new(),
+            handover: None,
+            genesis,
         }
     }
 
@@ -45,6 +51,30 @@ impl TestLog {
             header,
             certificate: self.dealing.sign(&statement.vote),
         }
+    }
+
+    /// Certifies a handover into epoch 1, with the members of `deal_members(member_count)`.
+    pub fn grow_network(&mut self, member_count: usize) {
+        let mut configuration = Configuration::from_genesis(&deal_members(member_count).0);
+        (configuration.change.epoch, configuration.change.parameters) =
+            (1, self.network.parameters);
+        self.certify_handover(configuration);
+    }
+
+    pub fn certify_handover(&mut self, configuration: Configuration) {
+        let header = LogHeader {
+            proposal: configuration.compute_digest(),
+            lanes_digest: hash_lane_indexes(&[]),
+            ..self
+                .append_block(morrow_client::get_unix_ms(), &[])
+                .certified
+                .header
+        };
+        self.handover = Some(Handover {
+            certified: self.certify(header),
+            lane_indexes: Vec::new(),
+            configuration: Arc::new(configuration),
+        });
     }
 
     pub fn append_block(
@@ -97,6 +127,17 @@ impl TestLog {
     pub fn count_transfers(&self) -> usize {
         self.positions.len()
     }
+}
+
+/// Each index has the same identity key, whatever `member_count` is.
+pub fn deal_members(member_count: usize) -> (Genesis, Vec<SigningKey>) {
+    let (genesis, keys) = Genesis::deal::<Bls>(
+        member_count,
+        get_quorum(member_count),
+        Parameters::default(),
+        SEED,
+    );
+    (genesis, keys.identities)
 }
 
 pub fn split_block(block: &DurableBlock, chunk_length: usize) -> Vec<BlockChunk> {

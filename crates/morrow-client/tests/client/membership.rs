@@ -1,0 +1,209 @@
+//! Only the signatures of current members confirm an expiry or a count.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use morrow_client::{
+    Client, ClientConfig, ClientError, Connector, Lookup, Outcome, TransferLister, get_unix_ms,
+};
+use morrow_types::{Configuration, Height, LogPosition};
+use tokio::time::{sleep, timeout};
+
+use crate::support::mock::Behavior::*;
+use crate::support::mock::MockNetwork;
+use crate::support::sign_transfer;
+
+/// Returns whether a submission and a lookup of an old id end as expired, each in a new client.
+/// Without a confirmation, the submission lasts for `timeout_seconds`.
+async fn list_expiries(
+    create_client: impl Fn(ClientConfig) -> Client,
+    timeout_seconds: u64,
+) -> [bool; 2] {
+    let config = ClientConfig {
+        timeout: Some(Duration::from_secs(timeout_seconds)),
+        ..ClientConfig::default()
+    };
+    let client = create_client(config.clone());
+    let transfer = sign_transfer(client.get_network(), get_unix_ms() - 3_600_000, 1);
+    let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+    let lookup = create_client(config).get_receipt(sender, id).await.unwrap();
+    [
+        client.submit(transfer).await == Outcome::Expired,
+        lookup == Lookup::Expired,
+    ]
+}
+
+async fn assert_no_expiry(mock: &MockNetwork) {
+    assert_eq!(
+        list_expiries(|config| mock.create_client(config), 2).await,
+        [false; 2]
+    );
+}
+
+fn create_unindexed_client(mock: &MockNetwork, config: ClientConfig) -> Client {
+    let nodes = mock.nodes.nodes.iter();
+    let connectors = nodes
+        .map(|node| Connector::new(&node.url, None).unwrap())
+        .collect();
+    let verifier = mock.log.lock().unwrap().verifier.clone();
+    Client::from_connectors(mock.network, verifier, connectors, config).unwrap()
+}
+
+/// The claimants are f + 1 of epoch 0, and its block is recent by the client's clock.
+#[tokio::test]
+async fn claims_under_an_earlier_epoch_do_not_confirm_an_expiry() {
+    let behaviors = [Lagging, Lagging, Pruned, Pruned, Pruned, Pruned, Pruned];
+    let mut mock = MockNetwork::start_with_founders(&behaviors, 4).await;
+    for node_count in [7, 4, 2] {
+        mock.nodes.nodes.truncate(node_count);
+        assert_no_expiry(&mock).await;
+    }
+    let mock = MockNetwork::start(&behaviors[..4]).await;
+    assert_eq!(
+        list_expiries(|config| mock.create_client(config), 60).await,
+        [true; 2]
+    );
+}
+
+#[tokio::test]
+async fn epoch_without_a_valid_handover_confirms_no_expiry() {
+    let mock =
+        MockNetwork::start_with_founders(&[Lagging, Lagging, Pruned, Pruned, Pruned], 4).await;
+    mock.log
+        .lock()
+        .unwrap()
+        .handover
+        .as_mut()
+        .unwrap()
+        .lane_indexes
+        .push(1);
+    assert_no_expiry(&mock).await;
+}
+
+#[tokio::test]
+async fn departed_member_confirms_no_expiry() {
+    let mock = MockNetwork::start(&[FalseExpired, Pruned, Pruned, Pruned, FalseExpired]).await;
+    let mut configuration = Configuration::from_genesis(&mock.log.lock().unwrap().genesis);
+    configuration.change.epoch = 1;
+    configuration.change.members.pop();
+    mock.log.lock().unwrap().certify_handover(configuration);
+    assert_no_expiry(&mock).await;
+}
+
+/// Three hostile members are f of ten, and a quorum of the four founders.
+async fn start_with_hostile_founders() -> MockNetwork {
+    MockNetwork::start_with_founders(&[&[Lagging; 3][..], &[Pruned; 7]].concat(), 4).await
+}
+
+#[tokio::test]
+async fn hostile_quorum_of_an_old_epoch_does_not_outvote_a_complete_list() {
+    let mock = start_with_hostile_founders().await;
+    assert_no_expiry(&mock).await;
+    let others_absent = [&[Lagging; 3][..], &[Foreign; 7]].concat();
+    assert_no_expiry(&MockNetwork::start_with_founders(&others_absent, 4).await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_list_of_only_a_hostile_old_quorum_confirms_no_expiry() {
+    let mut mock = start_with_hostile_founders().await;
+    mock.nodes.nodes.truncate(3);
+    let expiries = list_expiries(|config| mock.create_client(config), 60).await;
+    assert_eq!(
+        expiries, [false; 2],
+        "known issue: the listed nodes replay their epoch"
+    );
+}
+
+#[tokio::test]
+async fn signature_of_another_key_or_transfer_confirms_no_expiry() {
+    for behavior in [Impersonating, Replaying, Alias] {
+        let mock = MockNetwork::start(&[FalseExpired, behavior, Pruned, Pruned]).await;
+        assert_no_expiry(&mock).await;
+        let expiries = list_expiries(|config| create_unindexed_client(&mock, config), 2).await;
+        assert_eq!(expiries, [false; 2], "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn joiners_confirm_an_expiry_at_any_position_of_an_unindexed_list() {
+    let behaviors = [Pruned, Pruned, Pruned, Pruned, Honest, Honest, Honest];
+    let mut mock = MockNetwork::start_with_founders(&behaviors, 4).await;
+    mock.nodes.nodes.reverse();
+    let expiries = list_expiries(|config| create_unindexed_client(&mock, config), 60).await;
+    assert_eq!(expiries, [true; 2]);
+}
+
+#[tokio::test]
+async fn nodes_without_a_member_key_confirm_no_list_and_no_height() {
+    let mock = MockNetwork::start(&[Impersonating, Impersonating, Impersonating, Pruned]).await;
+    let transfer = sign_transfer(&mock.network, get_unix_ms(), 1);
+    let (client, sender) = (
+        mock.create_client(ClientConfig::default()),
+        transfer.to_ref().get_sender(),
+    );
+    mock.log
+        .lock()
+        .unwrap()
+        .append_block(get_unix_ms(), &[transfer]);
+    assert_eq!(client.stream_height_bounds().count().await, 0);
+    let page = TransferLister::new(client, sender)
+        .list_page(LogPosition::from_height(Height(1)), false)
+        .await;
+    assert!(
+        matches!(page, Err(ClientError::UnconfirmedListing)),
+        "{page:?}"
+    );
+}
+
+#[tokio::test]
+async fn only_a_ready_quorum_shows_that_an_epoch_has_not_started() {
+    let has_started = async |mock: &MockNetwork| {
+        mock.create_client(ClientConfig::default())
+            .has_epoch_started(1)
+            .await
+    };
+    let mut mock =
+        MockNetwork::start_with_founders(&[Lagging, Unready, Unready, Unready, Unready], 4).await;
+    assert!(has_started(&mock).await.unwrap());
+    mock.nodes.nodes.truncate(1);
+    assert!(matches!(
+        has_started(&mock).await,
+        Err(ClientError::TooFewNodes { quorum: 3, .. })
+    ));
+    let mock = MockNetwork::start(&[Honest, Honest, Unready, Unready]).await;
+    assert!(matches!(
+        has_started(&mock).await,
+        Err(ClientError::UnknownEpoch(_))
+    ));
+    let mock = MockNetwork::start(&[Honest, Honest, Honest, Unready]).await;
+    assert!(!has_started(&mock).await.unwrap());
+}
+
+/// With the timing of genesis, the receipt would be overdue after 300 ms.
+#[tokio::test]
+async fn submitter_adopts_the_timing_of_a_later_epoch() {
+    let mock = MockNetwork::start(&[Stalling; 4]).await;
+    let mut configuration = Configuration::from_genesis(&mock.log.lock().unwrap().genesis);
+    configuration.change.epoch = 1;
+    configuration.change.parameters.delay_bound_ms = 10_000;
+    mock.log.lock().unwrap().certify_handover(configuration);
+    let client = mock.create_client(ClientConfig {
+        timeout: Some(Duration::from_secs(2)),
+        ..ClientConfig::default()
+    });
+    let wait_for_epoch = async {
+        while client.get_snapshot().await.ready_count < 4
+            || client.get_parameters().delay_bound_ms < 10_000
+        {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait_for_epoch)
+        .await
+        .unwrap();
+    client
+        .submit(sign_transfer(&mock.network, get_unix_ms(), 1))
+        .await;
+    assert_eq!(client.get_snapshot().await.statistics.resend_count, 0);
+}
