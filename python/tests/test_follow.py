@@ -1,14 +1,17 @@
 """Block streams from validators that fail, stall or lie."""
 
+import threading
 import time
 from collections.abc import Iterator
+from contextlib import closing
 from dataclasses import replace
+from typing import Any
 
 import grpc
 import pytest
 
 from mock_network import MockNetwork, create_streamer, encode_chunks, wait_for_cancellation
-from morrow_client import Block, UnavailableError
+from morrow_client import Block, ChainVerifier, UnavailableError
 from morrow_client._proto import morrow_pb2 as proto
 
 
@@ -81,3 +84,66 @@ def test_block_that_nobody_serves_is_an_error(mock: MockNetwork, code: grpc.Stat
     mock.set_streamers(refuse_stream)
     with pytest.raises(UnavailableError, match=f"height 5 .*{code.name} 'not held'"):
         next(mock.create_client().follow(5, unavailable_timeout_s=0.5))
+
+
+def test_slow_block_is_completed_on_its_first_stream(mock: MockNetwork) -> None:
+    """The block takes three stall timeouts, and every later stream is refused."""
+    block = mock.log.append_block([mock.log.create_transfer(number) for number in range(40)])
+    is_first = threading.Semaphore(1)
+
+    def stream_slowly(
+        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        if not is_first.acquire(blocking=False):
+            context.abort(grpc.StatusCode.OUT_OF_RANGE, "not held")
+        for chunk in encode_chunks(block):
+            yield chunk
+            time.sleep(0.05)
+
+    mock.set_streamers(stream_slowly)
+    assert list(mock.create_client().follow(1, 1)) == [block]
+
+
+def test_silent_sources_are_tried_together() -> None:
+    """No source sends the block before four streams are open at once."""
+    with closing(MockNetwork(10)) as mock:
+        block, contexts = mock.log.append_block([]), list[grpc.ServicerContext]()
+
+        def stream_blocks(
+            _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+        ) -> Iterator[proto.BlockChunk]:
+            contexts.append(context)
+            if len(contexts) > 40:
+                context.abort(grpc.StatusCode.OUT_OF_RANGE, "too many attempts")
+            if sum(it.is_active() for it in contexts) >= 4:
+                yield from encode_chunks(block)
+            wait_for_cancellation(context)
+
+        mock.set_streamers(stream_blocks)
+        assert list(mock.create_client(10).follow(1, 1)) == [block]
+
+
+def test_time_of_verification_counts_against_a_source(
+    mock: MockNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    blocks, handle_chunk = append_blocks(mock, 20), ChainVerifier.handle_chunk
+
+    def handle_padded_chunk(*arguments: Any) -> Block | None:
+        time.sleep(0.05)
+        return handle_chunk(*arguments)
+
+    monkeypatch.setattr(ChainVerifier, "handle_chunk", handle_padded_chunk)
+    mock.set_streamers(create_streamer(blocks))
+    assert list(mock.create_client().follow(1, 20)) == blocks
+    assert any(validator.call_count for validator in mock.validators[1:])
+
+
+def test_silent_source_does_not_hide_that_a_block_is_pruned(mock: MockNetwork) -> None:
+    def refuse_stream(
+        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        context.abort(grpc.StatusCode.OUT_OF_RANGE, "pruned")
+
+    mock.set_streamers(create_streamer([]), refuse_stream)
+    with pytest.raises(UnavailableError, match="pruned"):
+        next(mock.create_client().follow(1, unavailable_timeout_s=0.5))

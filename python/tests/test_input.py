@@ -101,3 +101,15 @@ def test_key_file_must_be_private_and_is_never_quoted(tmp_path: Path) -> None:
     with pytest.raises(FormatError, match="secret_key") as error:
         SigningKey.load(path)
     assert "c0ffee" not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("field", "old", "new"), [("id", "0", "+"), ("id", "0", "\uff10"), ("currency", "E", "e")]
+)
+def test_receipt_with_a_forbidden_spelling_is_refused(field: str, old: str, new: str) -> None:
+    log = FakeLog()
+    receipt = create_receipt(log.append_block([log.create_transfer(0)]), 0)
+    document = json.loads(receipt.to_json(log.network))
+    document["transfer"][field] = document["transfer"][field].replace(old, new, 1)
+    with pytest.raises(FormatError, match=field):
+        Receipt.parse(log.network, json.dumps(document))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use morrow_types::{FileErrorCause, ValidatorIndex, read_text_file};
+use morrow_types::{FileErrorCause, ValidatorIndex, parse_strict_json, read_text_file};
 use serde::{Deserialize, Serialize};
 
 /// The name of the node list in a network directory.
@@ -79,7 +79,7 @@ impl NodeList {
     /// Reads and validates the file at `path`, and resolves its relative credential paths.
     pub fn read_file(path: &Path) -> Result<Self, NodeListError> {
         let text = read_text_file(path).map_err(|error| error.cause)?;
-        let mut list: Self = serde_json::from_str(&text)?;
+        let mut list: Self = parse_strict_json(&text)?;
         list.validate()?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for tls in list.nodes.iter_mut().filter_map(|node| node.tls.as_mut()) {

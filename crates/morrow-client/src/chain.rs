@@ -133,6 +133,16 @@ impl ChainVerifier {
         self.next_height
     }
 
+    /// Returns a verifier for another stream, which starts at the next block.
+    #[cfg(feature = "transport")]
+    pub(crate) fn create_sibling(&self) -> Self {
+        Self {
+            verifier: self.verifier.clone(),
+            partial: None,
+            ..*self
+        }
+    }
+
     /// Forgets the chunks of an incomplete block, before a switch to another stream.
     pub fn discard_partial_block(&mut self) {
         self.partial = None;

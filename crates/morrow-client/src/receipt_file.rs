@@ -20,13 +20,15 @@ pub enum ReceiptFileError {
     WrongNetwork { actual: Digest, expected: Digest },
     #[error("receipt sequence is {actual}, but its header and position give {expected}")]
     WrongSequence { actual: u64, expected: u64 },
+    #[error("receipt currency is {0:?}, expected letters from A to Z")]
+    LowerCaseCurrency(String),
     #[error(transparent)]
     Transfer(#[from] TransferError),
     #[error(transparent)]
     Proof(#[from] ProofError),
 }
 
-/// An unverified receipt, as stored in a file.
+/// An unverified receipt, as stored in a file. Read it with [`morrow_types::parse_strict_json`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptFile {
@@ -109,6 +111,9 @@ impl ReceiptFile {
             currency: currency.parse()?,
             memo,
         };
+        if fields.currency.as_bytes()[..] != *currency.as_bytes() {
+            return Err(ReceiptFileError::LowerCaseCurrency(currency));
+        }
         let receipt = Receipt {
             certified: CertifiedHeader {
                 header: self.header,

@@ -4,6 +4,9 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use morrow_crypto::{GroupVerifier, KeyError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::{Genesis, GenesisError};
 
@@ -44,6 +47,37 @@ pub fn read_text_file(path: &Path) -> Result<String, FileError> {
     add_path(path, read_text(path))
 }
 
+/// Like `serde_json::from_str`, but each array and object must be one in the result's own JSON too.
+/// A derived `Deserialize` also takes an array for a struct, and an object for a unit variant.
+pub fn parse_strict_json<T: Serialize + DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    let value = serde_json::from_str(text)?;
+    check_json_types(
+        "$",
+        &serde_json::from_str(text)?,
+        &serde_json::to_value(&value)?,
+    )?;
+    Ok(value)
+}
+
+fn check_json_types(path: &str, actual: &Value, expected: &Value) -> serde_json::Result<()> {
+    match (actual, expected) {
+        (Value::Object(fields), Value::Object(_)) => {
+            (fields.iter()).try_for_each(|(name, field)| {
+                check_json_types(&format!("{path}.{name}"), field, &expected[name])
+            })
+        }
+        (Value::Array(items), Value::Array(_)) => {
+            (items.iter().enumerate()).try_for_each(|(index, item)| {
+                check_json_types(&format!("{path}[{index}]"), item, &expected[index])
+            })
+        }
+        (Value::Object(_) | Value::Array(_), _) => Err(serde::de::Error::custom(format!(
+            "{path} has the wrong JSON type"
+        ))),
+        _ => Ok(()),
+    }
+}
+
 impl Genesis {
     /// Reads and validates a genesis file. Also returns the verifier of its certificates.
     pub fn load(path: &Path) -> Result<(Self, GroupVerifier), FileError> {
@@ -52,7 +86,7 @@ impl Genesis {
 
     /// Parses and validates the text of a genesis file.
     pub fn parse(text: &str) -> Result<(Self, GroupVerifier), FileErrorCause> {
-        let genesis: Self = serde_json::from_str(text)?;
+        let genesis: Self = parse_strict_json(text)?;
         let verifier = GroupVerifier::new(&genesis.threshold.get_group_key())?;
         genesis.validate(&verifier)?;
         Ok((genesis, verifier))

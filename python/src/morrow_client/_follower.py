@@ -1,108 +1,124 @@
 """Follows the log, switching validator when one fails, stalls or lies."""
 
+import copy
 import logging
-import threading
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Generator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
-from typing import TypeVar
 
-import grpc
-from google.protobuf.message import DecodeError
-
-from ._block_stream import BlockStream, RefusedError, StreamError, convert_error, iter_open_streams
-from ._connection import Connection, decode_certified
+from ._block_stream import BlockStream, RefusedError, StreamError, iter_open_streams
+from ._connection import Connection
+from ._epoch_proof import EpochProver
 from ._lag_probe import LagProbe
 from ._proto import morrow_pb2 as proto
+from ._stream_race import BlockReader, StreamRace, keep_readers
 from .chain import Block, ChainVerifier
-from .errors import FormatError, ProofError, UnavailableError
-from .network import Network
+from .errors import UnavailableError
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
-# The stall timeout doubles after each round of stalls, so that a large block can cross a slow link.
-_MAX_STALL_EXPONENT = 4
-
-_Value = TypeVar("_Value")
-
-
-class _StalledError(Exception):
-    """The stream is open and delivers too slowly, or the block does not exist yet."""
 
 
 @dataclass
 class _Failures:
     """What has happened since the last block."""
 
-    stall_count: int = 0
-    error_count: int = 0
+    logged: set[Connection] = field(default_factory=set)
     refused_by: set[Connection] = field(default_factory=set)
     # Since the latest stall or pause.
     failed_in_round: set[Connection] = field(default_factory=set)
     unavailable_since: float | None = None
+    description: str = ""
 
 
 class Follower:
     def __init__(
         self,
-        network: Network,
+        epochs: EpochProver,
         connections: Sequence[Connection],
         from_height: int,
         to_height: int | None,
         unavailable_timeout_s: float,
     ) -> None:
-        parameters = network.parameters
+        self._epochs = epochs
         # In the order of their next turns, so the validator in use is last.
         self._connections = list(connections)
-        self._chain = ChainVerifier(network, from_height)
+        self._chain = ChainVerifier(epochs.membership.network, from_height)
         self._to_height = to_height
         self._unavailable_timeout_s = unavailable_timeout_s
-        self._stall_timeout_s = (
-            2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms
-        ) / 1000
+        self._readers: list[BlockReader] = []
+        # The time spent on the stream that the blocks' timestamps do not account for. A timeout
+        # per block would let a validator fall behind without limit, a little at a time.
+        self._lag_s = 0.0
+        # The same with half of each timestamp advance. Old blocks must arrive at twice the live
+        # rate, or the follower would never catch up.
+        self._catch_up_lag_s = 0.0
         self._previous_timestamp_ms = 0
-        self._lag_probe = LagProbe(network, self._stall_timeout_s)
+        self._lag_probe = LagProbe(epochs.membership.network)
         self._failures = _Failures()
 
     def iter_blocks(self) -> Generator[Block, None, None]:
-        while not self._is_complete():
-            request = proto.StreamBlocksRequest(
-                from_height=self._chain.next_height, to_height=self._to_height
-            )
+        try:
+            while self._to_height is None or self._chain.next_height <= self._to_height:
+                yield self._read_block()
+        finally:
+            keep_readers(self._readers, [])
+
+    def _get_stall_timeout_s(self) -> float:
+        parameters = self._epochs.membership.latest.parameters
+        return (2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms) / 1000
+
+    def _read_block(self) -> Block:
+        height, started_at = self._chain.next_height, time.monotonic()
+        if self._lag_s >= self._get_stall_timeout_s() or self._lag_probe.poll_is_behind(height):
+            _LOGGER.info("%s is too slow at height %d", self._connections[-1].url, height)
+            keep_readers(self._readers, [])
+        request = proto.StreamBlocksRequest(from_height=height, to_height=self._to_height)
+        self._failures = _Failures()
+        race = StreamRace(
+            self._readers,
+            lambda connection: BlockReader(BlockStream(connection, request), self._chain),
+            self._handle_failure,
+        )
+        overdue_at = started_at + self._get_stall_timeout_s()
+        block = self._use_streams(race, overdue_at - self._lag_s)
+        while block is None:
             streams = iter_open_streams(list(self._connections), request, self._handle_failure)
             with closing(streams):
-                for stream in streams:
-                    with closing(self._use_stream(stream)) as blocks:
-                        for block in blocks:
-                            # The other streams start at a height that is now behind.
-                            streams.close()
-                            yield block
+                while block is None and (stream := next(streams, None)):
+                    # Those that it overtook keep their turns, so that answering first starves none.
+                    self._move_to_end(stream.connection)
+                    self._readers.append(BlockReader(stream, self._chain))
+                    block = self._use_streams(race, overdue_at)
+        self._record_block(block, started_at)
+        return block
 
-    def _use_stream(self, stream: BlockStream) -> Generator[Block, None, None]:
-        # Those that it overtook keep their turns, so that answering first cannot starve them.
-        self._connections.remove(connection := stream.connection)
+    def _use_streams(self, race: StreamRace, overdue_at: float) -> Block | None:
+        """Returns `None` once no stream is left."""
+        block, failures = race.read_streams(overdue_at), self._failures
+        while block is None and self._readers:
+            url = self._readers[0].stream.connection.url
+            _LOGGER.info("%s stalled at height %d", url, self._chain.next_height)
+            failures.failed_in_round, failures.unavailable_since = set(), None
+            # An honest validator has pruned the block, so silence cannot mean that it is to come.
+            if (
+                len(failures.refused_by) >= self._epochs.membership.latest.honest_threshold
+                and race.pass_count > 1
+                and time.monotonic() - race.last_chunk_at >= self._unavailable_timeout_s
+            ):
+                raise UnavailableError(f"no validator serves {failures.description}")
+            sources = [it for it in self._connections if it not in failures.refused_by]
+            block = race.run_round(sources, self._get_stall_timeout_s())
+        return block
+
+    def _move_to_end(self, connection: Connection) -> None:
+        self._connections.remove(connection)
         self._connections.append(connection)
-        self._chain.discard_partial_block()
-        try:
-            with closing(stream):
-                for block in self._read_stream(stream):
-                    self._failures = _Failures()
-                    yield block
-        except _StalledError:
-            _LOGGER.info("%s stalled at height %d", connection.url, self._chain.next_height)
-            self._failures.stall_count += 1
-            self._failures.failed_in_round, self._failures.unavailable_since = set(), None
-        except StreamError as error:
-            self._handle_failure(connection, error)
-
-    def _is_complete(self) -> bool:
-        return self._to_height is not None and self._chain.next_height > self._to_height
 
     def _handle_failure(self, connection: Connection, error: StreamError) -> None:
         failures, validator_count, now = self._failures, len(self._connections), time.monotonic()
-        description = f"height {self._chain.next_height} from {connection.url}: {error}"
-        failures.error_count += 1
+        failures.description = f"height {self._chain.next_height} from {connection.url}: {error}"
         failures.failed_in_round.add(connection)
         if isinstance(error, RefusedError):
             failures.refused_by.add(connection)
@@ -111,82 +127,31 @@ class Follower:
         if len(failures.refused_by) == validator_count or (
             has_tried_all and now - failures.unavailable_since >= self._unavailable_timeout_s
         ):
-            raise UnavailableError(f"no validator serves {description}") from None
-        if failures.error_count <= validator_count:
-            _LOGGER.warning("cannot read %s", description)
+            raise UnavailableError(f"no validator serves {failures.description}") from None
+        if connection not in failures.logged:
+            failures.logged.add(connection)
+            _LOGGER.warning("cannot read %s", failures.description)
         if has_tried_all:
             failures.failed_in_round.clear()
             time.sleep(_RETRY_DELAY_S)
 
-    def _read_stream(self, stream: BlockStream) -> Generator[Block, None, None]:
-        # The waiting time that the blocks' timestamps do not account for. A timeout per block
-        # would let a validator fall behind without limit, a little at a time.
-        lag_s = 0.0
-        # The same with half of each timestamp advance. Old blocks must arrive at twice the live
-        # rate, or the follower would never catch up.
-        catch_up_lag_s = 0.0
-        call = stream.call
-        try:
-            while not self._is_complete():
-                exponent = min(
-                    self._failures.stall_count // len(self._connections), _MAX_STALL_EXPONENT
-                )
-                timeout_s, start = self._stall_timeout_s * 2**exponent - lag_s, time.monotonic()
-                data = _call_with_timeout(lambda: next(call, None), call.cancel, timeout_s)
-                lag_s += time.monotonic() - start
-                catch_up_lag_s += time.monotonic() - start
-                if data is None:
-                    raise StreamError("the validator ended the stream")
-                if (block := self._verify_chunk(data)) is not None:
-                    advance_s = self._record_timestamp(block)
-                    lag_s = max(0.0, lag_s - advance_s)
-                    catch_up_lag_s = max(0.0, catch_up_lag_s - advance_s / 2)
-                    if catch_up_lag_s > self._stall_timeout_s:
-                        catch_up_lag_s = 0.0
-                        self._lag_probe.start_probe(self._connections[:-1], block.header.height)
-                    yield block
-                    if self._lag_probe.poll_is_behind(block.header.height):
-                        raise _StalledError
-        except grpc.RpcError as error:
-            raise convert_error(error) from None
-
-    def _verify_chunk(self, data: bytes) -> Block | None:
-        try:
-            chunk = proto.BlockChunk.FromString(data)
-            certified = decode_certified(chunk.certified)
-            return self._chain.handle_chunk(certified, chunk.first_position, chunk.transfers)
-        except (DecodeError, FormatError, ProofError) as error:
-            raise RefusedError(str(error)) from None
-
-    def _record_timestamp(self, block: Block) -> float:
-        """Returns the seconds by which the timestamp of `block` is after the previous one."""
-        timestamp_ms = block.header.timestamp_ms
-        advance_s = max(0, timestamp_ms - self._previous_timestamp_ms) / 1000
-        self._previous_timestamp_ms = timestamp_ms
-        return advance_s
-
-
-def _call_with_timeout(
-    read: Callable[[], _Value], cancel: Callable[[], object], timeout_s: float
-) -> _Value:
-    """gRPC has a deadline for a whole stream only, so a timer thread cancels a late read."""
-    has_expired = threading.Event()
-
-    def expire_read() -> None:
-        has_expired.set()
-        cancel()
-
-    timer = threading.Timer(timeout_s, expire_read)
-    timer.daemon = True
-    timer.start()
-    try:
-        value = read()
-    except grpc.RpcError:
-        if has_expired.is_set():
-            raise _StalledError from None
-        raise
-    finally:
-        timer.cancel()
-    if has_expired.is_set():
-        raise _StalledError
-    return value
+    def _record_block(self, block: Block, started_at: float) -> None:
+        (reader,), header = self._readers, block.header
+        self._chain = copy.copy(reader.chain)
+        if reader.stream.started_at >= started_at:
+            self._move_to_end(reader.stream.connection)
+            self._lag_s, self._catch_up_lag_s, started_at = 0.0, 0.0, reader.stream.started_at
+        if self._epochs.membership.is_outdated_by(header):
+            self._epochs.refresh_parameters()
+        # It includes the verification, which a validator can make slow by padding its chunks.
+        elapsed_s = time.monotonic() - started_at
+        advance_s = max(0, header.timestamp_ms - self._previous_timestamp_ms) / 1000
+        self._previous_timestamp_ms = header.timestamp_ms
+        self._lag_s = max(0.0, self._lag_s + elapsed_s - advance_s)
+        self._catch_up_lag_s = max(0.0, self._catch_up_lag_s + elapsed_s - advance_s / 2)
+        if self._catch_up_lag_s > (stall_timeout_s := self._get_stall_timeout_s()):
+            self._catch_up_lag_s = 0.0
+            interval_ms = self._epochs.membership.latest.parameters.block_interval_ms
+            self._lag_probe.start_probe(
+                self._connections[:-1], header.height, stall_timeout_s, interval_ms
+            )

@@ -16,18 +16,25 @@ from .network import Network
 
 
 class LagProbe:
-    def __init__(self, network: Network, stall_timeout_s: float) -> None:
+    def __init__(self, network: Network) -> None:
         self._network = network
-        self._stall_timeout_s = stall_timeout_s
-        block_interval_ms = max(1, network.parameters.block_interval_ms)
-        self._max_lag_blocks = math.ceil(1000 * stall_timeout_s / block_interval_ms)
+        # The number of blocks in one stall timeout, at the latest probe.
+        self._max_lag_blocks = 0
         self._probe_count = 0
         self._proven_height = 0
 
-    def start_probe(self, others: Sequence[Connection], height: int) -> None:
+    def start_probe(
+        self,
+        others: Sequence[Connection],
+        height: int,
+        stall_timeout_s: float,
+        block_interval_ms: int,
+    ) -> None:
         """Asks the next of `others`, in the background, for a block well above `height`."""
         if others:
-            arguments = others[self._probe_count % len(others)], height + 2 * self._max_lag_blocks
+            self._max_lag_blocks = math.ceil(1000 * stall_timeout_s / block_interval_ms)
+            connection = others[self._probe_count % len(others)]
+            arguments = connection, height + 2 * self._max_lag_blocks, stall_timeout_s
             self._probe_count += 1
             threading.Thread(target=self._request_header, args=arguments, daemon=True).start()
 
@@ -36,7 +43,7 @@ class LagProbe:
         proven_height, self._proven_height = self._proven_height, 0
         return proven_height >= height + self._max_lag_blocks
 
-    def _request_header(self, connection: Connection, height: int) -> None:
+    def _request_header(self, connection: Connection, height: int, timeout_s: float) -> None:
         with suppress(*FETCH_ERRORS):
-            header = fetch_header(self._network, connection, height, self._stall_timeout_s)
+            header = fetch_header(self._network, connection, height, timeout_s)
             self._proven_height = header.height

@@ -162,7 +162,7 @@ class Client:
         if to_height is not None:
             check_integer("to_height", to_height, 64)
         return Follower(
-            self.network, self._connections, from_height, to_height, unavailable_timeout_s
+            self._epochs, self._connections, from_height, to_height, unavailable_timeout_s
         ).iter_blocks()
 
 

@@ -1,6 +1,7 @@
 """The offline proof that a transfer is final and durable."""
 
 import json
+import re
 from dataclasses import dataclass
 from typing import Self
 from uuid import UUID
@@ -10,7 +11,11 @@ from ._merkle import compute_path_root, hash_leaf
 from .errors import FormatError, ProofError
 from .header import CertifiedHeader
 from .network import Network
-from .transfer import Transfer, TransferFields, normalize_currency
+from .transfer import Transfer, TransferFields
+
+# The forms that the Rust verifier accepts. `UUID` alone would accept signs and non-ASCII digits.
+_HYPHENATED_UUID = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
+_UUID_PATTERN = rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{_HYPHENATED_UUID}|\{{{_HYPHENATED_UUID}\}}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,16 +99,14 @@ class Receipt:
 def _read_transfer(receipt: Record) -> Transfer:
     record = receipt.get_record("transfer", "id sender receiver amount currency memo signature")
     id_text, currency = record.get_text("id"), record.get_text("currency")
-    try:
-        transfer_id = UUID(id_text)
-    except ValueError:
-        raise FormatError(f"id {id_text!r} is not a UUID") from None
+    if not re.fullmatch(_UUID_PATTERN, id_text):
+        raise FormatError(f"id {id_text!r} is not a UUID")
     fields = TransferFields(
-        transfer_id,
+        UUID(id_text),
         record.get_bytes("sender", 32),
         record.get_bytes("receiver", 32),
         record.get_integer("amount", 64),
-        normalize_currency(currency),
+        currency,
         record.get_bytes("memo"),
     )
     return Transfer(fields, record.get_bytes("signature", 64))

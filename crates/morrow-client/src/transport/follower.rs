@@ -7,22 +7,24 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use morrow_api::proto;
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{BlockChunk, Height, Network};
+use morrow_types::{Height, Network};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-use tonic::{Code, Status, Streaming};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::block_stream::{BlockStream, Failure, FailureHistory, request_blocks};
+use super::epoch_tracker::EpochTracker;
+use super::headers::HeaderSource;
 use super::hedge::run_hedged;
 use super::lag_probe::LagProbe;
-use super::{ClientError, Connector, describe_error};
+use super::stream_race::{RaceContext, StreamRace};
+use super::{ClientError, Connector};
 use crate::{ChainVerifier, VerifiedBlock};
 
 /// The pause after every validator has failed in turn.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
-/// The stall timeout doubles after each round of stalls, up to 2 to this power, so that a large
-/// block can cross a slow link.
-const MAX_STALL_EXPONENT: usize = 4;
+/// The pause after no validator has provided a handover.
+const HANDOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Which blocks to follow.
 #[derive(Clone, Copy, Debug)]
@@ -47,61 +49,6 @@ impl FollowConfig {
     }
 }
 
-/// Why a stream was abandoned.
-enum Failure {
-    /// It is open and delivers too slowly, or the block does not exist yet.
-    Stalled,
-    /// It could not be opened or it broke.
-    Unavailable(String),
-    /// The validator has pruned the block or sent a false one. Asking it again would not help.
-    Refused(String),
-}
-
-impl From<Status> for Failure {
-    fn from(status: Status) -> Self {
-        match status.code() {
-            Code::OutOfRange | Code::InvalidArgument => Self::Refused(describe_error(&status)),
-            _ => Self::Unavailable(describe_error(&status)),
-        }
-    }
-}
-
-/// The failures since the latest block.
-#[derive(Default)]
-struct FailureHistory {
-    stall_count: usize,
-    error_count: usize,
-    /// The URLs that have failed since the latest stall or pause.
-    failed_in_round: BTreeSet<String>,
-    /// The URLs that have refused the block.
-    refused_by: BTreeSet<String>,
-    /// The URL and the reason of the latest failure other than a stall.
-    last_error: (String, String),
-    unavailable_since: Option<Instant>,
-}
-
-impl FailureHistory {
-    fn record_failure(&mut self, connectors: &[Connector], index: usize, failure: Failure) {
-        let url = connectors[index].get_url().to_owned();
-        if matches!(failure, Failure::Refused(_)) {
-            self.refused_by.insert(url.clone());
-        }
-        let (Failure::Unavailable(reason) | Failure::Refused(reason)) = failure else {
-            tracing::debug!(url, "block stream stalled");
-            (self.stall_count, self.unavailable_since) = (self.stall_count + 1, None);
-            self.failed_in_round.clear();
-            return;
-        };
-        self.error_count += 1;
-        self.failed_in_round.insert(url.clone());
-        if self.error_count <= connectors.len() {
-            tracing::warn!(url, reason, "block stream failed");
-        }
-        self.unavailable_since.get_or_insert_with(Instant::now);
-        self.last_error = (url, reason);
-    }
-}
-
 type BlockResult = Result<Option<VerifiedBlock>, ClientError>;
 
 /// Yields each block once, in order and verified.
@@ -111,6 +58,7 @@ pub struct Follower {
     /// would let a stalled validator keep the stream. The mutex only makes the follower `Sync`.
     pending_read: Mutex<Option<BoxFuture<'static, BlockResult>>>,
     requires_lane_indexes: bool,
+    idle_timeout: Duration,
 }
 
 struct FollowState {
@@ -118,8 +66,10 @@ struct FollowState {
     connectors: Vec<Connector>,
     config: FollowConfig,
     chain: ChainVerifier,
-    stream: Option<Streaming<proto::BlockChunk>>,
-    stall_timeout: Duration,
+    stream: Option<BlockStream>,
+    /// Provides the timing of the latest epoch that a block has named.
+    epochs: Arc<EpochTracker>,
+    epoch_fetches: JoinSet<()>,
     /// The time spent waiting on this stream that its blocks' timestamps do not account for. A
     /// timeout per block would let a validator fall behind without limit, a little at a time.
     lag: Duration,
@@ -139,17 +89,19 @@ impl Follower {
         config: FollowConfig,
     ) -> Self {
         assert!(!connectors.is_empty(), "a follower needs a validator");
-        let parameters = network.parameters;
-        let stall_timeout = Duration::from_millis(
-            2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms,
-        );
+        let headers = HeaderSource {
+            network,
+            verifier: verifier.clone(),
+            connectors: connectors.clone(),
+        };
         let state = FollowState {
             connectors,
-            lag_probe: LagProbe::new(network, verifier.clone(), stall_timeout),
+            lag_probe: LagProbe::new(network, verifier.clone()),
             config,
             chain: ChainVerifier::new(network, verifier, config.from_height.max(Height(1))),
             stream: None,
-            stall_timeout,
+            epochs: Arc::new(EpochTracker::new(headers, Vec::new())),
+            epoch_fetches: JoinSet::new(),
             catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
@@ -158,6 +110,7 @@ impl Follower {
             state: Arc::new(Mutex::new(state)),
             pending_read: Mutex::new(None),
             requires_lane_indexes: false,
+            idle_timeout: Duration::MAX,
         }
     }
 
@@ -166,18 +119,29 @@ impl Follower {
         self.requires_lane_indexes = true;
     }
 
+    /// Makes it an error if no part of the next block arrives for `idle_timeout`, even if that
+    /// block does not exist yet.
+    pub fn set_idle_timeout(&mut self, idle_timeout: Duration) {
+        self.idle_timeout = idle_timeout;
+    }
+
     /// Returns the next block, or `None` after `to_height`. It can be cancelled, and called again
     /// after an error, without skipping or repeating a block.
     pub async fn next_block(&mut self) -> Result<Option<VerifiedBlock>, ClientError> {
         let pending_read = self.pending_read.get_mut();
         let read = pending_read.get_or_insert_with(|| {
             let (state, requires_lane_indexes) = (self.state.clone(), self.requires_lane_indexes);
+            let idle_timeout = self.idle_timeout;
             Box::pin(async move {
                 let mut state = state.lock().await;
                 if requires_lane_indexes {
                     state.chain.require_lane_indexes();
+                    state
+                        .stream
+                        .iter_mut()
+                        .for_each(|it| it.chain.require_lane_indexes());
                 }
-                state.read_block().await
+                state.read_block(idle_timeout).await
             })
         });
         let result = read.await;
@@ -187,7 +151,7 @@ impl Follower {
 }
 
 impl FollowState {
-    async fn read_block(&mut self) -> BlockResult {
+    async fn read_block(&mut self, idle_timeout: Duration) -> BlockResult {
         let height = self.chain.get_next_height();
         if self
             .config
@@ -196,21 +160,41 @@ impl FollowState {
         {
             return Ok(None);
         }
-        let validator_count = self.connectors.len();
-        let mut failures = FailureHistory::default();
+        let (mut failures, mut race) = (FailureHistory::default(), StreamRace::default());
+        let (started_at, mut is_overdue) = (Instant::now(), false);
+        if self.lag >= self.get_stall_timeout() || self.lag_probe.poll_is_behind(height) {
+            // The next ones in the list may be just as slow.
+            self.switch_validator(rand::random_range(1..self.connectors.len().max(2)));
+        }
         loop {
-            if self.stream.is_none() {
-                self.stream = self.open_stream(&mut failures).await;
-            } else {
-                let exponent = (failures.stall_count / validator_count).min(MAX_STALL_EXPONENT);
-                match self
-                    .receive_block(self.stall_timeout * (1 << exponent))
-                    .await
-                {
-                    Ok(block) => return Ok(Some(block)),
-                    Err(failure) => failures.record_failure(&self.connectors, 0, failure),
+            let block = match self.stream.take() {
+                None => {
+                    self.stream = self.open_stream(&mut failures).await;
+                    None
                 }
-                self.switch_validator();
+                Some(stream) if is_overdue => {
+                    self.race_stream(stream, &mut race, &mut failures).await
+                }
+                Some(stream) => {
+                    let block = self.receive_block(stream, &mut failures).await;
+                    is_overdue =
+                        self.stream.is_some() || started_at.elapsed() >= self.get_stall_timeout();
+                    block
+                }
+            };
+            if let Some(block) = block {
+                self.record_block(&block);
+                return Ok(Some(block));
+            }
+            let idle_time = race.last_chunk_at.unwrap_or(started_at).elapsed();
+            // An honest validator has pruned the block, so silence cannot mean that it is to come.
+            let is_pruned = failures.refused_by.len()
+                >= self.epochs.get_network().get_honest_threshold()
+                && race.pass_count > 1
+                && idle_time >= self.config.unavailable_timeout;
+            if idle_time >= idle_timeout {
+                let reason = format!("no source has sent any part of it within {idle_timeout:?}");
+                failures.last_error = (self.connectors[0].get_url().to_owned(), reason);
             }
             let contains_all = |urls: &BTreeSet<String>| {
                 self.connectors.iter().all(|it| urls.contains(it.get_url()))
@@ -218,7 +202,11 @@ impl FollowState {
             let has_tried_all = contains_all(&failures.failed_in_round);
             let has_timed_out = (failures.unavailable_since)
                 .is_some_and(|since| since.elapsed() >= self.config.unavailable_timeout);
-            if contains_all(&failures.refused_by) || (has_tried_all && has_timed_out) {
+            if contains_all(&failures.refused_by)
+                || is_pruned
+                || idle_time >= idle_timeout
+                || (has_tried_all && has_timed_out)
+            {
                 let (url, reason) = failures.last_error;
                 return Err(ClientError::BlockUnavailable {
                     height,
@@ -233,79 +221,142 @@ impl FollowState {
         }
     }
 
-    fn switch_validator(&mut self) {
-        self.connectors.rotate_left(1);
+    fn get_stall_timeout(&self) -> Duration {
+        let parameters = self.epochs.get_network().parameters;
+        Duration::from_millis(2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms)
+    }
+
+    fn create_request(&self) -> proto::StreamBlocksRequest {
+        proto::StreamBlocksRequest {
+            from_height: self.chain.get_next_height().0,
+            to_height: self.config.to_height.map(|height| height.0),
+        }
+    }
+
+    /// Closes the stream, and continues the list at `index`.
+    fn switch_validator(&mut self, index: usize) {
+        self.connectors.rotate_left(index);
         (self.stream, self.lag, self.catch_up_lag) = (None, Duration::ZERO, Duration::ZERO);
-        self.chain.discard_partial_block();
     }
 
     /// Moves the first validator that offers a stream to the front. Those that it overtook keep
     /// their turns, so that answering first cannot starve them.
-    async fn open_stream(
-        &mut self,
-        failures: &mut FailureHistory,
-    ) -> Option<Streaming<proto::BlockChunk>> {
-        let request = proto::StreamBlocksRequest {
-            from_height: self.chain.get_next_height().0,
-            to_height: self.config.to_height.map(|height| height.0),
-        };
-        let open = |connector: Connector| async move {
-            let mut channel = connector.open_channel();
-            let response = timeout(OPEN_TIMEOUT, channel.stream_blocks(request)).await;
-            let response = response.map_err(|_| {
-                Failure::Unavailable(format!("no response within {OPEN_TIMEOUT:?}"))
-            })?;
-            Ok(response?.into_inner())
-        };
-        let calls = self.connectors.iter().cloned().map(open).collect();
-        let record = |index, failure| failures.record_failure(&self.connectors, index, failure);
-        let (index, stream) = run_hedged(calls, record).await?;
+    async fn open_stream(&mut self, failures: &mut FailureHistory) -> Option<BlockStream> {
+        let request = self.create_request();
+        let calls = self
+            .connectors
+            .iter()
+            .map(|it| request_blocks(it.clone(), request))
+            .collect();
+        let connectors = &self.connectors;
+        let record = |index, failure| failures.record_failure(&connectors[index], failure);
+        let (index, messages) = run_hedged(calls, record).await?;
         self.connectors[..=index].rotate_right(1);
-        Some(stream)
+        Some(BlockStream::new(
+            self.connectors[0].clone(),
+            &self.chain,
+            messages,
+        ))
     }
 
-    async fn receive_block(&mut self, stall_timeout: Duration) -> Result<VerifiedBlock, Failure> {
-        if self.lag_probe.poll_is_behind(self.chain.get_next_height()) {
-            return Err(Failure::Stalled);
-        }
-        loop {
-            let stream = self.stream.as_mut().ok_or(Failure::Stalled)?;
-            let remaining = stall_timeout
-                .checked_sub(self.lag)
-                .ok_or(Failure::Stalled)?;
-            let started_at = Instant::now();
-            let message = timeout(remaining, stream.message())
+    /// Reads `stream` until the block is overdue, and keeps it unless it fails.
+    async fn receive_block(
+        &mut self,
+        mut stream: BlockStream,
+        failures: &mut FailureHistory,
+    ) -> Option<VerifiedBlock> {
+        let (started_at, mut block) = (Instant::now(), None);
+        let deadline = started_at + self.get_stall_timeout().saturating_sub(self.lag);
+        while block.is_none() && Instant::now() < deadline {
+            match timeout_at(deadline, stream.receive_chunk())
                 .await
-                .map_err(|_| Failure::Stalled)??;
-            self.lag += started_at.elapsed();
-            self.catch_up_lag += started_at.elapsed();
-            let message = message
-                .ok_or_else(|| Failure::Unavailable("the validator ended the stream".to_owned()))?;
-            let chunk = BlockChunk::try_from(message)
-                .map_err(|error| Failure::Refused(error.to_string()))?;
-            let block = self
-                .chain
-                .handle_chunk(chunk)
-                .map_err(|error| Failure::Refused(error.to_string()))?;
-            if let Some(block) = block {
-                self.credit_block(block.get_header().timestamp_ms);
-                return Ok(block);
+                .unwrap_or(Ok(None))
+            {
+                Ok(completed) => block = completed,
+                Err(failure) => {
+                    failures.record_failure(&stream.connector, failure);
+                    self.switch_validator(1);
+                    return None;
+                }
             }
         }
+        self.keep_stream(stream, started_at);
+        block
     }
 
-    fn credit_block(&mut self, timestamp_ms: u64) {
-        let previous_ms = self
-            .previous_timestamp_ms
-            .replace(timestamp_ms)
-            .unwrap_or(0);
-        let advance = Duration::from_millis(timestamp_ms.saturating_sub(previous_ms));
+    /// Runs one round of `race` against `stream`, and keeps the stream that remains.
+    async fn race_stream(
+        &mut self,
+        stream: BlockStream,
+        race: &mut StreamRace,
+        failures: &mut FailureHistory,
+    ) -> Option<VerifiedBlock> {
+        let started_at = Instant::now();
+        race.streams.push(stream);
+        let mut context = RaceContext {
+            connectors: &self.connectors,
+            chain: &self.chain,
+            request: self.create_request(),
+            stall_timeout: self.get_stall_timeout(),
+            failures,
+        };
+        let block = race.run_round(&mut context).await;
+        let Some(stream) = race.streams.pop() else {
+            self.switch_validator(1);
+            return None;
+        };
+        if block.is_none() {
+            failures.record_failure(&stream.connector, Failure::Stalled);
+        }
+        let url = stream.connector.get_url();
+        match self.connectors.iter().position(|it| it.get_url() == url) {
+            Some(index @ 1..) => {
+                self.switch_validator(index);
+                self.stream = Some(stream);
+            }
+            _ => self.keep_stream(stream, started_at),
+        }
+        block
+    }
+
+    fn keep_stream(&mut self, stream: BlockStream, waited_since: Instant) {
+        self.stream = Some(stream);
+        self.lag += waited_since.elapsed();
+        self.catch_up_lag += waited_since.elapsed();
+    }
+
+    fn record_block(&mut self, block: &VerifiedBlock) {
+        if let Some(stream) = &self.stream {
+            self.chain = stream.chain.create_sibling();
+        }
+        let (header, stall_timeout) = (block.get_header(), self.get_stall_timeout());
+        self.start_epoch_fetch(header.view.get_epoch());
+        let previous_ms = self.previous_timestamp_ms.replace(header.timestamp_ms);
+        let advance =
+            Duration::from_millis(header.timestamp_ms.saturating_sub(previous_ms.unwrap_or(0)));
         self.lag = self.lag.saturating_sub(advance);
         self.catch_up_lag = self.catch_up_lag.saturating_sub(advance / 2);
-        if self.catch_up_lag > self.stall_timeout {
+        if self.catch_up_lag > stall_timeout {
             self.catch_up_lag = Duration::ZERO;
-            self.lag_probe
-                .start_probe(&self.connectors[1..], self.chain.get_next_height());
+            let interval_ms = self.epochs.get_network().parameters.block_interval_ms;
+            self.lag_probe.start_probe(
+                &self.connectors[1..],
+                self.chain.get_next_height(),
+                stall_timeout,
+                interval_ms,
+            );
+        }
+    }
+
+    fn start_epoch_fetch(&mut self, epoch: u64) {
+        self.epoch_fetches.try_join_next();
+        if epoch > 0 && self.epoch_fetches.is_empty() && !self.epochs.has_reached(epoch) {
+            let epochs = self.epochs.clone();
+            self.epoch_fetches.spawn(async move {
+                if epochs.reach_epoch(epoch).await.is_err() {
+                    sleep(HANDOVER_RETRY_DELAY).await;
+                }
+            });
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{Height, Network};
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -17,39 +18,35 @@ use super::headers::request_first_chunk;
 pub struct LagProbe {
     network: Network,
     verifier: Arc<dyn CertificateVerifier>,
-    stall_timeout: Duration,
-    /// The number of blocks in one stall timeout.
+    /// The number of blocks in one stall timeout, at the latest probe.
     max_lag_blocks: u64,
-    probe_count: usize,
     probes: JoinSet<Option<Height>>,
 }
 
 impl LagProbe {
-    pub fn new(
-        network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
-        stall_timeout: Duration,
-    ) -> Self {
-        let block_interval_ms = network.parameters.block_interval_ms.max(1);
+    pub fn new(network: Network, verifier: Arc<dyn CertificateVerifier>) -> Self {
         Self {
             network,
             verifier,
-            stall_timeout,
-            max_lag_blocks: (stall_timeout.as_millis() as u64).div_ceil(block_interval_ms),
-            probe_count: 0,
+            max_lag_blocks: 0,
             probes: JoinSet::new(),
         }
     }
 
-    /// Asks the next of `others`, in the background, for a block well above `height`.
-    pub fn start_probe(&mut self, others: &[Connector], height: Height) {
-        let Some(index) = self.probe_count.checked_rem(others.len()) else {
+    /// Asks a random one of `others`, in the background, for a block well above `height`.
+    pub fn start_probe(
+        &mut self,
+        others: &[Connector],
+        height: Height,
+        stall_timeout: Duration,
+        block_interval_ms: u64,
+    ) {
+        let Some(connector) = others.choose(&mut rand::rng()).cloned() else {
             return;
         };
-        self.probe_count += 1;
+        self.max_lag_blocks = (stall_timeout.as_millis() as u64).div_ceil(block_interval_ms.max(1));
         let from_height = height.0.saturating_add(2 * self.max_lag_blocks);
-        let (connector, verifier) = (others[index].clone(), self.verifier.clone());
-        let (network, stall_timeout) = (self.network, self.stall_timeout);
+        let (network, verifier) = (self.network, self.verifier.clone());
         self.probes.spawn(async move {
             let probe = request_first_chunk(&connector, &network, &*verifier, Height(from_height));
             let chunk = timeout(stall_timeout, probe).await.ok()?.ok()?;

@@ -1,6 +1,7 @@
 //! The asynchronous gRPC client.
 
 mod attempt_log;
+mod block_stream;
 mod client;
 mod connector;
 mod driver;
@@ -19,6 +20,7 @@ mod membership;
 mod resolver;
 mod status_quorum;
 mod stream;
+mod stream_race;
 mod submitter_group;
 mod survey;
 mod target;

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::support::mock::Behavior::{self, *};
 use crate::support::mock::MockNetwork;
 use crate::support::proxy::Proxy;
-use crate::support::{create_fields, sign_transfer};
+use crate::support::{create_fields, sign_transfer, sign_transfers};
 
 const HOUR_MS: u64 = 3_600_000;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -122,4 +122,72 @@ async fn follower_with_a_slow_clock_leaves_a_validator_that_replays_at_the_live_
     let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
     let catch_up = async { while read_height(&mut follower).await < BLOCK_COUNT {} };
     timeout(TEST_TIMEOUT, catch_up).await.unwrap();
+}
+
+/// One stall timeout after another would take 70 s.
+#[tokio::test]
+async fn isolated_validators_do_not_delay_the_follower_in_series() {
+    let mock = MockNetwork::start(&[&[Isolated; 100][..], &[Honest; 10]].concat()).await;
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    assert_eq!(
+        read_height(&mut mock.create_follower(FollowConfig::new(Height(1)))).await,
+        1
+    );
+}
+
+/// The block takes 3 s from any validator, and the stall timeout is 0.7 s.
+#[tokio::test]
+async fn slow_block_is_not_restarted_at_each_validator() {
+    let mock = MockNetwork::start(&[Throttled; 31]).await;
+    let transfers = sign_transfers(&mock.network, 0..120);
+    mock.log
+        .lock()
+        .unwrap()
+        .append_block(get_unix_ms(), &transfers);
+    assert_eq!(
+        read_height(&mut mock.create_follower(FollowConfig::new(Height(1)))).await,
+        1
+    );
+}
+
+#[tokio::test]
+async fn follower_leaves_a_validator_that_is_slow_inside_a_block() {
+    let mock = MockNetwork::start(&[Throttled, Honest, Honest, Honest]).await;
+    let transfers = sign_transfers(&mock.network, 0..3000);
+    mock.log
+        .lock()
+        .unwrap()
+        .append_block(get_unix_ms(), &transfers);
+    assert_eq!(
+        read_height(&mut mock.create_follower(FollowConfig::new(Height(1)))).await,
+        1
+    );
+}
+
+/// With a timeout that doubles after each pass, 24 streams would take over two minutes.
+#[tokio::test]
+async fn outage_does_not_slow_the_search_for_a_source() {
+    let mock = MockNetwork::start(&[Isolated, Honest, Honest, Honest]).await;
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    let end_outage = async {
+        while (0..4).map(|index| mock.count_calls(index)).sum::<usize>() < 24 {
+            sleep(Duration::from_millis(20)).await;
+        }
+        mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    };
+    assert_eq!(tokio::join!(read_height(&mut follower), end_outage).0, 1);
+}
+
+#[tokio::test]
+async fn silent_validator_does_not_hide_that_a_block_is_pruned() {
+    let mock = MockNetwork::start(&[Isolated, Pruned, Pruned, Pruned]).await;
+    let mut follower = mock.create_follower(FollowConfig {
+        unavailable_timeout: Duration::ZERO,
+        ..FollowConfig::new(Height(1))
+    });
+    let error = timeout(TEST_TIMEOUT, follower.next_block())
+        .await
+        .unwrap()
+        .unwrap_err();
+    assert!(error.to_string().contains("pruned"), "{error}");
 }

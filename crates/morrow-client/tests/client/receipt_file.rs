@@ -1,13 +1,13 @@
 //! The JSON receipt.
 
 use morrow_client::ReceiptFile;
-use morrow_types::{Parameters, Receipt};
-use serde_json::Value;
+use morrow_types::{Genesis, Parameters, Receipt, parse_strict_json};
+use serde_json::{Value, json};
 
 use crate::support::{START_UNIX_MS, TestLog, sign_transfers};
 
 fn verify_json(log: &TestLog, json: Value) -> Option<Receipt> {
-    serde_json::from_value::<ReceiptFile>(json)
+    parse_strict_json::<ReceiptFile>(&json.to_string())
         .ok()?
         .verify(&log.network, &*log.verifier)
         .ok()
@@ -53,4 +53,38 @@ fn every_field_is_covered_by_verification() {
         };
         assert_eq!(verify_json(&log, altered), None, "{pointer}");
     }
+}
+
+#[test]
+fn other_spellings_of_the_same_values_are_refused() {
+    let mut log = TestLog::new(4, Parameters::default());
+    let block = log.append_block(START_UNIX_MS, &sign_transfers(&log.network, 0..1));
+    let receipt = json!(ReceiptFile::new(
+        &log.network,
+        &block.get_receipt(0).unwrap()
+    ));
+    let fields = [
+        "id",
+        "sender",
+        "receiver",
+        "amount",
+        "currency",
+        "memo",
+        "signature",
+    ];
+    for (pointer, value) in [
+        (
+            "/transfer",
+            json!(fields.map(|name| &receipt["transfer"][name])),
+        ),
+        ("/transfer/currency", json!("eur")),
+    ] {
+        let mut altered = receipt.clone();
+        *altered.pointer_mut(pointer).unwrap() = value;
+        assert_eq!(verify_json(&log, altered), None, "{pointer}");
+    }
+    let mut genesis = json!(log.genesis);
+    genesis["key_origin"] = json!({ "dealer": null });
+    let error = Genesis::parse(&genesis.to_string()).unwrap_err();
+    assert!(error.to_string().contains("$.key_origin"), "{error}");
 }

@@ -160,7 +160,7 @@ pub fn read_receipt_file(
     network: &Network,
     verifier: &GroupVerifier,
 ) -> Result<Receipt> {
-    let file: ReceiptFile = serde_json::from_str(&read_text_file(path)?)
+    let file: ReceiptFile = morrow_types::parse_strict_json(&read_text_file(path)?)
         .with_context(|| format!("{} is not a receipt file", path.display()))?;
     file.verify(network, verifier)
         .with_context(|| format!("{} is not valid", path.display()))

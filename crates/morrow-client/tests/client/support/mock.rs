@@ -60,6 +60,10 @@ pub enum Behavior {
     Replaying,
     /// It reports that it is not ready.
     Unready,
+    /// It accepts block streams and sends nothing.
+    Isolated,
+    /// It sends a chunk every 50 ms.
+    Throttled,
 }
 
 #[derive(Clone)]
@@ -360,6 +364,9 @@ impl Validator for MockValidator {
         let (sender, receiver) = mpsc::channel(1);
         let (validator, request) = (self.clone(), request.into_inner());
         tokio::spawn(async move {
+            if validator.behavior == Behavior::Isolated {
+                return sender.closed().await;
+            }
             for height in request.from_height..=request.to_height.unwrap_or(u64::MAX) {
                 for mut chunk in validator.wait_for_chunks(height).await {
                     chunk.certified.header.first_sequence +=
@@ -368,6 +375,9 @@ impl Validator for MockValidator {
                         || validator.behavior == Behavior::Stalling
                     {
                         return sender.closed().await;
+                    }
+                    if validator.behavior == Behavior::Throttled {
+                        sleep(Duration::from_millis(50)).await;
                     }
                 }
                 if validator.behavior == Behavior::Dripping {
