@@ -98,6 +98,9 @@ class Follower:
         """Returns `None` once no stream is left."""
         block, failures = race.read_streams(overdue_at), self._failures
         while block is None and self._readers:
+            sources = [it for it in self._connections if it not in failures.refused_by]
+            if (block := race.run_round(sources, self._get_stall_timeout_s())) or not self._readers:
+                break
             url = self._readers[0].stream.connection.url
             _LOGGER.info("%s stalled at height %d", url, self._chain.next_height)
             failures.failed_in_round, failures.unavailable_since = set(), None
@@ -108,8 +111,6 @@ class Follower:
                 and time.monotonic() - race.last_chunk_at >= self._unavailable_timeout_s
             ):
                 raise UnavailableError(f"no validator serves {failures.description}")
-            sources = [it for it in self._connections if it not in failures.refused_by]
-            block = race.run_round(sources, self._get_stall_timeout_s())
         return block
 
     def _move_to_end(self, connection: Connection) -> None:

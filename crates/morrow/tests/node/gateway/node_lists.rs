@@ -94,3 +94,15 @@ fn reload_that_blocks_does_not_prevent_a_stop() {
         assert!(network.stop_validator(index, Signal::TERM).success());
     }
 }
+
+#[test]
+fn node_that_is_down_at_the_start_is_kept() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.stop_validator(1, Signal::KILL);
+    let flags = [0, 1].map(|index| format!("--node http://{}", network.get_address(index, 1)));
+    let gateway = GatewayProcess::start(&network, &account, &flags.join(" "));
+    gateway
+        .client
+        .wait_for_metric("nodes{state=\"unavailable\"} 1");
+}

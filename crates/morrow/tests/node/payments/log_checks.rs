@@ -27,10 +27,10 @@ fn empty_state_file_finds_its_payment_without_downloading_blocks() {
             .map(|index| network.get_metric(index, series))
             .sum()
     };
-    // The observer lists and two members confirm. One validator alone must send whole blocks.
+    // The observer lists and a quorum confirms. Fewer validators must send whole blocks.
     for (indexes, is_downloaded) in [
-        (&[1, 2][..], false),
-        (&[OBSERVER, 1, 2], false),
+        (&[0, 1, 2][..], false),
+        (&[OBSERVER, 0, 1, 2], false),
         (&[3], true),
     ] {
         let format_flag =

@@ -74,6 +74,13 @@ fn restored_joiner_gets_no_empty_vote_log() {
     for id in 1..4 {
         network.stop_validator(id, Signal::KILL);
     }
+    // The departed member's handover proves the activation by itself.
+    assert!(
+        network
+            .run_members(4..5, "finish --channel change")
+            .contains("may have voted")
+    );
+    network.stop_validator(0, Signal::KILL);
     network.assert_member_failure(
         JOINER,
         "finish --channel change",
