@@ -8,7 +8,4 @@
 
 **Fix.** `Log::enter_epoch` clears all refusals. That costs one more round of requests.
 
-A related suspicion was that a change can remove the only member with the full history. It can, and we left it so: a veto by that member would let a hostile one prevent its own removal.
-The change deletes none of its blocks, and its `/safez` fails. A next member that should retain those blocks is unprepared while a reachable peer supplies them.
-
 **Test.** Core `refusals_of_the_previous_members_do_not_count`.

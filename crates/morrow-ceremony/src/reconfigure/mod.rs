@@ -9,6 +9,7 @@ mod change_file;
 mod current_epoch;
 mod description;
 mod finish;
+mod history;
 mod joiner;
 mod key_store;
 mod network;

@@ -10,6 +10,7 @@ use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
 
 use super::change_file::{CHANGE_FILE_NAME, check_protocol_version};
 use super::description::format_members;
+use super::history::check_history;
 use super::network::{RunningNetwork, get_configuration};
 use crate::InvalidArgument;
 use crate::files::{format_json, load_json};
@@ -23,6 +24,8 @@ pub struct ChangeRequest {
     pub removed_members: Vec<MemberId>,
     /// Whether up to f next members may lack a fresh card.
     pub allows_absent_members: bool,
+    /// Whether the members that leave may be the only ones that store old blocks.
+    pub allows_history_loss: bool,
     /// The earliest time of the handover.
     pub activation_time: SystemTime,
     /// The next parameters.
@@ -97,6 +100,9 @@ pub fn propose_change(
         format_members(&absent),
         describe_tolerance(proposed.change.members.len(), absent.len())
     );
+    if !request.removed_members.is_empty() && !request.allows_history_loss {
+        check_history(network, &proposed.change, &request.removed_members)?;
+    }
     create_public_file(&channel.join(CHANGE_FILE_NAME), text)?;
     Ok(proposed)
 }

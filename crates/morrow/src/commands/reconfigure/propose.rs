@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Proceed although up to f next members have no fresh card
     #[arg(long, requires = "cards")]
     allow_absent: bool,
+    /// Proceed although only a removed member stores the oldest blocks
+    #[arg(long, requires = "remove")]
+    allow_history_loss: bool,
     /// The earliest time of the handover, in UTC, such as 2030-01-31T22:00:00Z [default: now]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     activation_time: Option<SystemTime>,
@@ -64,6 +67,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         card_paths: arguments.cards,
         removed_members: arguments.remove,
         allows_absent_members: arguments.allow_absent,
+        allows_history_loss: arguments.allow_history_loss,
         activation_time: arguments.activation_time.unwrap_or_else(SystemTime::now),
         settings: Settings {
             block_interval_ms: settings.block_interval_ms,

@@ -48,3 +48,20 @@ async fn wiped_validator_fetches_earlier_handovers_and_restarts_in_the_latest_ep
         assert_eq!(handover.unwrap().unwrap().get_epoch(), epoch.unwrap_or(3));
     }
 }
+
+#[test]
+fn change_that_removes_the_only_member_with_old_blocks_is_refused() {
+    let mut network =
+        TestNetwork::initialize(&["--transfer-lifetime-ms", "1000", "--validators", "5"]);
+    for index in 0..4 {
+        network.edit_config(index, |config| {
+            config.retention_hours = "0.001".parse().ok()
+        });
+    }
+    network.start_validators(0..5);
+    wait_until("four validators have pruned", || {
+        (0..4).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
+    });
+    let output = network.run_client("reconfigure rehearse --directory . --remove 4");
+    assert_failure(&output, 1, "only a removed member stores heights 1 to");
+}
