@@ -31,11 +31,17 @@ pub enum LogFormat {
     Json,
 }
 
-/// Installs the global subscriber. Libraries log warnings only, because their details can hold secrets.
-pub fn initialize_logging(level: Level, format: LogFormat) {
-    let filter = Targets::new()
+/// Libraries log only warnings, because their details can hold secrets, and only for debugging,
+/// because they quote what strangers send, with no limit on length or rate.
+fn create_filter(level: Level) -> Targets {
+    Targets::new()
         .with_target("morrow", level)
-        .with_default(level.min(Level::WARN));
+        .with_default((level >= Level::DEBUG).then_some(Level::WARN))
+}
+
+/// Installs the global subscriber.
+pub fn initialize_logging(level: Level, format: LogFormat) {
+    let filter = create_filter(level);
     let layer = tracing_subscriber::fmt::layer()
         .with_writer(create_writer)
         .with_target(false)
@@ -127,4 +133,19 @@ pub fn report_dropped_lines() -> u64 {
         );
     }
     total_count.saturating_sub(reported_count) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn libraries_log_only_for_debugging() {
+        for target in ["rustls::msgs::handshake", "h2::proto::ping_pong"] {
+            assert!(!create_filter(Level::INFO).would_enable(target, &Level::ERROR));
+            assert!(create_filter(Level::DEBUG).would_enable(target, &Level::WARN));
+            assert!(!create_filter(Level::TRACE).would_enable(target, &Level::INFO));
+        }
+        assert!(create_filter(Level::INFO).would_enable("morrow_node::api", &Level::INFO));
+    }
 }

@@ -13,6 +13,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 pub const MAX_DESCRIPTORS: u64 = 1 << 20;
 /// For peers that all reconnect together, or a client that opens its whole pool at once.
 const BACKLOG: u32 = 4096;
+/// Linux takes the milliseconds as a signed 32-bit number.
+#[cfg(target_os = "linux")]
+const MAX_WRITE_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Binds `address`, which is the value of the configuration key `setting`.
@@ -64,7 +67,7 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn set_write_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(timeout))?;
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(timeout.min(MAX_WRITE_TIMEOUT)))?;
     Ok(())
 }
 
@@ -80,4 +83,18 @@ pub fn raise_descriptor_limit() -> Result<usize> {
 pub fn get_descriptor_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.map_or(MAX_DESCRIPTORS, |limit| limit.min(MAX_DESCRIPTORS)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn write_timeout_of_a_year_is_accepted() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        assert!(set_write_timeout(&socket, Duration::from_secs(365 * 86_400)).is_ok());
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_service::certificates::CertificateReport;
 use morrow_types::{KeyOrigin, MemberId};
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -193,23 +193,28 @@ impl Authenticator {
 }
 
 impl Admission {
+    /// Fails if the client is no longer admitted.
+    pub fn check_access(&self) -> Result<()> {
+        let index = (self.policy.borrow()).find_client_index(&self.identity, &*self.health)?;
+        ensure!(
+            index == self.client_index,
+            "the certificate has moved to another client's file"
+        );
+        Ok(())
+    }
+
     /// Returns the reason once a reload has removed the client, its certificate has expired, or its
     /// member has left.
     pub async fn wait_until_revoked(&self) -> anyhow::Error {
         let mut policies = self.policy.subscribe();
         loop {
-            match policies
-                .borrow_and_update()
-                .find_client_index(&self.identity, &*self.health)
-            {
-                Ok(index) if index == self.client_index => {}
-                Ok(_) => return anyhow!("the certificate has moved to another client's file"),
-                Err(error) => return error,
+            policies.mark_unchanged();
+            if let Err(error) = self.check_access() {
+                return error;
             }
             let member = (policies.borrow().get_tls_settings())
                 .map(|settings| settings.find_member(self.client_index));
-            // This is polled before each write of the connection, so that no later block leaves.
-            // The timer wakes an idle connection.
+            // This is polled whenever the connection is. The timer wakes an idle connection.
             let exclusion = poll_fn(|_| match member {
                 Some(member) if self.health.is_member_excluded(member) => Poll::Ready(()),
                 _ => Poll::Pending,

@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::{Request, Response};
-use hyper::body::Incoming;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
+use morrow_service::http2::copy_uri;
 use tonic::Status;
 
+use super::access::Admission;
 use super::client::{Client, Permit};
 use super::quota::Reservation;
 use super::request_body::limit_request;
-use super::response_body::{limit_response, read_ahead};
+use super::response_body::{limit_response, read_ahead, reserve_frame, shorten_message};
 use crate::lock::Mutex;
 
 /// The initial decode and encode buffers of 8 KiB each, the tasks, and the HTTP/2 stream.
@@ -34,10 +35,7 @@ pub struct Call {
 }
 
 impl Call {
-    fn admit_request(
-        client: &Arc<Client>,
-        request: &Request<Incoming>,
-    ) -> Result<Arc<Self>, Status> {
+    fn admit_request(client: &Arc<Client>, request: &Request<Body>) -> Result<Arc<Self>, Status> {
         let headers = request.headers().iter();
         let header_bytes: usize = headers
             .map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES)
@@ -59,11 +57,18 @@ impl Call {
 pub fn start_call(
     routes: &TowerToHyperService<axum::Router>,
     client: &Arc<Client>,
-    mut request: Request<Incoming>,
+    admission: &Arc<Admission>,
+    mut request: Request<Body>,
 ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
+    copy_uri(&mut request);
+    let admission = admission.clone();
     let path = request.uri().path();
     let is_streaming = STREAMING_METHODS.iter().any(|name| path.ends_with(name));
-    let started = Call::admit_request(client, &request).map(|call| {
+    // One poll of the connection can outlast a revocation, so each call and each frame is checked.
+    let check_access =
+        move || (admission.check_access()).map_err(|error| Status::unavailable(error.to_string()));
+    let admitted = check_access().and_then(|()| Call::admit_request(client, &request));
+    let started = admitted.map(|call| {
         request.extensions_mut().insert(client.clone());
         let request = request.map(|body| limit_request(body, call.clone(), is_streaming));
         (routes.call(request), call)
@@ -73,16 +78,73 @@ pub fn start_call(
             Ok(started) => started,
             Err(status) => return Ok(status.into_http()),
         };
-        Ok(response.await?.map(|body| {
+        let mut response = response.await?;
+        shorten_message(response.headers_mut());
+        Ok(response.map(|body| {
             // An error without a message is only headers, and must end the stream with them.
             if hyper::body::Body::is_end_stream(&body) {
                 return body;
             }
             let timeout = call.client.timeout;
-            match (limit_response(body, call), is_streaming) {
-                (body, true) => read_ahead(body, timeout),
-                (body, false) => body,
+            let body = limit_response(body, move |frame| {
+                check_access()?;
+                reserve_frame(frame, &call)
+            });
+            if is_streaming {
+                read_ahead(body, timeout)
+            } else {
+                body
             }
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::BodyExt;
+    use morrow_types::{KeyOrigin, MemberId};
+
+    use super::*;
+    use crate::api::Authenticator;
+    use crate::api::access::{AccessPolicy, Identity};
+    use crate::api::backend::{Health, LogState};
+    use crate::metrics::Metrics;
+    use crate::{ApiConfig, Limits};
+
+    struct UnusedHealth;
+
+    impl Health for UnusedHealth {
+        fn get_log_state(&self) -> LogState {
+            unreachable!("the routes of this test read no log")
+        }
+
+        fn set_api_problem(&self, _: Option<&'static str>) {}
+
+        fn is_member_excluded(&self, _: Option<MemberId>) -> bool {
+            false
+        }
+    }
+
+    #[tokio::test]
+    async fn revoked_client_gets_no_further_frame_while_its_connection_is_open() {
+        let config = ApiConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            allowed_user_ids: None,
+            tls: None,
+        };
+        let authenticator = Authenticator::from_config(&config, KeyOrigin::Dealer).unwrap();
+        let admission = authenticator.admit_client(Identity::Anonymous, Arc::new(UnusedHealth));
+        let admission = Arc::new(admission.unwrap());
+        let client = Client::create_all(&Limits::default(), 1, &Metrics::new().unwrap()).remove(0);
+        let routes = TowerToHyperService::new(axum::Router::new().fallback(async || "block"));
+        let start = || start_call(&routes, &client, &admission, Request::new(Body::empty()));
+        let [before, during] = [start().await, start().await];
+        let read_body = async |response: Result<Response<Body>, Infallible>| {
+            response.unwrap().collect().await.unwrap().to_bytes()
+        };
+        assert_eq!(read_body(before).await, "block");
+        (authenticator.policy).send_replace(AccessPolicy::LocalUsers(Vec::new()).into());
+        assert_eq!(read_body(during).await, "");
+        assert_eq!(read_body(start().await).await, "");
     }
 }

@@ -1,13 +1,16 @@
 //! One HTTP/2 connection of a client: its admission, its buffers and its timeouts.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
+use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use morrow_service::http2::{PREFACE, ResetCount};
 use morrow_service::sockets::set_write_timeout;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -22,8 +25,6 @@ use super::client::Client;
 use super::quota::Reservation;
 use crate::MIB;
 
-/// The length of the fixed text that opens an HTTP/2 connection.
-const PREFACE_BYTES: usize = 24;
 /// With two block pieces, this is all that a stream holds for a client that does not read.
 const SEND_BUFFER_BYTES: usize = 32 * 1024;
 const MAX_HEADER_BYTES: u32 = 16 * 1024;
@@ -58,8 +59,9 @@ pub struct Connection {
     transport: Box<dyn Transport>,
     client: Arc<Client>,
     capacity: &'static Capacity,
-    admission: Admission,
-    _quota: (Reservation, Option<OwnedSemaphorePermit>, Reservation),
+    admission: Arc<Admission>,
+    _quota: (Reservation, Reservation),
+    _large_quota: Option<(OwnedSemaphorePermit, Reservation)>,
 }
 
 impl Connection {
@@ -82,33 +84,60 @@ impl Connection {
         };
         // hyper waits for the preface without a timeout, and starts its pings only afterwards.
         let (mut reader, writer) = tokio::io::split(transport);
-        let mut preface = [0; PREFACE_BYTES];
+        let mut preface = [0; PREFACE.len()];
         reader.read_exact(&mut preface).await?;
         let reader = std::io::Cursor::new(preface).chain(reader);
 
         let client = clients[admission.client_index].clone();
         let permit = client.connections.reserve(1)?;
-        let large_permit = (client.large_connections.clone().try_acquire_owned().ok())
-            .filter(|_| client.memory.get_available_amount() >= 4 * LARGE.reserved_bytes);
-        let capacity = large_permit.as_ref().map_or(&SMALL, |_| &LARGE);
-        let reservation = client.memory.reserve(capacity.reserved_bytes)?;
+        let reservation = client.memory.reserve(SMALL.reserved_bytes)?;
+        // Calls need the guaranteed share, so large windows take from it only if much of it remains.
+        let extra_bytes = LARGE.reserved_bytes - SMALL.reserved_bytes;
+        let large_quota = (client.large_connections.clone().try_acquire_owned().ok())
+            .filter(|_| {
+                client.memory.get_available_amount() >= 3 * LARGE.reserved_bytes + extra_bytes
+            })
+            .and_then(|permit| {
+                let shared = client.memory.reserve_shared(extra_bytes);
+                Some((
+                    permit,
+                    shared
+                        .or_else(|_| client.memory.reserve(extra_bytes))
+                        .ok()?,
+                ))
+            });
+        let capacity = large_quota.as_ref().map_or(&SMALL, |_| &LARGE);
         Ok(Self {
             transport: Box::new(tokio::io::join(reader, writer)),
             client,
             capacity,
-            admission,
-            _quota: (permit, large_permit, reservation),
+            admission: admission.into(),
+            _quota: (permit, reservation),
+            _large_quota: large_quota,
         })
     }
 
     pub async fn serve(self, routes: axum::Router) {
         let (capacity, client) = (self.capacity, &self.client);
         let routes = TowerToHyperService::new(routes);
-        let service = service_fn(|request| start_call(&routes, client, request));
-        let connection = create_builder(capacity)
-            .keep_alive_interval(client.timeout)
-            .keep_alive_timeout(client.timeout)
-            .serve_connection(TokioIo::new(self.transport), service);
+        let service = service_fn(|request: hyper::Request<Incoming>| {
+            start_call(
+                &routes,
+                client,
+                &self.admission,
+                request.map(axum::body::Body::new),
+            )
+        });
+        let (transport, resets) = ResetCount::attach(self.transport);
+        let connection = pin!(
+            create_builder(capacity)
+                .keep_alive_interval(client.timeout)
+                .keep_alive_timeout(client.timeout)
+                .serve_connection(TokioIo::new(transport), service)
+        );
+        let connection = resets.run_connection(connection, capacity.max_call_count, |it| {
+            it.graceful_shutdown()
+        });
         // Dropping the connection also ends its open calls.
         let result = tokio::select! {
             biased;
@@ -118,7 +147,7 @@ impl Connection {
             }
             result = connection => result,
         };
-        if let Err(error) = result {
+        if let Err(error) = result.map_err(anyhow::Error::from).and_then(|it| Ok(it?)) {
             tracing::debug!(%error, "client connection failed");
         }
     }
@@ -130,8 +159,14 @@ async fn refuse_calls(transport: Box<dyn Transport>, reason: &str) {
         let response = Status::permission_denied(reason).into_http::<axum::body::Body>();
         std::future::ready(Ok::<_, Infallible>(response))
     });
-    let connection = create_builder(&SMALL).serve_connection(TokioIo::new(transport), service);
-    let _ = connection.await;
+    let (transport, resets) = ResetCount::attach(transport);
+    let connection =
+        pin!(create_builder(&SMALL).serve_connection(TokioIo::new(transport), service));
+    let _ = resets
+        .run_connection(connection, SMALL.max_call_count, |it| {
+            it.graceful_shutdown()
+        })
+        .await;
 }
 
 fn create_builder(capacity: &Capacity) -> http2::Builder<TokioExecutor> {

@@ -69,10 +69,19 @@ pub struct Quota {
     usage: Mutex<Usage>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Usage {
     used: usize,
     guaranteed: usize,
+    /// The part of `used` that does not count against the guaranteed amount.
+    shared: usize,
+}
+
+impl Usage {
+    /// Returns what the client takes from the pool.
+    fn get_committed_amount(&self) -> usize {
+        self.used.max(self.guaranteed + self.shared)
+    }
 }
 
 impl Quota {
@@ -80,14 +89,11 @@ impl Quota {
     /// already use that amount, the total is exceeded until they release it.
     pub fn set_share(&self, client_count: Option<usize>) {
         let (pool, mut usage) = (&self.pool, self.usage.lock());
-        let previous_amount = usage.used.max(usage.guaranteed);
+        let previous_amount = usage.get_committed_amount();
         usage.guaranteed = client_count.map_or(0, |count| {
             (pool.get_total() / 2 / count).min(pool.max_per_client)
         });
-        let change = usage
-            .used
-            .max(usage.guaranteed)
-            .wrapping_sub(previous_amount);
+        let change = usage.get_committed_amount().wrapping_sub(previous_amount);
         pool.committed.fetch_add(change, Ordering::Relaxed);
     }
 
@@ -97,9 +103,23 @@ impl Quota {
     }
 
     pub fn reserve(self: &Arc<Self>, amount: usize) -> Result<Reservation, QuotaExhausted> {
+        self.create_reservation(amount, false)
+    }
+
+    /// Reserves `amount` from what no client is guaranteed, so that the own share stays available.
+    pub fn reserve_shared(self: &Arc<Self>, amount: usize) -> Result<Reservation, QuotaExhausted> {
+        self.create_reservation(amount, true)
+    }
+
+    fn create_reservation(
+        self: &Arc<Self>,
+        amount: usize,
+        is_shared: bool,
+    ) -> Result<Reservation, QuotaExhausted> {
         let mut reservation = Reservation {
             quota: self.clone(),
             amount: 0,
+            is_shared,
         };
         reservation.grow_to(amount)?;
         Ok(reservation)
@@ -107,17 +127,23 @@ impl Quota {
 
     pub fn get_available_amount(&self) -> usize {
         let (pool, usage) = (&self.pool, self.usage.lock());
-        let own_amount = usage.guaranteed.saturating_sub(usage.used);
+        let own_amount = usage.get_committed_amount() - usage.used;
         let shared_amount = pool
             .get_total()
             .saturating_sub(pool.committed.load(Ordering::Relaxed));
         (own_amount + shared_amount).min(pool.max_per_client - usage.used)
     }
 
-    fn acquire_amount(&self, amount: usize) -> Result<(), QuotaExhausted> {
+    fn acquire_amount(&self, amount: usize, is_shared: bool) -> Result<(), QuotaExhausted> {
         let (pool, mut usage) = (&self.pool, self.usage.lock());
         let used = usage.used + amount;
-        let borrowed = amount.min(used.saturating_sub(usage.guaranteed));
+        let shared = usage.shared + amount * usize::from(is_shared);
+        let next = Usage {
+            used,
+            shared,
+            ..*usage
+        };
+        let borrowed = next.get_committed_amount() - usage.get_committed_amount();
         let borrow = |committed| {
             Some(committed + borrowed).filter(|sum| borrowed == 0 || *sum <= pool.get_total())
         };
@@ -129,16 +155,18 @@ impl Quota {
         {
             return Err(QuotaExhausted(pool.description));
         }
-        usage.used = used;
+        *usage = next;
         pool.gauge.add(amount as i64);
         Ok(())
     }
 
-    fn release_amount(&self, amount: usize) {
+    fn release_amount(&self, amount: usize, is_shared: bool) {
         let mut usage = self.usage.lock();
-        let borrowed = amount.min(usage.used.saturating_sub(usage.guaranteed));
-        self.pool.committed.fetch_sub(borrowed, Ordering::Relaxed);
+        let previous_amount = usage.get_committed_amount();
         usage.used -= amount;
+        usage.shared -= amount * usize::from(is_shared);
+        let borrowed = previous_amount - usage.get_committed_amount();
+        self.pool.committed.fetch_sub(borrowed, Ordering::Relaxed);
         self.pool.gauge.sub(amount as i64);
     }
 }
@@ -147,13 +175,15 @@ impl Quota {
 pub struct Reservation {
     quota: Arc<Quota>,
     amount: usize,
+    is_shared: bool,
 }
 
 impl Reservation {
     /// Raises the reservation to at least `amount`, for a buffer that never shrinks.
     pub fn grow_to(&mut self, amount: usize) -> Result<(), QuotaExhausted> {
         if amount > self.amount {
-            self.quota.acquire_amount(amount - self.amount)?;
+            self.quota
+                .acquire_amount(amount - self.amount, self.is_shared)?;
             self.amount = amount;
         }
         Ok(())
@@ -162,7 +192,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.quota.release_amount(self.amount);
+        self.quota.release_amount(self.amount, self.is_shared);
     }
 }
 
@@ -183,6 +213,21 @@ pub fn attach_guard(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shared_reservation_leaves_the_own_share_available() {
+        let gauge = IntGauge::new("bytes", "bytes").unwrap();
+        let pool = Pool::new(60, 60, "the limit", &gauge);
+        let [own, greedy] = [(); 2].map(|()| pool.create_quota());
+        own.set_share(Some(6));
+        let connection = own.reserve_shared(8).unwrap();
+        let _rest = greedy.reserve(greedy.get_available_amount()).unwrap();
+        assert!(
+            own.reserve(5).is_ok() && own.reserve(6).is_err() && own.reserve_shared(1).is_err()
+        );
+        drop(connection);
+        assert_eq!(greedy.get_available_amount(), 8);
+    }
 
     #[test]
     fn greedy_clients_leave_the_guaranteed_share_and_respect_the_total() {

@@ -7,7 +7,6 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use morrow_api::MAX_REQUEST_BYTES;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
@@ -55,7 +54,7 @@ impl Framing {
 }
 
 struct RequestReader {
-    body: Incoming,
+    body: Body,
     call: Arc<Call>,
     is_streaming: bool,
     framing: Framing,
@@ -105,7 +104,7 @@ impl RequestReader {
 }
 
 /// With `is_streaming`, the client may stay idle between messages.
-pub fn limit_request(body: Incoming, call: Arc<Call>, is_streaming: bool) -> Body {
+pub fn limit_request(body: Body, call: Arc<Call>, is_streaming: bool) -> Body {
     let reader = RequestReader {
         body,
         is_streaming,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
@@ -24,22 +24,49 @@ use crate::lock::Mutex;
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// The receipts of about 400,000 transfers, which is a client's default quota of submissions.
 const MAX_UNREAD_BYTES: usize = 32 * MIB;
+/// An error may quote its request, and h2 queues headers without flow control or a reservation.
+const MAX_MESSAGE_BYTES: usize = 512;
 
-/// Ends the call with `RESOURCE_EXHAUSTED` at the first frame that the client's budget refuses.
-pub fn limit_response(body: Body, call: Arc<Call>) -> Body {
-    let frames = stream::unfold(Some((body, call)), async |state| {
-        let (mut body, call) = state?;
+/// Ends the call with the status of the first frame that `admit_frame` refuses.
+pub fn limit_response(
+    body: Body,
+    admit_frame: impl FnMut(Frame<Bytes>) -> Result<Frame<Bytes>, Status> + Send + 'static,
+) -> Body {
+    let frames = stream::unfold(Some((body, admit_frame)), async |state| {
+        let (mut body, mut admit_frame) = state?;
         let frame = body.frame().await?;
         let frame = frame.map_err(|error| Status::from_error(error.into()));
-        Some(match frame.and_then(|frame| reserve_frame(frame, &call)) {
-            Ok(frame) => (frame, Some((body, call))),
+        let (mut frame, state) = match frame.and_then(&mut admit_frame) {
+            Ok(frame) => (frame, Some((body, admit_frame))),
             Err(status) => (create_trailers(&status), None),
-        })
+        };
+        if let Some(trailers) = frame.trailers_mut() {
+            shorten_message(trailers);
+        }
+        Some((frame, state))
     });
     Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)))
 }
 
-fn reserve_frame(frame: Frame<Bytes>, call: &Arc<Call>) -> Result<Frame<Bytes>, Status> {
+/// Cuts the message of the status in `headers` to `MAX_MESSAGE_BYTES`.
+pub fn shorten_message(headers: &mut HeaderMap) {
+    if let Some(message) = headers.get_mut(Status::GRPC_MESSAGE)
+        && message.len() > MAX_MESSAGE_BYTES
+    {
+        // Some clients refuse a message that ends within an escape or a character.
+        let bytes = message.as_bytes();
+        let is_boundary = |index: &usize| {
+            !bytes[index - 2..*index].contains(&b'%')
+                && !matches!(bytes[*index..], [b'%', b'8' | b'9' | b'A' | b'B', ..])
+        };
+        let length = (2..=MAX_MESSAGE_BYTES).rfind(is_boundary).unwrap_or(0);
+        *message =
+            HeaderValue::from_bytes(&bytes[..length]).expect("a prefix of a valid value is valid");
+    }
+}
+
+/// Fails with `RESOURCE_EXHAUSTED` if the client's budget does not cover `frame`.
+pub fn reserve_frame(frame: Frame<Bytes>, call: &Arc<Call>) -> Result<Frame<Bytes>, Status> {
     let Some(byte_count) = frame.data_ref().map(Bytes::len) else {
         return Ok(frame);
     };
@@ -111,5 +138,25 @@ async fn queue_frames(
         let _ = frames.send(frame);
         // A client that keeps the handler busy must not delay the other tasks of this thread.
         tokio::task::yield_now().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn long_error_message_is_cut_between_characters() {
+        for prefix_length in 0..9 {
+            let message = "a".repeat(prefix_length) + &"€".repeat(1000);
+            let trailers = create_trailers(&Status::not_found(&message));
+            let body = Body::new(StreamBody::new(stream::iter([Ok::<_, Infallible>(
+                trailers,
+            )])));
+            let collected = limit_response(body, Ok).collect().await.unwrap();
+            let trailers = collected.trailers().unwrap();
+            assert!((500..=MAX_MESSAGE_BYTES).contains(&trailers[Status::GRPC_MESSAGE].len()));
+            assert!(message.starts_with(Status::from_header_map(trailers).unwrap().message()));
+        }
     }
 }

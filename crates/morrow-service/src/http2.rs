@@ -1,0 +1,166 @@
+//! Limits the memory that the HTTP/2 library holds for a client beyond its open streams.
+
+use std::pin::Pin;
+
+use http::Request;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
+use tokio_util::io::InspectReader;
+
+/// The fixed text that opens an HTTP/2 connection.
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const FRAME_HEADER_BYTES: usize = 9;
+const RESET_FRAME_TYPE: u8 = 3;
+/// A client that is asked to reconnect may still reset its open streams, and those on their way.
+const RESET_LIMIT_FACTOR: usize = 3;
+
+/// The client went on resetting streams after it was asked to reconnect.
+#[derive(Debug, thiserror::Error)]
+#[error("the client has reset too many streams on one connection")]
+pub struct TooManyResets;
+
+/// The number of streams that the client of one connection has reset.
+///
+/// h2 keeps a reset stream for as long as it waits in a send queue, and no longer counts it as
+/// open. Only the end of the connection is certain to free it.
+pub struct ResetCount(watch::Sender<usize>);
+
+impl ResetCount {
+    /// Returns `transport` with a count of its resets. A client of HTTP/1 has none.
+    pub fn attach(
+        transport: impl AsyncRead + AsyncWrite + Send + Unpin,
+    ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
+        let (count, mut scanner) = (watch::Sender::new(0), FrameScanner::default());
+        let sender = count.clone();
+        let inspect_bytes = move |bytes: &[u8]| {
+            if let reset_count @ 1.. = scanner.count_resets(bytes) {
+                sender.send_modify(|count| *count += reset_count);
+            }
+        };
+        (InspectReader::new(transport, inspect_bytes), Self(count))
+    }
+
+    /// Runs `connection`, which allows `max_stream_count` open streams. After that many resets it
+    /// calls `request_reconnection`, which must let the open streams finish.
+    pub async fn run_connection<C: Future>(
+        &self,
+        mut connection: Pin<&mut C>,
+        max_stream_count: u32,
+        request_reconnection: impl FnOnce(Pin<&mut C>),
+    ) -> Result<C::Output, TooManyResets> {
+        tokio::select! {
+            biased;
+            () = self.wait_for_count(max_stream_count as usize) => request_reconnection(connection.as_mut()),
+            output = &mut connection => return Ok(output),
+        }
+        tokio::select! {
+            biased;
+            () = self.wait_for_count(RESET_LIMIT_FACTOR * max_stream_count as usize) => Err(TooManyResets),
+            output = connection => Ok(output),
+        }
+    }
+
+    async fn wait_for_count(&self, max_count: usize) {
+        let mut counts = self.0.subscribe();
+        (counts.wait_for(|count| *count > max_count).await).expect("this holds a sender");
+    }
+}
+
+/// Follows the boundaries of the frames that a client sends.
+#[derive(Default)]
+struct FrameScanner {
+    /// `None` until the length of a preface has arrived.
+    is_http2: Option<bool>,
+    /// The part of the preface, or of a frame's header, that has arrived.
+    header: Vec<u8>,
+    remaining_payload_bytes: usize,
+}
+
+impl FrameScanner {
+    fn count_resets(&mut self, mut bytes: &[u8]) -> usize {
+        let mut reset_count = 0;
+        while !bytes.is_empty() && self.is_http2 != Some(false) {
+            let header_bytes = self.is_http2.map_or(PREFACE.len(), |_| FRAME_HEADER_BYTES);
+            let start = self.remaining_payload_bytes.min(bytes.len());
+            let end = bytes.len().min(start + header_bytes - self.header.len());
+            self.remaining_payload_bytes -= start;
+            self.header.extend(&bytes[start..end]);
+            bytes = &bytes[end..];
+            if self.header.len() < header_bytes {
+                break;
+            }
+            if let [high, middle, low, frame_type, _, _, _, _, _] = self.header[..] {
+                self.remaining_payload_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+                reset_count += usize::from(frame_type == RESET_FRAME_TYPE);
+            } else {
+                self.is_http2 = Some(self.header == PREFACE);
+            }
+            self.header.clear();
+        }
+        reset_count
+    }
+}
+
+/// Replaces the URI of `request` with a copy. The original keeps its whole frame allocated, which
+/// a client can pad far beyond the limit on headers.
+pub fn copy_uri<B>(request: &mut Request<B>) {
+    *request.uri_mut() = request.uri().to_string().parse().unwrap_or_default();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    const RESET: &[u8] = &[0, 0, 4, 3, 0, 0, 0, 0, 1, 0, 0, 0, 8];
+    /// The header of a data frame whose payload is as long as `RESET`.
+    const DATA_HEADER: &[u8] = &[0, 0, 13, 0, 0, 0, 0, 0, 1];
+
+    #[test]
+    fn resets_are_counted_wherever_the_reads_end() {
+        for (preface, expected) in [(PREFACE, 2), (b"GET /readyz HTTP/1.1\r\n\r\n", 0)] {
+            let bytes = [preface, RESET, DATA_HEADER, RESET, RESET].concat();
+            for length in 1..=bytes.len() {
+                let mut scanner = FrameScanner::default();
+                let counts = bytes
+                    .chunks(length)
+                    .map(|chunk| scanner.count_resets(chunk));
+                assert_eq!(counts.sum::<usize>(), expected, "length={length}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn many_resets_first_request_a_reconnection_and_then_end_the_connection() {
+        let (mut client, server) = tokio::io::duplex(1024);
+        let (mut server, resets) = ResetCount::attach(server);
+        let (connection, is_requested) = (pin!(std::future::pending::<()>()), Cell::new(false));
+        let mut serving = pin!(resets.run_connection(connection, 2, |_| is_requested.set(true)));
+        for reset_count in 0..=7 {
+            let bytes = if reset_count == 0 { PREFACE } else { RESET };
+            client.write_all(bytes).await.unwrap();
+            server.read_exact(&mut bytes.to_vec()).await.unwrap();
+            let result = (serving.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
+            assert_eq!(
+                (is_requested.get(), result.is_ready()),
+                (reset_count > 2, reset_count > 6)
+            );
+        }
+    }
+
+    #[test]
+    fn copied_uri_releases_its_frame() {
+        let frame = tokio_util::bytes::Bytes::from(b"/a?b padding".to_vec());
+        let uri = http::Uri::from_maybe_shared(frame.slice(..4)).unwrap();
+        let mut request = Request::get(uri).body(()).unwrap();
+        assert!(!frame.is_unique());
+        copy_uri(&mut request);
+        assert!(frame.is_unique());
+        assert_eq!(request.uri(), "/a?b");
+    }
+}
