@@ -181,6 +181,9 @@ pub struct Status {
     pub network_height: Height,
     /// Whether a quorum has answered a recent query. If not, `network_height` may be far too low.
     pub is_network_height_known: bool,
+    /// Time since the latest query that a quorum has answered in this epoch, with heights that are
+    /// synced here. No wall clock affects it.
+    pub confirmation_age_ms: Option<u64>,
     /// Whether the validator has synced the heights in those answers, is at the end of the log, and
     /// has a complete duplicate window.
     pub is_caught_up: bool,

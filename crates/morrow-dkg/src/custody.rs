@@ -25,7 +25,9 @@ pub enum DealingRefusal {
     )]
     ForeignCard,
     /// The member cannot tell whether another change has cancelled this one.
-    #[error("this member's validator has stored no new block, so it may have missed a handover")]
+    #[error(
+        "this member's validator has stored no new block, or reports no new answers of a quorum at http.listen, so it may have missed a handover"
+    )]
     StaleValidator,
 }
 

@@ -110,6 +110,10 @@ impl HealthMonitor {
         self.answered_at >= Some(self.get_valid_from(now))
     }
 
+    pub fn get_confirmation_age(&self, now: Now) -> Option<Duration> {
+        Some(now.monotonic.saturating_sub(self.confirmed_at?))
+    }
+
     pub fn is_height_confirmed(&self, now: Now) -> bool {
         self.confirmed_at >= Some(self.get_valid_from(now))
     }

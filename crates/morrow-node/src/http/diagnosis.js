@@ -86,7 +86,8 @@ function diagnoseLocalProblem(report, validators) {
   if (failedCount > validators.length / 2) {
     return createDiagnosis("cut-off", "bad", "This validator appears to be cut off",
       `${failedCount} of its ${validators.length - 1} peers appear to have failed at once. Check this machine's network and firewall first. `
-      + "If another bank's page shows the same, the outage is network-wide.", "Probably local");
+      + "If another bank's page shows the same, the outage is network-wide. "
+      + "If the log says that peers refuse this validator's identity key, it has missed a change of members instead.", "Probably local");
   }
   const isBehind = status.network_height > status.finalized_height || (status.is_network_height_known && !report.stall);
   if (reason && isBehind) {

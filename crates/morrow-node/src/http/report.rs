@@ -91,6 +91,7 @@ impl Reporter {
             "receipt_buckets": buckets.collect::<Vec<_>>(),
             "disk_free_bytes": self.metrics.disk_free_bytes.get(),
             "members": members.collect::<Vec<_>>(),
+            "status_age_ms": snapshot.created_at.elapsed().as_millis() as u64,
             "status": snapshot.status,
         })
     }

@@ -1,5 +1,9 @@
 //! A member deals only for the change that its operator approved, and only a quorum skips a member.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::time::Instant;
+
 use rustix::process::Signal;
 
 use crate::disk_shim::compile_shim;
@@ -99,4 +103,39 @@ fn ready_member_whose_validator_is_stopped_is_skipped_only_by_a_quorum() {
     assert_failure(&network.run_client(&submit), 1, "2 of 4 skip signatures");
     network.run_members(2..3, &format!("{skip} 3"));
     network.read_output(&submit);
+}
+
+/// Under a slow clock, old blocks that a hostile peer delivers late look like these new ones.
+#[test]
+fn member_does_not_deal_on_new_blocks_without_new_answers_of_a_quorum() {
+    let mut network = TestNetwork::start(&[]);
+    network.approve_refresh("change");
+    let (_, text) = network.get_http(3, "/status.json").unwrap();
+    let mut report: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let reported_at = Instant::now();
+    network.stop_validator(3, Signal::KILL);
+    network.edit_config(3, |config| {
+        config.data_directory = network.get_path(0, "data")
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    network.edit_config(3, |config| {
+        config.http.listen = listener.local_addr().unwrap()
+    });
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let mut lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            assert!(lines.any(|line| line.is_empty()));
+            report["status_age_ms"] = (reported_at.elapsed().as_millis() as u64).into();
+            socket
+                .write_all(format!("HTTP/1.1 200 OK\r\n\r\n{report}").as_bytes())
+                .unwrap();
+        }
+    });
+    let output =
+        network.run_client("reconfigure step --channel change --config validator-3/config.toml");
+    assert!(
+        output.status.success() && output.stderr.is_empty(),
+        "{output:?}"
+    );
+    assert_eq!(network.count_dealings("change"), 0);
 }
