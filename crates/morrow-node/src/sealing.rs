@@ -39,11 +39,18 @@ pub struct SealingConfig {
 
 impl SealingConfig {
     /// Replaces the plaintext file at `path` atomically. Returns false if it is already sealed.
+    ///
+    /// A share under another label is sealed again, because release 0.2.0 gave rival shares one label,
+    /// and so one wrapping key.
     pub fn seal_file(&self, path: &Path, label: &str) -> Result<bool> {
-        let plaintext = read_secret_file(path)?;
-        if plaintext.starts_with(SEALED_PREFIX) {
+        let expected_prefix = match label.starts_with("share-") {
+            true => [SEALED_PREFIX, label.as_bytes(), b"\n"].concat(),
+            false => SEALED_PREFIX.to_vec(),
+        };
+        if read_secret_file(path)?.starts_with(&expected_prefix) {
             return Ok(false);
         }
+        let plaintext = read_sealed_file(path, Some(self))?;
         // A link's target holds the secret.
         let target = fs::canonicalize(path)?;
         let directory = target.with_file_name("");

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_dkg::{Card, CardState, ResharingCard};
+use morrow_node::MemberKeys;
 use morrow_types::{Change, EpochMember, MemberId};
 
 use super::card_secret::CardSecret;
@@ -99,6 +100,7 @@ impl<'a> CardDraft<'a> {
 
     /// Stores the secret and returns the card, which lacks its signature for [`AdminSigner::External`].
     pub fn store_secret(self) -> Result<ResharingCard> {
+        MemberKeys::reserve_directory(&self.store.config, self.card.network)?;
         if self.card.member.is_none() {
             save_node_list(self.store, self.nodes)?;
         }

@@ -137,10 +137,13 @@ impl KeyStore {
         let Some(card) = self.find_card(proposed)? else {
             return Ok(None);
         };
-        let can_serve = card
-            .file
-            .state
-            .can_serve(proposed, self.get_ceremony_directory(proposed).exists());
+        let has_stepped = self.get_ceremony_directory(proposed).exists();
+        let can_serve = card.file.state.can_serve(proposed, has_stepped);
+        ensure!(
+            has_stepped || !card.file.has_unknown_use(),
+            "this member's card is from release 0.2.0, and may have served another change ({}); write a new card, and propose the change again",
+            card.file.path.display()
+        );
         ensure!(
             can_serve
                 || proposed

@@ -69,8 +69,17 @@ pub fn finish_resharing(
         next.change.epoch,
         directory.display()
     ));
-    if store.config.sealing.is_some() {
-        lines.push(format!("Its sealing label is {}", get_share_label(&next)));
+    if let Some(sealing) = &store.config.sealing {
+        // The files may be from an earlier run, without sealing or with another release's label.
+        let label = get_share_label(&next);
+        for entry in directory.read_dir()? {
+            let path = entry?.path();
+            if path.extension() == Some("key".as_ref()) {
+                (sealing.seal_file(&path, &label))
+                    .with_context(|| format!("cannot seal {}", path.display()))?;
+            }
+        }
+        lines.push(format!("Its sealing label is {label}"));
     }
     Ok(lines)
 }

@@ -7,8 +7,8 @@ use morrow_client::NodeList;
 use morrow_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, create_public_file, initialize_data_directory,
 };
-use morrow_storage::{StorageError, create_directory};
-use morrow_types::{Genesis, MemberId};
+use morrow_storage::{FileDisk, Options, StorageError, create_directory};
+use morrow_types::{Genesis, LogRecord, MemberId, View};
 
 use super::key_store::{KeyStore, LocalChange};
 use super::network::RunningNetwork;
@@ -79,9 +79,35 @@ pub(super) fn create_vote_log(
         return Ok(None);
     };
     match error.downcast_ref() {
+        Some(StorageError::AlreadyInitialized(_))
+            if !change.is_active() && add_vote_floor(store, joiner)? =>
+        {
+            Ok(None)
+        }
         Some(cause @ (StorageError::AlreadyInitialized(_) | StorageError::Locked(_))) => Ok(Some(
             format!("Created no vote log in {}: {cause}", directory.display()),
         )),
         _ => Err(error),
     }
+}
+
+/// States in an existing data directory that `joiner` has never voted, unless its vote log has a floor.
+/// A directory that an observer has filled has none, and a joiner cannot recover before its epoch.
+fn add_vote_floor(store: &KeyStore, joiner: MemberId) -> Result<bool> {
+    let (disk, network) = (
+        FileDisk::open(&store.config.data_directory)?,
+        store.genesis.to_network(),
+    );
+    let mut storage =
+        morrow_storage::open(disk, &network, joiner.to_address(), Options::default())?;
+    let floor =
+        (storage.restored.log.iter()).rfind(|record| matches!(record, LogRecord::VoteFloor(_)));
+    if matches!(floor, Some(LogRecord::VoteFloor(Some(_)))) {
+        return Ok(false);
+    }
+    storage
+        .vote_log
+        .append(&LogRecord::VoteFloor(Some(View(0))))?;
+    storage.vote_log.sync()?;
+    Ok(true)
 }

@@ -69,6 +69,7 @@ impl KeyStore {
         check_owner(&directory)?;
         check_owner(&config.data_directory)?;
         let (genesis, verifier) = Genesis::load(&config.genesis)?;
+        MemberKeys::check_network(&config, genesis.to_network().id)?;
         let mut keys = MemberKeys::default();
         if let Err(error) = keys.load_new_files(&config, &get_configuration(&genesis, None)) {
             // The wrapping key of a retired or abandoned share may have been destroyed.

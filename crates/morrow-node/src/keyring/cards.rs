@@ -40,6 +40,16 @@ impl CardFile {
         create_public_file(&self.get_use_path(config), name.as_encoded_bytes())
     }
 
+    /// Returns whether this is an ordinary card of release 0.2.0, which recorded no use.
+    pub fn has_unknown_use(&self) -> bool {
+        let CardState::Unused { epoch } = self.state else {
+            return false;
+        };
+        ["", "-new"]
+            .iter()
+            .any(|suffix| self.path.ends_with(format!("card-{epoch}{suffix}.key")))
+    }
+
     /// Reads the identity key, which is the second line of the file.
     pub(super) fn read_identity(&self, config: &Config) -> Result<SigningKey> {
         let text = read_sealed_file(&self.path, config.sealing.as_ref())?;

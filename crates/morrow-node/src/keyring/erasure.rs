@@ -1,6 +1,7 @@
 //! Erases the secrets of earlier epochs and of failed attempts.
 //!
-//! Only paths and public files decide what is erased, so a secret that no longer unseals is too.
+//! Except for `key_file`, paths and public files decide what is erased, so a secret that no longer
+//! unseals is too.
 //! But a member erases nothing until the keys that it still needs load from the disk.
 
 use std::fs::{self, File};
@@ -20,8 +21,10 @@ use super::shares::{
     KEY_FILE_NAME, get_epochs_directory, list_share_directories, read_configuration,
     read_first_epoch, require_configuration,
 };
-use super::{MemberKeys, StoredIdentity, get_key_directory, list_directory, process_all};
-use crate::{Config, read_secret_file};
+use super::{
+    MemberKeys, StoredIdentity, StoredShare, get_key_directory, list_directory, process_all,
+};
+use crate::{Config, ValidatorKeys, read_secret_file};
 
 /// Marks a share's directory whose erasure has begun.
 const RETIRED_EXTENSION: &str = "retired";
@@ -69,6 +72,7 @@ pub fn erase_retired_secrets(
     member: MemberId,
     keys: &mut MemberKeys,
 ) -> Result<Vec<PathBuf>> {
+    MemberKeys::check_network(config, genesis.change.network)?;
     let load_result = (keys.load_new_files(config, genesis)).and(keys.load_card_identities(config));
     let status = match (current.change.find_member(member), keys.find_share(current)) {
         (None, _) => ShareStatus::NotMember,
@@ -84,6 +88,7 @@ pub fn erase_retired_secrets(
                 load_result
                     .context("a file that does not load may hold this member's current keys")?;
             }
+            MemberKeys::reserve_directory(config, genesis.change.network)?;
             retain_identity(config, entry, keys)?;
             ShareStatus::Missing
         }
@@ -100,7 +105,7 @@ pub fn erase_retired_secrets(
         retires_undated_shares,
     ));
     if current.retires_sharing(genesis) {
-        result = result.and(delete_secret(&config.key_file));
+        result = result.and(erase_genesis_share(config, genesis));
     }
     // After a wipe or a restore, `current` can precede the epoch in which the member joined.
     if status != ShareStatus::Missing && member < current.change.next_member_id {
@@ -115,6 +120,21 @@ pub fn erase_retired_secrets(
     match status {
         ShareStatus::Missing => list_deferred_secrets(config, current),
         _ => Ok(Vec::new()),
+    }
+}
+
+/// The operator chooses `key_file`, and may have put other keys there since the first resharing.
+fn erase_genesis_share(config: &Config, genesis: &Arc<Configuration>) -> Result<()> {
+    let path = &config.key_file;
+    if matches!(path.try_exists(), Ok(false)) {
+        return Ok(());
+    }
+    let keys = ValidatorKeys::load(path, config.sealing.as_ref()).context(
+        "key_file does not load; delete it if it is the share of this network's genesis",
+    )?;
+    match StoredShare::new(path.clone(), genesis.clone(), keys) {
+        Ok(_) => delete_secret(path),
+        Err(_) => Ok(()),
     }
 }
 
@@ -186,7 +206,13 @@ fn erase_temporary_files(config: &Config) -> Result<()> {
 
 fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
     let mut cards = list_unfinished_cards(config)?;
-    cards.retain(|card| card.state.is_retired(current, status));
+    cards.retain(|card| match card.state {
+        // It may have served the change that would have started the next epoch.
+        CardState::Unused { epoch } if card.has_unknown_use() && status != ShareStatus::Missing => {
+            epoch < current.change.epoch
+        }
+        _ => card.state.is_retired(current, status),
+    });
     process_all(cards, |card| delete_secret(&card.path))
 }
 

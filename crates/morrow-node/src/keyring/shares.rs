@@ -51,7 +51,11 @@ impl StoredShare {
     pub const PARENT_FILE_NAME: &str = "parent-configuration.json";
 
     /// Checks that `keys` belong to a member of `configuration`.
-    fn new(path: PathBuf, configuration: Arc<Configuration>, keys: ValidatorKeys) -> Result<Self> {
+    pub(super) fn new(
+        path: PathBuf,
+        configuration: Arc<Configuration>,
+        keys: ValidatorKeys,
+    ) -> Result<Self> {
         let (identity, change) = (keys.identity.public_key(), &configuration.change);
         let member = (change
             .members

@@ -196,3 +196,56 @@ fn share_is_reported_between_the_handover_and_its_erasure() {
     keyring.erase_retired_keys(&current);
     assert!(!keyring.has_retired_keys());
 }
+
+#[test]
+fn shares_and_cards_of_another_network_are_not_erased() {
+    for has_share in [true, false] {
+        let directory = KeyDirectory::create();
+        let path = match has_share {
+            true => directory.save_share(1).1,
+            false => {
+                MemberKeys::reserve_directory(&directory.config, directory.genesis.to_network().id)
+                    .unwrap();
+                directory
+                    .save_card(BOUND_STATE, &deal_keys(1).1.identity)
+                    .path
+            }
+        };
+        let (mut config, (genesis, keys)) = (directory.config.clone(), deal_keys(9));
+        config.key_file.set_file_name("other.key");
+        keys.save(&config.key_file, None, "share-0").unwrap();
+        let keyring = FileKeyring::load(&config, &genesis).unwrap();
+        let mut current = Configuration::from_genesis(&genesis);
+        current.change = current.create_change();
+        keyring.erase_retired_keys(&current);
+        assert!(path.exists() && keyring.check_files().is_err());
+    }
+}
+
+#[test]
+fn key_file_is_erased_only_if_it_holds_the_share_of_genesis() {
+    let directory = KeyDirectory::create();
+    let (current, _) = directory.save_share(1);
+    let (keyring, path) = (directory.load_keyring(), &directory.config.key_file);
+    for (seed, is_kept) in [(9, true), (1, true), (0, false)] {
+        fs::remove_file(path).unwrap();
+        deal_keys(seed).1.save(path, None, "share-0").unwrap();
+        keyring.erase_retired_keys(&current);
+        assert_eq!(path.exists(), is_kept, "seed {seed}");
+    }
+}
+
+#[test]
+fn ordinary_cards_of_release_0_2_are_erased_by_any_change() {
+    let directory = KeyDirectory::create();
+    let paths = ["card-0.key", "card-0-new.key", "card-0-spare.key"].map(|name| {
+        let card = directory.save_card(CardState::Unused { epoch: 0 }, &deal_keys(0).1.identity);
+        let path = card.path.with_file_name(name);
+        fs::rename(card.path, &path).unwrap();
+        path
+    });
+    let mut current = Configuration::from_genesis(&directory.genesis);
+    current.change = current.create_change();
+    directory.load_keyring().erase_retired_keys(&current);
+    assert_eq!(paths.map(|path| path.exists()), [false, false, true]);
+}

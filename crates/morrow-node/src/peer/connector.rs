@@ -156,6 +156,7 @@ impl Connector {
     fn attach(&self, connection: Connection) -> Result<()> {
         let Connection { peer, channel, .. } = connection;
         let (incarnation, is_preferred) = (connection.incarnation, connection.is_preferred);
+        (self.registry).record_identity(peer, connection.admission.sender.identity);
         let registration = (self.registry).register(peer, channel, incarnation, is_preferred);
         if let Some(registration) = registration {
             let link = Link::new(

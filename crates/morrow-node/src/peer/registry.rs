@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use morrow_crypto::PublicKey;
 use morrow_types::{Channel, MemberId};
 use tokio::sync::watch;
 
@@ -23,6 +24,7 @@ struct Entry {
 struct PeerState {
     /// By channel.
     entries: [Option<Entry>; 2],
+    identity: Option<PublicKey>,
     incarnation: Option<u64>,
     previous_incarnation: Option<u64>,
     has_twin: bool,
@@ -47,6 +49,16 @@ impl Registry {
             peers: (0..validator_count).map(|_| Arc::default()).collect(),
             next_id: AtomicU64::new(0),
         }
+    }
+
+    /// Call before [`Self::register`]. Rival joiners have one id and two keys, so they are no twins.
+    pub fn record_identity(&self, peer: MemberId, identity: PublicKey) {
+        self.peers[peer.as_usize()].send_if_modified(|state| {
+            if state.identity.replace(identity) != Some(identity) {
+                (state.incarnation, state.previous_incarnation) = (None, None);
+            }
+            false
+        });
     }
 
     /// Registers a connection in place of the existing one. After a simultaneous dial, both ends
@@ -156,6 +168,18 @@ mod tests {
     use super::*;
 
     const PEER: MemberId = MemberId(1);
+
+    #[test]
+    fn processes_with_different_keys_are_no_twins() {
+        let registry = Registry::new(2);
+        for number in [1, 2, 1] {
+            registry.record_identity(PEER, PublicKey([number; 32]));
+            registry
+                .register(PEER, Channel::Control, number.into(), true)
+                .unwrap();
+        }
+        assert!(!registry.has_twin(PEER));
+    }
 
     #[test]
     fn simultaneous_dial_keeps_the_preferred_connection_in_either_order() {

@@ -77,6 +77,19 @@ fn joiner_that_only_dials_connects_during_a_second_replacement_of_every_identity
     network.wait_for_metric(4, "morrow_voting", 1.0);
 }
 
+#[test]
+fn joiner_prepares_if_its_disk_is_filled_before_finish() {
+    let mut network = TestNetwork::start(&[]);
+    network.create_joiner();
+    network.reshare_with_joiner("c", "", "");
+    network.read_output(
+        "observe --directory . --data-directory validator-4/data --fill-validator 4 --to-height 5",
+    );
+    network.submit_resharing(5, "c");
+    network.spawn(4, network.create_validator_command(4));
+    network.wait_for_metric(4, "morrow_voting", 1.0);
+}
+
 /// Nothing relates the keys in a joiner's card to the bank that its name stands for.
 #[test]
 #[should_panic(expected = "known issue")]

@@ -202,3 +202,17 @@ fn damaged_next_share_withdraws_the_preparation_until_it_is_written_again() {
     network.run_members(1..2, finish);
     wait_for_preparation("prepared");
 }
+
+#[test]
+fn finish_and_seal_replace_the_label_that_release_0_2_gave_to_rival_shares() {
+    let network = start_sealed_network("true");
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    let read_labels = || network.run_script("head -qn1 validator-0/epochs/*/*.key");
+    let expected = read_labels();
+    for command in ["finish --channel changes/1-1", "seal"] {
+        network.run_script("sed -i '1s/share-1-.*/share-1/' validator-0/epochs/*/*.key");
+        assert_ne!(read_labels(), expected);
+        network.run_members(0..1, command);
+        assert_eq!(read_labels(), expected);
+    }
+}
