@@ -51,6 +51,7 @@ async fn send_blocks(
         let block = tokio::select! {
             block = follower.next_block() => block.map_err(anyhow::Error::from)?,
             () = shutdown.cancelled() => return Err(anyhow!("the gateway is stopping").into()),
+            error = server.wait_for_departure() => return Err(error),
             _ = reloads.changed() => {
                 follower = server.get_gateway().client.follow(config);
                 continue;

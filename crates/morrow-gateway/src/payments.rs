@@ -120,6 +120,10 @@ async fn pay_orders(
     orders: Arc<[Order]>,
     body_permit: OwnedSemaphorePermit,
 ) -> Result<(Vec<PaymentResult>, OwnedSemaphorePermit), ApiError> {
+    // The member may have left while the body arrived.
+    gateway
+        .check_token_member(gateway.get_followed_epoch())
+        .await?;
     let permit = gateway.capacity.payments.acquire_permit(orders.len())?;
     let payment = async {
         let _guards = (body_permit, gateway.metrics.payment_seconds.start_timer());

@@ -1,9 +1,11 @@
 //! Ends the access of a hub whose member has left, although the gateway's own access continues.
 
 use anyhow::Context;
+use morrow_service::health::CHECK_INTERVAL;
+use tokio::time::sleep;
 
 use crate::error::ErrorCode;
-use crate::{ApiError, Gateway};
+use crate::{ApiError, Gateway, Server};
 
 impl Gateway {
     /// Returns the epoch of the block that the state file has reached, if that block is recent.
@@ -23,6 +25,23 @@ impl Gateway {
                 "the token belongs to member {member}, which has left the network"
             ))),
             Err(error) => Err(ErrorCode::Unavailable.with_message(error)),
+        }
+    }
+}
+
+impl Server {
+    /// Returns once the token's member has left, so that a stream that waits for a future block ends.
+    pub(crate) async fn wait_for_departure(&self) -> ApiError {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let gateway = self.get_gateway();
+            if let Err(error) = gateway
+                .check_token_member(gateway.get_followed_epoch())
+                .await
+                && error.code == ErrorCode::Unauthorized
+            {
+                return error;
+            }
         }
     }
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use morrow_client::{Client, ClientError, FollowConfig, TransferLister, is_recent};
 use morrow_types::{Height, LogHeader, LogPosition, Receipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::pruning::check_pruned;
+use super::pruning::{check_pruned, is_pruned_anywhere};
 use super::{Failure, Head, Progress};
 use crate::Record;
 use crate::record::TransactionError;
@@ -21,6 +21,8 @@ const DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
 const BLOCK_UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// While the local clock disagrees with block time, the end of the log is fetched this often.
 const LATEST_HEIGHT_LIFETIME: Duration = Duration::from_secs(5);
+/// A network cannot be restored from backups between two pages that are this close in time.
+const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_PER_COMMIT: u64 = 256;
 
@@ -51,6 +53,10 @@ pub struct LogFollower {
     next: Option<LogPosition>,
     /// The validators' latest height, and when it was fetched.
     latest_height: Option<(Height, Instant)>,
+    /// When the cursor last advanced, unless a read has failed since.
+    advanced_at: Option<Instant>,
+    /// Whether the previous read ended at a pruned block.
+    was_blocked: bool,
     logged_at: Instant,
 }
 
@@ -69,6 +75,8 @@ impl LogFollower {
             progress,
             next: None,
             latest_height: None,
+            advanced_at: None,
+            was_blocked: false,
             logged_at: Instant::now(),
         }
     }
@@ -76,7 +84,7 @@ impl LogFollower {
     pub async fn follow_log(mut self) {
         loop {
             if let Err(error) = self.read_next_page().await {
-                self.next = None;
+                (self.next, self.advanced_at) = (None, None);
                 let needs_user = error.is::<BlockUnavailable>()
                     || error
                         .downcast_ref()
@@ -108,6 +116,7 @@ impl LogFollower {
         };
         // The first payment needs the latest block, and must not wait for the next one.
         let waits_for_block = self.next.is_some();
+        let was_blocked = std::mem::take(&mut self.was_blocked);
         match self.lister.list_page(start, waits_for_block).await {
             Ok(page) => {
                 self.commit_page(Page {
@@ -121,17 +130,46 @@ impl LogFollower {
             }
             Err(error) => {
                 tracing::debug!(%error, "downloading blocks instead of listing transfers");
-                match (self.download_blocks(start.height).await, error) {
-                    // A listing may need no pruned block, and works again once the network runs.
-                    (Err(cause), error @ ClientError::UnknownEpoch(_))
-                        if cause.is::<BlockUnavailable>() =>
-                    {
-                        Err(error.into())
-                    }
-                    (result, _) => result,
+                let result = self.download_blocks(start.height).await;
+                self.was_blocked = result.as_ref().is_err_and(|it| it.is::<BlockUnavailable>());
+                // A listing may need no pruned block, so only its repeated refusal needs the user.
+                match self.was_blocked && (!was_blocked || self.is_transient(&error)) {
+                    true => result.map_err(|cause| anyhow!("{error}, and {cause:#}")),
+                    false => result,
                 }
             }
         }
+    }
+
+    /// Returns whether a listing has failed because of an outage or of a source that lies.
+    fn is_transient(&self, error: &ClientError) -> bool {
+        match error {
+            ClientError::UnknownEpoch(_) => true,
+            ClientError::UnconfirmedListing => {
+                self.client.get_connectors().count()
+                    >= self.client.get_network().get_honest_threshold()
+            }
+            _ => false,
+        }
+    }
+
+    /// Fails if the log no longer has the last block that the record has read. A network that is
+    /// restored from backups uses the heights of its lost blocks again.
+    async fn check_continuity(&self) -> Result<()> {
+        let height = self
+            .record
+            .execute(|tables| Ok(tables.get_cursor().get_timestamp_height()));
+        let Some(height) = height.await? else {
+            return Ok(());
+        };
+        if let Some(header) = self.client.fetch_header(height).await {
+            return self.record.check_headers(vec![header]).await;
+        }
+        ensure!(
+            is_pruned_anywhere(&self.client, height).await,
+            "no validator has sent the header of block {height}, the last one that the state file has read"
+        );
+        Ok(())
     }
 
     /// Whole blocks prove an absence by themselves, so this needs only one validator or observer.
@@ -217,6 +255,16 @@ impl LogFollower {
         } = page;
         let stores_receipts = self.stores_receipts;
         let received_at = Instant::now();
+        let is_continued = self
+            .advanced_at
+            .is_some_and(|it| it.elapsed() < MAX_UNCHECKED_GAP);
+        match header {
+            _ if is_continued => {}
+            _ if end > start => self.check_continuity().await?,
+            Some(header) => self.record.check_headers(vec![header]).await?,
+            // The log may have become shorter than the cursor, which the latest header shows.
+            None => drop(self.fetch_latest_height().await?),
+        }
         let commit = self.record.execute(move |tables| {
             for receipt in &receipts {
                 tables.settle_transfer(receipt, stores_receipts || tables.stores_receipts())?;
@@ -229,15 +277,18 @@ impl LogFollower {
             Ok((tables.get_cursor().next_height, tables.find_obstacle()?))
         });
         let (next_height, obstacle) = commit.await?;
+        if end > start {
+            self.advanced_at = Some(Instant::now());
+        }
         // Another process may have moved the cursor.
         self.next = Some(match next_height == end.height {
             true => end,
             false => LogPosition::from_height(next_height),
         });
         let mut head = self.progress.borrow().head;
-        match header.filter(|header| is_last && header.height < next_height) {
+        match header.filter(|header| header.height < next_height) {
             Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
-            Some(header) if self.is_latest(&header).await? => {
+            Some(header) if self.is_latest(&header, is_last).await? => {
                 let is_new = head.is_some() || is_recent(self.client.get_network(), &header);
                 head = Some(Head {
                     header,
@@ -260,21 +311,25 @@ impl LogFollower {
         Ok(())
     }
 
-    /// One source's word is not enough, because it may be behind.
-    async fn is_latest(&mut self, header: &LogHeader) -> Result<bool> {
-        if is_recent(self.client.get_network(), header) {
-            return Ok(true);
+    /// One source's word is not enough, because it may be behind, or never admit to the end of the log.
+    async fn is_latest(&mut self, header: &LogHeader, is_last: bool) -> Result<bool> {
+        Ok((is_last && is_recent(self.client.get_network(), header))
+            || header.height >= self.fetch_latest_height().await?)
+    }
+
+    async fn fetch_latest_height(&mut self) -> Result<Height> {
+        match self.latest_height {
+            Some((height, fetched_at)) if fetched_at.elapsed() < LATEST_HEIGHT_LIFETIME => {
+                Ok(height)
+            }
+            _ => Ok(self.fetch_latest_header().await?.height),
         }
-        let latest_height = match self.latest_height {
-            Some((height, fetched_at)) if fetched_at.elapsed() < LATEST_HEIGHT_LIFETIME => height,
-            _ => self.fetch_latest_header().await?.height,
-        };
-        Ok(header.height >= latest_height)
     }
 
     async fn fetch_latest_header(&mut self) -> Result<LogHeader> {
         let header = self.client.fetch_latest_header().await;
         let header = header.context("no validator could be reached")?;
+        self.record.check_headers(vec![header]).await?;
         self.latest_height = Some((header.height, Instant::now()));
         Ok(header)
     }

@@ -43,6 +43,7 @@ pub struct LogImport<'a> {
     record: &'a Record,
     /// The headers of the first and the latest block.
     headers: Option<(LogHeader, LogHeader)>,
+    uncommitted_headers: Vec<LogHeader>,
     transfers: Vec<Receipt>,
     committed_at: Instant,
 }
@@ -53,6 +54,7 @@ impl<'a> LogImport<'a> {
         Self {
             record,
             headers: None,
+            uncommitted_headers: Vec::new(),
             transfers: Vec::new(),
             committed_at: Instant::now(),
         }
@@ -61,6 +63,7 @@ impl<'a> LogImport<'a> {
     /// Adds the next block, and commits from time to time.
     pub async fn add_block(&mut self, block: &VerifiedBlock) -> Result<()> {
         let header = *block.get_header();
+        self.uncommitted_headers.push(header);
         let continued = self
             .headers
             .filter(|(_, last)| last.height.plus(1) == header.height);
@@ -80,6 +83,9 @@ impl<'a> LogImport<'a> {
         let Some((first, last)) = self.headers else {
             return Ok(());
         };
+        self.record
+            .check_headers(std::mem::take(&mut self.uncommitted_headers))
+            .await?;
         let transfers = std::mem::take(&mut self.transfers);
         let commit = self.record.execute(move |tables| {
             for receipt in &transfers {

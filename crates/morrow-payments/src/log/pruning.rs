@@ -2,7 +2,7 @@
 //! failed request says nothing about its blocks.
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use morrow_client::{Client, Connector};
 use morrow_types::Height;
 
@@ -19,8 +19,7 @@ struct Retention<'a> {
 /// Returns the lowest height from `next_height` on that a listed node stores. Fails unless every
 /// node answers, so that neither an outage nor a false report can raise the result.
 pub async fn find_first_height(client: &Client, next_height: Height) -> Result<Height> {
-    let reports = query_nodes(client).await.into_iter();
-    let reports = reports.collect::<Result<Vec<_>>>().context(ADVICE)?;
+    let reports: Vec<_> = query_nodes(client).try_collect().await.context(ADVICE)?;
     let lowest = reports
         .iter()
         .min_by_key(|it| it.first_height)
@@ -42,7 +41,11 @@ pub async fn find_first_height(client: &Client, next_height: Height) -> Result<H
 
 /// Succeeds if some node answers, and none that does stores `height` or a lower block.
 pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
-    let reports = query_nodes(client).await.into_iter().flatten();
+    let reports = query_nodes(client)
+        .collect::<Vec<_>>()
+        .await
+        .into_iter()
+        .flatten();
     let lowest = reports
         .min_by_key(|it| it.first_height)
         .context("no validator could be reached")?;
@@ -55,12 +58,24 @@ pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
     Ok(())
 }
 
-async fn query_nodes(client: &Client) -> Vec<Result<Retention<'_>>> {
-    let mut queries = Vec::new();
+/// Returns whether any node reports that its blocks start above `height`.
+pub async fn is_pruned_anywhere(client: &Client, height: Height) -> bool {
+    let is_pruned = |report: Result<Retention>| report.is_ok_and(|it| it.first_height > height);
+    let mut queries = query_nodes(client);
+    while let Some(report) = queries.next().await {
+        if is_pruned(report) {
+            return true;
+        }
+    }
+    false
+}
+
+fn query_nodes(client: &Client) -> FuturesUnordered<impl Future<Output = Result<Retention<'_>>>> {
+    let queries = FuturesUnordered::new();
     for connector in client.get_connectors() {
         queries.push(query_node(client, connector));
     }
-    join_all(queries).await
+    queries
 }
 
 async fn query_node<'a>(client: &Client, connector: &'a Connector) -> Result<Retention<'a>> {

@@ -9,6 +9,12 @@ use rusqlite::{Error, ErrorCode};
 )]
 pub struct Damaged;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the network has replaced blocks that the state file has read, as after a restore of all validators, so the file may lack payments and report lost ones. Remove any node that still serves the lost blocks from the list, move the file away, and pass --adopt-state once to rebuild it from the log"
+)]
+pub struct LostBlocks;
+
 /// Returns a [`Damaged`] error with `cause`.
 pub fn create_damage_error(cause: String) -> anyhow::Error {
     anyhow::Error::msg(cause).context(Damaged)
@@ -50,7 +56,7 @@ impl From<&anyhow::Error> for TransactionError {
     fn from(error: &anyhow::Error) -> Self {
         Self {
             message: format!("{error:#}"),
-            is_damage: error.is::<Damaged>(),
+            is_damage: error.is::<Damaged>() || error.is::<LostBlocks>(),
         }
     }
 }

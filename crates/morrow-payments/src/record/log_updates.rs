@@ -10,7 +10,7 @@ use crate::similarity::UNNAMED_KEY;
 
 impl Tables<'_> {
     /// Records that every transfer from `first_height` up to `next_height` is settled. The cursor
-    /// advances only if that leaves no gap. `timestamp_ms` is that of a lower block than
+    /// advances only if that leaves no gap. `timestamp_ms` is that of the block before
     /// `next_height`, or 0.
     pub fn advance_cursor(
         &mut self,
@@ -25,7 +25,11 @@ impl Tables<'_> {
         }
         let has_slot_ended =
             schedule.get_slot(timestamp_ms) > schedule.get_slot(cursor.timestamp_ms);
-        cursor.next_height = cursor.next_height.max(next_height);
+        let timestamp_height = (timestamp_ms > cursor.timestamp_ms).then(|| next_height.minus(1));
+        cursor.set_heights(
+            cursor.next_height.max(next_height),
+            timestamp_height.or(cursor.get_timestamp_height()),
+        );
         cursor.timestamp_ms = cursor.timestamp_ms.max(timestamp_ms);
         if has_slot_ended {
             self.remove_expired_attempts()?;
@@ -40,7 +44,7 @@ impl Tables<'_> {
             for entry in self.remove_expired_attempts()? {
                 self.replace_entry(entry, |entry| entry.needs_proof = true)?;
             }
-            self.get_cursor().next_height = height;
+            self.get_cursor().set_heights(height, None);
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ pub use entry::Settlement;
 pub(crate) use entry::{Entry, KeyPrefix};
 use file::RecordFile;
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_types::{Network, Receipt};
+use morrow_types::{LogHeader, Network, Receipt};
 use network_marker::NetworkMarker;
 use summary::Summary;
 pub(crate) use tables::Tables;
@@ -158,11 +158,9 @@ impl Record {
     /// Sets whether every process that reads this network's log into the file stores the receipts.
     pub async fn set_receipt_storage(&self, stores_receipts: bool) -> Result<()> {
         self.execute(move |tables| {
-            tables.get_cursor().flags = if stores_receipts {
-                summary::STORES_RECEIPTS
-            } else {
-                0
-            };
+            tables
+                .get_cursor()
+                .set_flag(summary::STORES_RECEIPTS, stores_receipts);
             Ok(())
         })
         .await
@@ -231,6 +229,21 @@ impl Record {
             .into_iter()
             .filter_map(|entry| entry.reference)
             .collect())
+    }
+
+    /// Fails if one of the certified `headers` contradicts the blocks that the file has read. Every
+    /// later transaction on this network then fails too.
+    pub(crate) async fn check_headers(&self, headers: Vec<LogHeader>) -> Result<()> {
+        let comparison = self.execute(move |tables| {
+            headers
+                .iter()
+                .for_each(|it| tables.get_cursor().compare_header(it));
+            // An error of the job would roll the flag back.
+            Ok(tables.check_lost_blocks())
+        });
+        comparison
+            .await?
+            .map_err(|error| TransactionError::from(&error).into())
     }
 
     /// Runs `job` atomically, before all later jobs, even if nobody awaits it. The result comes once

@@ -16,7 +16,8 @@ pub struct StoredReceipt {
 impl Tables<'_> {
     /// Returns whether a gateway relies on this file for the receipts in the log.
     pub fn stores_receipts(&self) -> bool {
-        self.get_network(self.network_number).flags == STORES_RECEIPTS
+        self.get_network(self.network_number)
+            .has_flag(STORES_RECEIPTS)
     }
 
     /// Stores a verified receipt.

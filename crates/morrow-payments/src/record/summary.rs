@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, PublicKey};
-use morrow_types::Height;
+use morrow_types::{Height, LogHeader};
 use rangemap::RangeSet;
 use rusqlite::Connection;
 
@@ -17,7 +17,11 @@ use super::network_marker::NetworkMarker;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
-pub(super) const STORES_RECEIPTS: u64 = 1;
+pub(super) const STORES_RECEIPTS: u32 = 1;
+/// `blocks_since_timestamp` is valid.
+pub(super) const HAS_TIMESTAMP_HEIGHT: u32 = 2;
+/// A certified header has contradicted the blocks that the file has read.
+pub(super) const HAS_LOST_BLOCKS: u32 = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -51,10 +55,49 @@ pub struct NetworkState {
     pub next_height: Height,
     /// The timestamp of one of those blocks, normally the last, or 0.
     pub timestamp_ms: u64,
-    /// [`STORES_RECEIPTS`], or 0.
-    pub(super) flags: u64,
+    /// A set of the constants above.
+    pub(super) flags: u32,
+    /// The distance from the block with `timestamp_ms` to `next_height`.
+    pub(super) blocks_since_timestamp: u32,
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
+}
+
+impl NetworkState {
+    /// Returns the height of the block with `timestamp_ms`, if it is known.
+    pub fn get_timestamp_height(&self) -> Option<Height> {
+        self.has_flag(HAS_TIMESTAMP_HEIGHT)
+            .then(|| self.next_height.minus(self.blocks_since_timestamp.into()))
+    }
+
+    pub(super) fn set_heights(&mut self, next_height: Height, timestamp_height: Option<Height>) {
+        let distance = timestamp_height.and_then(|it| u32::try_from(next_height.0 - it.0).ok());
+        (self.next_height, self.blocks_since_timestamp) = (next_height, distance.unwrap_or(0));
+        self.set_flag(HAS_TIMESTAMP_HEIGHT, distance.is_some());
+    }
+
+    /// Block time increases with the height, so a certified header that is out of order with the
+    /// block of `timestamp_ms` shows that the network has replaced blocks. That is recorded for good.
+    pub fn compare_header(&mut self, header: &LogHeader) {
+        if let Some(height) = self.get_timestamp_height()
+            && header.timestamp_ms != self.timestamp_ms
+            && header.timestamp_ms.cmp(&self.timestamp_ms) != header.height.cmp(&height)
+        {
+            self.set_flag(HAS_LOST_BLOCKS, true);
+        }
+    }
+
+    pub(super) fn has_flag(&self, flag: u32) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub(super) fn set_flag(&mut self, flag: u32, is_set: bool) {
+        self.flags = if is_set {
+            self.flags | flag
+        } else {
+            self.flags & !flag
+        };
+    }
 }
 
 impl Summary {

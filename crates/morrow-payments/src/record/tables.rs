@@ -1,15 +1,15 @@
 //! Verified access to the entries, inside one transaction.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
 use morrow_types::Height;
 use rusqlite::Connection;
 
-use super::damage::create_damage_error;
+use super::damage::{LostBlocks, create_damage_error};
 use super::entry::{Entry, KeyPrefix, Settlement};
-use super::index::Index;
+use super::index::{Index, Key};
 use super::read_ahead::ReadAhead;
-use super::summary::{NetworkState, Summary};
+use super::summary::{HAS_LOST_BLOCKS, NetworkState, Summary};
 use crate::account::Account;
 use crate::id::Tag;
 
@@ -44,7 +44,18 @@ impl<'a> Tables<'a> {
             read_ahead: ReadAhead::default(),
         };
         tables.network_number = tables.add_network(account.network.id)?;
+        tables.check_lost_blocks()?;
         Ok(tables)
+    }
+
+    pub(super) fn check_lost_blocks(&self) -> Result<()> {
+        ensure!(
+            !self
+                .get_network(self.network_number)
+                .has_flag(HAS_LOST_BLOCKS),
+            LostBlocks
+        );
+        Ok(())
     }
 
     /// Must precede the commit.
@@ -71,6 +82,7 @@ impl<'a> Tables<'a> {
                 next_height: Height(1),
                 timestamp_ms: 0,
                 flags: 0,
+                blocks_since_timestamp: 0,
                 unknown_id: None,
             });
             self.paid_count_changes.push(0);
@@ -103,13 +115,7 @@ impl<'a> Tables<'a> {
             if let Some((key, row_id)) = self.index.find_next(self.connection, tag)?
                 && key == *tag
             {
-                let found = entry.insert(self.read_entry(row_id)?);
-                // Two copies of a file give the same row id to different references.
-                if found.tag != *tag {
-                    return Err(create_damage_error(format!(
-                        "row {row_id} has another tag than its index key"
-                    )));
-                }
+                entry = Some(self.read_indexed_entry(key, row_id)?);
             }
             self.read_ahead = entry
                 .as_ref()
@@ -141,7 +147,7 @@ impl<'a> Tables<'a> {
             move || match self.index.find_next(self.connection, &next_key) {
                 Ok(Some((key, row_id))) if key == prefix.to_key(row_id) => {
                     next_key = prefix.to_key(row_id + 1);
-                    Some(self.read_entry(row_id))
+                    Some(self.read_indexed_entry(key, row_id))
                 }
                 result => result.err().map(Err),
             },
@@ -201,6 +207,13 @@ impl<'a> Tables<'a> {
     }
 
     pub fn remove_entry(&mut self, entry: &Entry) -> Result<()> {
+        // A predicted row may be another copy's, and must not take the key of this copy's row with it.
+        if self.index.find_next(self.connection, &entry.tag)? != Some((entry.tag, entry.row_id)) {
+            return Err(create_damage_error(format!(
+                "row {} is not in the index",
+                entry.row_id
+            )));
+        }
         self.read_ahead.discard_row(entry.row_id);
         let statement = "DELETE FROM payments WHERE row_id = ?";
         self.connection
@@ -233,6 +246,17 @@ impl<'a> Tables<'a> {
         (self.summary.attempt_rows).remove(entry.row_id..entry.row_id + 1);
         self.paid_count_changes[entry.network_number as usize] += 1;
         entry.write_settlement(self.connection)
+    }
+
+    /// Two copies of a file give the same row id to different references.
+    fn read_indexed_entry(&self, key: Key, row_id: u64) -> Result<Entry> {
+        let entry = self.read_entry(row_id)?;
+        if key != entry.tag && !entry.iter_keys().any(|it| it == key) {
+            return Err(create_damage_error(format!(
+                "row {row_id} does not have its index key"
+            )));
+        }
+        Ok(entry)
     }
 
     pub(super) fn read_entry(&self, row_id: u64) -> Result<Entry> {

@@ -142,7 +142,7 @@ fn row_of_another_copy_is_not_taken_for_a_payment() {
     drop(connection);
     first.run_transaction(|tables| {
         let error = decision::find_state(tables, &"first".parse().unwrap()).unwrap_err();
-        assert!(format!("{error:#}").contains("another tag"), "{error:#}");
+        assert!(format!("{error:#}").contains("its index key"), "{error:#}");
     });
 }
 

@@ -9,7 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use morrow_crypto::{Bls, Digest, ThresholdSignature};
-use morrow_types::{CertifiedHeader, Genesis, Height, LogHeader, Parameters, Transfer};
+use morrow_types::{CertifiedHeader, Genesis, Height, Parameters, Transfer};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -123,12 +123,16 @@ fn create_order(reference: &str, amount: u64) -> Order {
     }
 }
 
-/// The record does not verify receipts, so this one has no certificate.
-fn create_receipt(transfer: Transfer, height: Height) -> Receipt {
-    let header = LogHeader {
+fn create_header(height: Height) -> LogHeader {
+    LogHeader {
         height,
         ..borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap()
-    };
+    }
+}
+
+/// The record does not verify receipts, so this one has no certificate.
+fn create_receipt(transfer: Transfer, height: Height) -> Receipt {
+    let header = create_header(height);
     Receipt {
         certified: CertifiedHeader {
             header,

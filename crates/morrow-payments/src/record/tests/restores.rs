@@ -69,3 +69,55 @@ fn rollback_journal_of_a_replaced_file_is_not_applied() {
         "paid"
     );
 }
+
+/// Returns whether a file that has read block 100 is refused for good after the header of another
+/// block, whose time is `offset_ms` later.
+async fn is_refused_after_header(height: u64, offset_ms: i64) -> bool {
+    const TIMESTAMP_MS: u64 = 1_900_000_000_000;
+    let fixture = Fixture::load(4);
+    fixture.run_transaction(|tables| {
+        tables
+            .advance_cursor(Height(1), Height(101), TIMESTAMP_MS)
+            .unwrap();
+        tables.advance_cursor(Height(101), Height(105), 0).unwrap();
+    });
+    let header = LogHeader {
+        timestamp_ms: TIMESTAMP_MS.strict_add_signed(offset_ms),
+        ..create_header(Height(height))
+    };
+    let result = fixture
+        .open_record()
+        .unwrap()
+        .check_headers(vec![header])
+        .await;
+    assert_eq!(fixture.open_record().is_err(), result.is_err());
+    result.is_err()
+}
+
+#[tokio::test]
+async fn header_that_contradicts_the_last_read_block_refuses_the_file() {
+    for (height, offset_ms, expected) in [
+        (99, -1, false),
+        (100, 0, false),
+        (101, 1, false),
+        (99, 1, true),
+        (100, 1, true),
+        (101, -1, true),
+    ] {
+        assert_eq!(
+            is_refused_after_header(height, offset_ms).await,
+            expected,
+            "height={height}"
+        );
+    }
+}
+
+/// The network has replaced block 100, and has since pruned every block below 200.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_lost_block_is_noticed_after_its_replacement_is_pruned() {
+    assert!(
+        is_refused_after_header(200, 3_600_000).await,
+        "known issue: no retained header contradicts the lost block"
+    );
+}

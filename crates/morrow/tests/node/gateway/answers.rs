@@ -1,5 +1,6 @@
 //! Two gateways of one key give true answers.
 
+use super::property::hostile_api::{PageEditor, start_hostile_api};
 use super::*;
 use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::VALIDATOR_COUNT;
@@ -198,4 +199,31 @@ fn unencoded_number_sign_and_wrong_method_pay_nothing() {
         200
     );
     account.assert_paid(&network, [1]);
+}
+
+#[test]
+fn source_that_lies_about_the_end_of_its_pages_stops_no_payment() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "5000"]);
+    network.start_with_retention();
+    wait_until("the first blocks are pruned", || {
+        (0..VALIDATOR_COUNT).all(|it| network.get_metric(it, "morrow_first_height") > 1.0)
+    });
+    let editors: [PageEditor; 2] = [
+        |page| page.is_last = false,
+        |page| {
+            page.certified = None;
+            page.end.as_mut().unwrap().height += 1_000_000;
+        },
+    ];
+    for (index, edit_page) in (7..).zip(editors) {
+        let (mut nodes, address) = (network.read_nodes(), network.get_address(index, 0));
+        let _api = start_hostile_api(&address, nodes.nodes[0].url.clone(), edit_page);
+        nodes.nodes[0].url = format!("http://{address}");
+        network.write_file("clients.json", serde_json::to_vec(&nodes).unwrap());
+        let account = Account::generate(&network, &format!("bank-{index}"));
+        let line = account.format_single("r1", 1) + " --nodes clients.json";
+        let mut child = network.create_client_command(&line).spawn().unwrap();
+        wait_until("the command ends", || child.try_wait().unwrap().is_some());
+        assert!(child.wait().unwrap().success());
+    }
 }

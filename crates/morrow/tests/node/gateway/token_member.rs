@@ -23,12 +23,26 @@ fn hub_of_a_removed_member_reads_no_later_block() {
 
     network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
     network.spawn(4, network.create_validator_command(4));
+    let mut future_blocks = removed.client.stream_blocks("from_height=1000000000");
+    let request = (removed.client).format_request("PUT /v1/payments/r1", &format_payment(1));
+    let mut unfinished = removed
+        .client
+        .send_bytes(request.trim_end_matches('}'))
+        .unwrap();
     network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
     wait_until("both streams reach epoch 1", || {
         reader.is_finished() && remaining_reader.is_finished()
     });
     assert_eq!(reader.join().unwrap().unwrap()["error"], "unauthorized");
     assert!(remaining_reader.join().unwrap().is_some());
+    assert_eq!(future_blocks.next().unwrap()["error"], "unauthorized");
+    // After a slow change of members, the request has timed out.
+    let _ = unfinished.write_all(b"}");
+    let response = read_response(unfinished);
+    assert!(
+        matches!(response, None | Some((401 | 408 | 503, _))),
+        "{response:?}"
+    );
     remaining.client.pay_until_acknowledged(1..=1);
 
     removed.stop(Signal::TERM);

@@ -10,6 +10,7 @@ mod property;
 mod records;
 mod recovery;
 mod single;
+mod sources;
 
 use std::fs;
 use std::path::PathBuf;

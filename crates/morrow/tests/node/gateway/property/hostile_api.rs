@@ -9,10 +9,12 @@ use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Server};
 use tonic::{Request, Response, Result, Status, Streaming};
 
-struct HostileApi(ValidatorClient<Channel>);
+pub type PageEditor = fn(&mut proto::ListTransfersResponse);
+
+struct HostileApi(ValidatorClient<Channel>, PageEditor);
 
 /// Serves `address` until the runtime is dropped.
-pub fn start_hostile_api(address: &str, honest_url: String) -> Runtime {
+pub fn start_hostile_api(address: &str, honest_url: String, edit_page: PageEditor) -> Runtime {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
@@ -23,7 +25,7 @@ pub fn start_hostile_api(address: &str, honest_url: String) -> Runtime {
     let incoming = TcpIncoming::bind(address.parse().unwrap())
         .unwrap()
         .with_nodelay(Some(true));
-    let service = ValidatorServer::new(HostileApi(honest));
+    let service = ValidatorServer::new(HostileApi(honest, edit_page));
     runtime.spawn(Server::builder().serve_with_incoming(service, incoming));
     runtime
 }
@@ -56,12 +58,13 @@ impl Validator for HostileApi {
         &self,
         request: Request<proto::ListTransfersRequest>,
     ) -> Result<Response<proto::ListTransfersResponse>> {
-        let page = self
+        let mut page = self
             .0
             .clone()
             .list_transfers(request.into_inner())
             .await?
             .into_inner();
+        self.1(&mut page);
         Ok(Response::new(proto::ListTransfersResponse {
             blocks: Vec::new(),
             transfer_count: 0,

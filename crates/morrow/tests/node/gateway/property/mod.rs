@@ -5,7 +5,7 @@
 
 mod clients;
 mod history;
-mod hostile_api;
+pub mod hostile_api;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -41,7 +41,7 @@ fn every_answer_of_two_gateways_and_submit_is_true() {
         let (mut nodes, address) = (network.read_nodes(), network.get_address(8, 0));
         let honest_url =
             std::mem::replace(&mut nodes.nodes[HOSTILE].url, format!("http://{address}"));
-        let _hostile_api = hostile_api::start_hostile_api(&address, honest_url);
+        let _hostile_api = hostile_api::start_hostile_api(&address, honest_url, |_| ());
         network.write_file("clients.json", serde_json::to_vec(&nodes).unwrap());
         // Another key's gateway streams the log before it is pruned.
         let recorder =
