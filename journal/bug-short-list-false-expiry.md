@@ -19,7 +19,7 @@ Without a recent header, two thirds of the listed nodes decided the epoch. Those
 - It runs only once f + 1 claims exist. Proving each claim would let one liar trigger calls to every node, and would hold up its stream.
 - Always demanding a quorum of the list was rejected: a list of four members and three future joiners could confirm nothing. More than a third suffices once the rest have had 5 s.
 
-Two cases remain. A member that is cut off stays ready for two block intervals plus 30Δ, and can complete an old quorum in that time. And a hostile quorum of an epoch that is several changes old can deceive a client with an outdated list that reaches nobody else. No rule can prevent that: such a client receives exactly the messages of a network that never changed, in which it must believe them.
+Two cases remain. A member that is cut off stays ready for two block intervals plus 30Δ, and can complete an old quorum in that time if [more than f](bug-stale-not-found-at-handover.md) of that epoch have turned hostile. And a hostile quorum of an epoch that is several changes old can deceive a client with an outdated list that reaches nobody else. No rule can prevent that: such a client receives exactly the messages of a network that never changed, in which it must believe them.
 
 ## Cost
 

@@ -56,3 +56,5 @@ pub const MAX_LISTING_WAIT: Duration = Duration::from_secs(1);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The `validator_index` in an observer's status. No validator has it.
 pub const OBSERVER_INDEX: u32 = u32::MAX;
+/// The trailer in which a node that lacks a requested block names the next height that it stores.
+pub const NEXT_HEIGHT_KEY: &str = "morrow-next-height";

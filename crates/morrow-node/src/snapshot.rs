@@ -20,6 +20,9 @@ pub struct Snapshot {
     /// Why no client can use the API, such as an expired certificate.
     pub api_problem: Option<&'static str>,
     pub is_read_stalled: bool,
+    /// The epoch of the latest sequenced block. It exceeds `status.epoch` while a handover is
+    /// final but not durable.
+    pub finalized_epoch: u64,
     /// Read at each use, so that a closed connection counts at once.
     pub registry: Arc<Registry>,
     pub membership: Arc<Membership>,
@@ -39,6 +42,7 @@ impl SnapshotCell {
             created_at: Instant::now(),
             api_problem: None,
             is_read_stalled: false,
+            finalized_epoch: 0,
             registry,
             quorum: membership.configuration.threshold.get_quorum(),
             max_recent_age: membership.get_max_recent_age(),
@@ -75,8 +79,11 @@ impl SnapshotCell {
         Arc::make_mut(&mut self.0.lock()).api_problem = problem;
     }
 
-    pub fn set_finalized_height(&self, height: morrow_types::Height) {
-        Arc::make_mut(&mut self.0.lock()).status.finalized_height = height;
+    pub fn set_finalized_block(&self, header: &morrow_types::LogHeader) {
+        let mut cell = self.0.lock();
+        let snapshot = Arc::make_mut(&mut cell);
+        snapshot.status.finalized_height = header.height;
+        snapshot.finalized_epoch = header.view.get_epoch();
     }
 
     pub fn set_read_stalled(&self, is_stalled: bool) {

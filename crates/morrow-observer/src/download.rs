@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::join_all;
 use morrow_client::{Connector, FollowConfig, Follower, VerifiedBlock};
-use morrow_types::Height;
+use morrow_types::{Height, get_fault_count};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Observer;
@@ -18,8 +18,8 @@ const PRUNING_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for the first retained block of a source, whose height is only a claim.
 const PROBE_BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
-/// The time for one block of a gap. A silent source is no error to a follower, so without this
-/// limit one gap would hold up the others.
+/// The time without any data of a gap. A silent source is no error to a follower, so without
+/// this limit one gap would hold up the others.
 const GAP_BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time until gaps that no source could fill are requested again.
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -49,7 +49,7 @@ impl Observer {
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot follow the log");
-                        self.find_later_block(height.plus(1)..=MAX_HEIGHT).await
+                        self.find_later_block(height.plus(1)..=MAX_HEIGHT, 1).await
                     }
                 },
                 block = self.wait_for_later_block(height.plus(1)) => Some(block),
@@ -80,7 +80,7 @@ impl Observer {
             let (gaps, sources) = (blocks.get_missing(), self.sources.subscribe());
             for gap in gaps.iter().rev() {
                 if let Err(error) = self.fill_gap(gap.clone()).await? {
-                    if let Some(block) = self.find_later_block(gap.clone()).await {
+                    if let Some(block) = self.find_later_block(gap.clone(), 1).await {
                         self.store_block(block).await?;
                         self.replica.sink.flush().await;
                         continue;
@@ -104,22 +104,22 @@ impl Observer {
     /// The outer error is fatal. The inner one says why the sources did not provide a block.
     async fn fill_gap(&self, gap: RangeInclusive<Height>) -> Result<Result<()>> {
         let mut sources = self.sources.subscribe();
-        let follow_from =
-            |height| self.create_follower(self.get_sources(), height, Some(*gap.end()));
+        let follow_from = |height| {
+            let mut follower = self.create_follower(self.get_sources(), height, Some(*gap.end()));
+            follower.set_idle_timeout(GAP_BLOCK_TIMEOUT);
+            follower
+        };
         let mut next_height = *gap.start();
         let mut follower = follow_from(next_height);
         let result = loop {
             let result = tokio::select! {
-                result = timeout(GAP_BLOCK_TIMEOUT, follower.next_block()) => result,
+                result = follower.next_block() => result,
                 _ = sources.changed() => {
                     follower = follow_from(next_height);
                     continue;
                 }
             };
-            let result = result.with_context(|| {
-                format!("no source has sent the next block within {GAP_BLOCK_TIMEOUT:?}")
-            });
-            match result.and_then(|block| Ok(block?)) {
+            match result.map_err(anyhow::Error::from) {
                 Ok(Some(block)) => next_height = self.store_block(block).await?.plus(1),
                 result => break result.map(drop),
             };
@@ -131,21 +131,39 @@ impl Observer {
     async fn wait_for_later_block(&self, height: Height) -> VerifiedBlock {
         loop {
             sleep(PRUNING_PROBE_INTERVAL).await;
-            if let Some(block) = self.find_later_block(height..=MAX_HEIGHT).await {
+            // The follower may still be making progress, which hostile sources must not discard.
+            let min_claim_count = get_fault_count(self.get_sources().len()) + 1;
+            if let Some(block) = self
+                .find_later_block(height..=MAX_HEIGHT, min_claim_count)
+                .await
+            {
                 return block;
             }
         }
     }
 
-    /// Returns the lowest first retained block of the sources that claim to have pruned the start
+    /// Returns the lowest next stored block of the sources that claim to lack the start
     /// of `heights`. A claim counts only with that block, so a false one cannot move past the end
     /// of the log.
-    async fn find_later_block(&self, heights: RangeInclusive<Height>) -> Option<VerifiedBlock> {
+    async fn find_later_block(
+        &self,
+        heights: RangeInclusive<Height>,
+        min_claim_count: usize,
+    ) -> Option<VerifiedBlock> {
         let get_claim = async |source: &Connector| {
-            let status = timeout(STATUS_TIMEOUT, source.get_status()).await;
-            let first_height = Height(status.ok()?.ok()?.first_height);
-            (first_height > *heights.start() && first_height <= *heights.end())
-                .then_some(first_height)
+            let status = timeout(STATUS_TIMEOUT, source.get_status())
+                .await
+                .ok()?
+                .ok()?;
+            let (start, mut next_height) = (*heights.start(), Height(status.first_height));
+            // A source that has the block answers with a chunk, which a slow download cannot spare.
+            let may_have_gap = min_claim_count == 1 || status.missing_block_count > 0;
+            if may_have_gap && next_height <= start && start.0 < status.durable_height {
+                next_height = timeout(STATUS_TIMEOUT, source.find_next_height(start))
+                    .await
+                    .ok()??;
+            }
+            (next_height > start && next_height <= *heights.end()).then_some(next_height)
         };
         let sources = self.get_sources();
         let claims = join_all(sources.iter().map(get_claim)).await;
@@ -154,6 +172,9 @@ impl Observer {
             .zip(&sources)
             .filter(|(claim, _)| claim.is_some())
             .collect();
+        if claims.len() < min_claim_count {
+            return None;
+        }
         claims.sort_by_key(|(claim, _)| *claim);
         for (_, source) in claims {
             // An honest source goes on pruning while false claims before its own time out.

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -10,6 +11,7 @@ use hyper_util::client::legacy::connect::dns::Name;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
 use morrow_types::{MemberId, read_text_file};
+use tokio::sync::Mutex;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
 
 use super::hedge::run_hedged;
@@ -34,6 +36,8 @@ pub struct Connector {
     url: String,
     endpoint: Endpoint,
     resolver: Resolver,
+    /// Held during a request for a configuration, so that false epochs cost one connection.
+    pub(super) fetch_lock: Arc<Mutex<()>>,
     /// The member that a node list names for this address.
     pub(super) listed_member: Option<MemberId>,
 }
@@ -79,6 +83,7 @@ impl Connector {
             url: url.to_owned(),
             endpoint,
             resolver: Resolver::default(),
+            fetch_lock: Arc::default(),
             listed_member: None,
         })
     }

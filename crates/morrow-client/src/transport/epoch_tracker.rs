@@ -209,6 +209,9 @@ impl EpochTracker {
         if self.has_reached(epoch) {
             return;
         }
+        let Ok(_node_guard) = timeout(STATUS_TIMEOUT, connector.fetch_lock.lock()).await else {
+            return;
+        };
         let _guard = timeout(FETCH_HEDGE_DELAY, self.fetch_lock.lock()).await;
         if let Err(error) = self.fetch_configuration(connector, epoch).await {
             tracing::debug!(%error, epoch, "a node does not prove the epoch that it reports");

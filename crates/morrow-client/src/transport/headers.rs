@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
-use morrow_api::proto::StreamBlocksRequest;
+use morrow_api::NEXT_HEIGHT_KEY;
+use morrow_api::proto::{self, StreamBlocksRequest};
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{BlockChunk, Height, LogHeader, Network};
 use tokio::time::{sleep, timeout};
@@ -100,6 +101,13 @@ impl HeaderSource {
 }
 
 impl Connector {
+    /// Returns the next stored height that this node names, unproven, if it lacks block `height`.
+    pub async fn find_next_height(&self, height: Height) -> Option<Height> {
+        let status = read_first_message(self, height).await.err()?;
+        let text = status.metadata().get(NEXT_HEIGHT_KEY)?.to_str().ok()?;
+        text.parse().ok().map(Height)
+    }
+
     /// Returns this validator's verified header at `height`, or else at the height that it claims.
     pub async fn fetch_header(
         &self,
@@ -129,18 +137,22 @@ pub(super) async fn request_first_chunk(
     verifier: &dyn CertificateVerifier,
     height: Height,
 ) -> Result<BlockChunk, ClientError> {
-    let request = StreamBlocksRequest {
-        from_height: height.0,
-        to_height: Some(height.0),
-    };
-    let read_first_chunk = async {
-        let response = connector.open_channel().stream_blocks(request).await?;
-        response.into_inner().message().await
-    };
-    let message = (read_first_chunk.await)
+    let message = (read_first_message(connector, height).await)
         .map_err(|status| connector.create_error(describe_error(&status)))?
         .ok_or_else(|| connector.create_error("the block stream is empty"))?;
     let chunk = BlockChunk::try_from(message).map_err(|error| connector.create_error(error))?;
     (chunk.certified.verify(network, verifier)).map_err(|error| connector.create_error(error))?;
     Ok(chunk)
+}
+
+async fn read_first_message(
+    connector: &Connector,
+    height: Height,
+) -> tonic::Result<Option<proto::BlockChunk>> {
+    let request = StreamBlocksRequest {
+        from_height: height.0,
+        to_height: Some(height.0),
+    };
+    let response = connector.open_channel().stream_blocks(request).await?;
+    response.into_inner().message().await
 }

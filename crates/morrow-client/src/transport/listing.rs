@@ -129,7 +129,7 @@ impl TransferLister {
     }
 
     /// Asks as many validators as could complete f + 1 confirmations, and all if those are slow.
-    /// Returns false if f + 1 members count another number.
+    /// Returns false if f + 1 members count another number, or lack the end of the page.
     async fn confirm_page(
         &mut self,
         start: LogPosition,
@@ -171,7 +171,9 @@ impl TransferLister {
                 }));
             }
             match timeout(epochs.get_hedge_delay(), calls.next()).await {
-                Ok(Some(Ok((index, Some((count, origin)))))) if count == page.transfer_count => {
+                Ok(Some(Ok((index, Some((count, origin))))))
+                    if count == Some(page.transfer_count) =>
+                {
                     if is_trusted(index, origin) {
                         break;
                     }
@@ -257,26 +259,27 @@ fn verify_page(
     result.unwrap_or(Ok(())).map_err(|error| error.to_string())
 }
 
-/// Returns `None` if `target` cannot count all of `range` before `deadline`.
+/// Returns `None` if `target` cannot count all of `range` before `deadline`, and no count if its
+/// log ends earlier.
 async fn count_transfers(
     epochs: &EpochTracker,
     target: &Target,
     sender: PublicKey,
     mut range: Range<LogPosition>,
     deadline: Instant,
-) -> Option<(u64, CountOrigin)> {
+) -> Option<(Option<u64>, CountOrigin)> {
     let (mut transfer_count, mut joined_origin) = (0u64, None);
     while !range.is_empty() && Instant::now() < deadline {
         let request = proto::ListTransfersRequest::new(&sender, range.clone(), true);
         let (page, origin) = request_page(epochs, target, request).await.ok()?;
         CountOrigin::merge_page(&mut joined_origin, origin);
         if page.end <= range.start {
-            return None;
+            return page.is_last.then_some((None, origin));
         }
         transfer_count = transfer_count.checked_add(page.transfer_count)?;
         range.start = page.end;
     }
-    (range.start == range.end).then_some((transfer_count, joined_origin?))
+    (range.start == range.end).then_some((Some(transfer_count), joined_origin?))
 }
 
 async fn request_page(

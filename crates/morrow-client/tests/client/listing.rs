@@ -30,7 +30,15 @@ fn create_lister(network: &MockNetwork, transfers: &[Transfer]) -> TransferListe
 
 #[tokio::test]
 async fn f_hostile_validators_cannot_shorten_or_forge_a_list() {
-    for hostile in [Omitting, Repeating, Forging, Pruned, Unavailable, Frozen] {
+    for hostile in [
+        Omitting,
+        Exaggerating,
+        Repeating,
+        Forging,
+        Pruned,
+        Unavailable,
+        Frozen,
+    ] {
         let (network, expected) =
             start_network(&[hostile, hostile, Honest, Honest, Honest, Honest, Honest]).await;
         let page = create_lister(&network, &expected)

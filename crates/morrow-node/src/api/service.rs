@@ -1,6 +1,7 @@
 //! The methods of `morrow.v1.Validator`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -18,6 +19,9 @@ use super::lookup::{Lookups, Query};
 use super::membership::encode_ids;
 use super::session::{Results, Session};
 use super::submit_stream::SubmitStream;
+
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const HANDOVER_POLL_COUNT: usize = 40;
 
 pub type RpcResult<T> = Result<Response<T>, Status>;
 pub type BlockStream = BoxStream<'static, Result<proto::BlockChunk, Status>>;
@@ -94,6 +98,10 @@ impl Validator for Service {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> RpcResult<proto::GetStatusResponse> {
+        let nonce = &request.get_ref().nonce[..];
+        if !nonce.is_empty() {
+            wait_for_handover(&self.0).await;
+        }
         let snapshot = self.0.snapshot.get();
         let status = &snapshot.status;
         let own_lane = status.peers.get(usize::from(status.index.0));
@@ -138,7 +146,6 @@ impl Validator for Service {
                 .filter_map(|(index, peer)| peer.is_skipped.then_some(index))
                 .collect(),
         };
-        let nonce = &request.get_ref().nonce[..];
         if !nonce.is_empty() {
             let nonce = nonce.try_into().map_err(|_| {
                 Status::invalid_argument(format!(
@@ -147,9 +154,23 @@ impl Validator for Service {
                 ))
             })?;
             let claim = Claim::from_status(nonce, &response);
-            response.signature = Some(self.0.create_signer().sign_claim(&claim));
+            // Others may hold the certificate that this validator's stored vote has completed.
+            let mut signer = self.0.create_signer();
+            signer.epoch = signer.epoch.max(snapshot.finalized_epoch);
+            response.signature = Some(signer.sign_claim(&claim));
         }
         Ok(Response::new(response))
+    }
+}
+
+/// A status that is signed during a handover counts for nothing, so it is delayed for a moment.
+async fn wait_for_handover(api: &Api) {
+    for _ in 0..HANDOVER_POLL_COUNT {
+        let snapshot = api.snapshot.get();
+        if snapshot.finalized_epoch <= snapshot.status.epoch {
+            return;
+        }
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
     }
 }
 

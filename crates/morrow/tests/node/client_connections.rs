@@ -67,3 +67,17 @@ fn status_passes_over_a_node_of_another_network() {
     ));
     assert_eq!(status[0]["validator"], 2);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_closed_standard_output_is_an_error() {
+    let network = TestNetwork::start(&[]);
+    let mut shell = Command::new("sh");
+    shell.args([
+        "-c",
+        "\"$0\" status --directory . >&-",
+        env!("CARGO_BIN_EXE_morrow"),
+    ]);
+    let status = shell.current_dir(&network.directory).status().unwrap();
+    assert!(!status.success(), "known issue: the output is discarded");
+}

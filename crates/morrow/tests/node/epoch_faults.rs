@@ -214,3 +214,37 @@ async fn identity_of_an_unsubmitted_change_receives_no_batch() {
     network.wait_for_metric(3, "morrow_connected_peers", 0.0);
     assert_eq!(count_batches(3), 0.0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_that_has_finalized_the_handover_does_not_confirm_the_old_epoch() {
+    let (mut operators, shim) = (
+        Operators::start_network(),
+        crate::disk_shim::DiskShim::compile(),
+    );
+    let configuration = operators.prepare_replacement();
+    let network = &mut operators.network;
+    network.stop_validator(2, Signal::TERM);
+    network.spawn(
+        2,
+        shim.inject_blocking(network.create_validator_command(2), "sync", "epochs"),
+    );
+    network.wait_until_ready(2);
+    // The handover waits for the joiner, and member 2 then cannot store it.
+    let package = operators.sign_package(&configuration, &[]);
+    operators.connect(2).submit_package(&package).await.unwrap();
+    shim.create_trigger();
+    let network = &mut operators.network;
+    network.spawn(JOINER, network.create_validator_command(JOINER));
+    shim.wait_until_blocked();
+    let request = morrow_api::proto::GetStatusRequest {
+        nonce: vec![0; 32].into(),
+    };
+    let status = operators
+        .connect(2)
+        .open_channel()
+        .get_status(request)
+        .await
+        .unwrap()
+        .into_inner();
+    assert_eq!((status.epoch, status.signature.unwrap().epoch), (0, 1));
+}

@@ -181,7 +181,7 @@ class ClaimSignature(_message.Message):
     identity: _builtins.bytes
     """The validator's Ed25519 identity key. Count the claim only if it is a current member's."""
     epoch: _builtins.int
-    """The validator's epoch."""
+    """The validator's epoch. In a status, it is the next one as soon as its handover is final."""
     signature: _builtins.bytes
     """64 bytes."""
     def __init__(

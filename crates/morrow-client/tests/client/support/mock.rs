@@ -337,13 +337,16 @@ impl Validator for MockValidator {
             _ => {}
         }
         let certified = blocks.last().unwrap().certified;
-        let page = TransferPage {
+        let mut page = TransferPage {
             transfer_count: receipts.len() as u64,
             receipts,
             end: LogPosition::from_height(certified.header.height.plus(1)),
             certified: Some(certified),
             is_last: true,
         };
+        if self.behavior == Behavior::Exaggerating {
+            (page.end, page.certified) = (LogPosition::END, None);
+        }
         let claim = Claim::from_count(&sender, range.start..page.end, page.transfer_count);
         Ok(Response::new(proto::ListTransfersResponse {
             signature: Some(self.create_signer().sign_claim(&claim)),
