@@ -121,3 +121,21 @@ async fn known_issue_lost_block_is_noticed_after_its_replacement_is_pruned() {
         "known issue: no retained header contradicts the lost block"
     );
 }
+
+/// The untouched files of a new key equal those of a snapshot that has been rolled back.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_snapshot_of_an_unused_key_is_refused_on_a_development_network() {
+    let fixture = Fixture::load(4);
+    let path = fixture.directory.path().join("new.state");
+    Record::create(&path, &fixture.key.public_key()).unwrap();
+    let record = Record::open(&path, &fixture.key, &fixture.network, false).unwrap();
+    let obstacle = record
+        .execute(|tables| tables.find_obstacle())
+        .await
+        .unwrap();
+    assert!(
+        obstacle.is_some(),
+        "known issue: the first use needs no confirmation"
+    );
+}

@@ -86,9 +86,9 @@ fn production_network_accepts_only_a_state_file_that_names_a_network() {
     genesis.validators[0].name = "bank".to_owned();
     network.write_file("genesis.json", serde_json::to_vec(&genesis).unwrap());
     let account = Account::generate(&network, "bank");
-    network.run_json("keygen --output bound.key --genesis genesis.json");
     let command = account.format_single("r1", 1) + " --timeout 1";
     assert_failure(&network.run_client(&command), 1, "names no network");
+    network.run_json("keygen --output bound.key --genesis genesis.json");
     for line in [
         command.replace("bank.key", "bound.key"),
         command.clone() + " --adopt-state",

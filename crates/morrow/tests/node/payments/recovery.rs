@@ -109,6 +109,11 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
     network.run_json(
         "archive export --data-directory validator-0/data --genesis genesis.json --output archive",
     );
+    for (name, range) in [("start", "--to-height 3"), ("rest", "--from-height 3")] {
+        network.run_json(&format!(
+            "archive export --data-directory validator-0/data --genesis genesis.json --output {name} {range}"
+        ));
+    }
     for index in 0..4 {
         network.stop_validator(index, Signal::TERM);
         // Without its sender index, a validator is like one that pruned under an earlier release.
@@ -176,10 +181,11 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
             *expected_id
         );
     }
-    assert_eq!(
-        reconcile(&unsent, "--archive archive")["unknown_references"],
-        json!([])
-    );
+    let backup = unsent.read_state();
+    for flags in ["--archive archive", "--archive start --archive rest"] {
+        unsent.restore_state(&backup);
+        assert_eq!(reconcile(&unsent, flags)["unknown_references"], json!([]));
+    }
     for command in [format_submit(&unsent), restored.write_rows(&network, [2])] {
         assert_eq!(network.run_json(&command)[0]["is_recorded"], false);
     }
