@@ -79,7 +79,7 @@ fn read_orders(
         let cell = row.get_text("reference");
         ensure!(
             cell == reference.as_str(),
-            "reference {cell:?} starts or ends with white space, so it may or may not be {reference}; remove the white space, or pay the exact text with --reference"
+            "reference {cell:?} starts or ends with white space, so it may or may not be {reference}; remove the white space here, as earlier releases did, and in every request for this payment"
         );
         ensure!(
             references.insert(hash_parts(&[normalized.as_bytes()]).0.as_chunks().0[0]),
