@@ -105,6 +105,7 @@ impl LateCertificates {
             (Subject::Endorse { view, rank, .. }, Tactic::StaleCandidate) => {
                 if let Some(&proposed_at) = self.proposal_times.get(&(view, rank)) {
                     let timeout = scale_timeout(
+                        &member.network,
                         DeltaPercent(member.deadlines.guard_close_timeout),
                         GUARD_AGE,
                         rank,

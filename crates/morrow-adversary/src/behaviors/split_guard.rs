@@ -149,7 +149,7 @@ impl GuardAttack {
                 0 => member.deadlines.guard_close_timeout,
                 _ => member.deadlines.guard_vote_window,
             };
-            let window = scale_timeout(DeltaPercent(deadline), age, rank.1).0;
+            let window = scale_timeout(&member.network, DeltaPercent(deadline), age, rank.1).0;
             let margin = member.random.u32(3..8);
             let time = entered_at + member.get_delay(window.saturating_sub(margin));
             member.count_action("candidate-at-deadline");

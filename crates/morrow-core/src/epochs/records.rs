@@ -2,7 +2,7 @@
 
 use morrow_types::{Evidence, Network, Subject, View, get_index_epoch};
 
-use crate::log::MAX_PENDING_BLOCKS;
+use crate::log::MAX_STORED_VOTE_LEAD;
 use crate::validator::EpochRecords;
 
 /// Removes the records up to `network`'s epoch from `stored`, and returns those of that epoch.
@@ -13,7 +13,7 @@ pub(super) fn take_epoch_records(stored: &mut EpochRecords, network: &Network) -
     // A stored vote does not show its epoch, and so not whose index the evidence names.
     let is_current = |evidence: &mut Evidence| match evidence.get_subject() {
         Subject::Stored { height, .. } => {
-            epoch == 0 || height > network.get_handover_height().plus(MAX_PENDING_BLOCKS)
+            epoch == 0 || height > network.get_handover_height().plus(MAX_STORED_VOTE_LEAD)
         }
         subject => get_epoch(subject.get_view()) == Some(epoch),
     };

@@ -37,7 +37,7 @@ struct SentBatch {
 }
 
 pub(super) struct OwnLane {
-    /// Each run starts a new chain. Clients resubmit what an earlier run left unordered.
+    /// The latest batch of this run. Clients resubmit what an earlier run left unordered.
     tip: BatchId,
     /// When an own batch last became available or proposable.
     progress_at: Duration,
@@ -96,6 +96,13 @@ impl OwnLane {
         view: View,
         (queued_at, outcome): (Duration, AdmissionOutcome),
     ) -> HashedBatch {
+        // Peers would charge an abandoned chain to this lane's window. A batch that is not
+        // available is abandoned all the same, because peers may refuse it and its descendants.
+        if self.tip == BatchId::create_root(io.index) {
+            let mut restored = self.sent.values().map(|sent| sent.batch.id);
+            self.tip =
+                (restored.rfind(|id| table.availability.is_available(id))).unwrap_or(self.tip);
+        }
         let ordered_index = table.get_store(io.index).get_ordered_index();
         let index = get_first_index(view).max(self.tip.index.max(ordered_index) + 1);
         let hashed = HashedBatch::new(self.tip, index, outcome.transfers);

@@ -17,6 +17,10 @@ use crate::io::Io;
 const MAX_LIVE_LAG_MS: u64 = 2000;
 /// The limit on blocks that are sequenced and not yet durable.
 pub(crate) const MAX_PENDING_BLOCKS: u64 = 32;
+/// How far above its durable height a validator keeps stored votes and their certificates. If
+/// quorums need it, its peers' durable heights are at most `MAX_PENDING_BLOCKS` above its own, and
+/// their votes at most as far again.
+pub(crate) const MAX_STORED_VOTE_LEAD: u64 = 2 * MAX_PENDING_BLOCKS;
 
 pub(crate) struct BlockSync {
     /// The highest height with a verified durability certificate.

@@ -159,6 +159,16 @@ impl Download {
         std::mem::take(&mut self.refusal_count)
     }
 
+    /// Returns whether no attempt that is on time has come as far as `attempt`. Only that one asks
+    /// for further chunks, or each hedge would download the whole block again.
+    fn is_leading(&self, attempt: &Attempt) -> bool {
+        !self.attempts.iter().any(|other| match other.phase {
+            Phase::Requested { is_overdue, .. } => !is_overdue && other.get_position() >= attempt.get_position(),
+            Phase::Ready => other.get_position() > attempt.get_position(),
+            Phase::Checking | Phase::Failed(_) => false,
+        })
+    }
+
     /// Returns the next step of any attempt, with its peer. `is_due` is asked about each deadline.
     pub fn poll_step(
         &mut self,
@@ -170,7 +180,8 @@ impl Download {
         let timeout = timeouts.chunk * (1 + self.timeout_count.min(15));
         let mut find_step = |attempt: &Attempt| match attempt.phase {
             Phase::Failed(failure) => Some(Step::ReportFailure(failure)),
-            Phase::Ready if !is_checking => Some(attempt.get_next_step(self.verified)),
+            Phase::Ready if !is_checking => Some(attempt.get_next_step(self.verified))
+                .filter(|step| !matches!(step, Step::Request { position: 1.. }) || self.is_leading(attempt)),
             Phase::Requested { at, is_overdue, .. } if !is_overdue => {
                 is_due(at + timeouts.hedge).then_some(Step::ReportOverdue)
             }

@@ -7,6 +7,7 @@
 mod block_sync;
 mod catch_up;
 mod download;
+mod download_limit;
 mod downloads;
 mod handover;
 mod history;
@@ -15,7 +16,7 @@ mod sequencer;
 
 mod state;
 
-pub(crate) use self::block_sync::MAX_PENDING_BLOCKS;
+pub(crate) use self::block_sync::{MAX_PENDING_BLOCKS, MAX_STORED_VOTE_LEAD};
 pub(crate) use self::jobs::LogOutcome;
 pub(crate) use self::sequencer::Expansion;
 pub(crate) use self::state::Log;

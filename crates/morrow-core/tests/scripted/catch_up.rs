@@ -336,3 +336,28 @@ fn request_floods_at_every_source_leave_catch_up_its_share() {
     }
     assert_eq!(cluster.read_log(0).len(), 20);
 }
+
+#[test]
+fn durability_catches_up_with_finality_after_lost_stored_votes() {
+    let parameters = Parameters {
+        block_interval_ms: 100,
+        delay_bound_ms: 1000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > Height(50));
+    // Validator 0 gets ahead of the others, whose votes every quorum needs.
+    cluster.set_filter(|_, to, message| {
+        let is_stored_vote =
+            matches!(message, Message::Vote(vote) if vote.subject.get_view().is_none());
+        to == 0 || !(is_stored_vote || message.is_about_durable_block())
+    });
+    cluster.run_for(60_000);
+    cluster.heal();
+    cluster.run_for(20_000);
+    let (transfer, submitted_at) = (cluster.create_transfer(), cluster.get_now().monotonic);
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
+    assert!((cluster.get_now().monotonic - submitted_at).as_millis() < 3000);
+}

@@ -73,13 +73,9 @@ impl<'a> SignalChecker<'a> {
             configuration.change.members.len() - quorum,
         );
         let oldest_time = now.saturating_sub(self.max_signal_lag);
-        let tip_heights = observations.iter().map(|observation| {
-            observation
-                .blocks
-                .get_height()
-                .max(observation.status.network_height.0)
-        });
-        self.tip_height = tip_heights.fold(self.tip_height, u64::max);
+        observations
+            .iter()
+            .for_each(|observation| self.record_tip_height(observation));
         for observation in observations {
             self.check_validator(now, observation, violations);
         }
@@ -117,6 +113,8 @@ impl<'a> SignalChecker<'a> {
             blocks,
             status,
         } = observation;
+        // A validator that stops between samples may have pruned for a later tip.
+        self.record_tip_height(observation);
         let (index, first_height) = (status.index, self.get_first_required());
         if blocks.first_height > first_height {
             let message = format!(
@@ -156,6 +154,11 @@ impl<'a> SignalChecker<'a> {
             let message = format!("height {height} was acknowledged, and no honest disk holds it");
             violations.add(now, Check::LostBlock, message);
         }
+    }
+
+    fn record_tip_height(&mut self, observation: &Observation) {
+        let height = (observation.blocks.get_height()).max(observation.status.network_height.0);
+        self.tip_height = self.tip_height.max(height);
     }
 
     /// Counts the retention period in blocks, because no clock error can change that count.
