@@ -73,6 +73,18 @@ def test_lasting_overload_keeps_the_lanes_full_and_has_an_excess() -> None:
     assert lanes.router.is_excess(8, 7.7)
 
 
+def test_uneven_blocks_do_not_hide_an_overload() -> None:
+    router = Router(4, 0.1, 1.8)
+    for second in range(1, 21):
+        for _ in range(9):
+            router.record_submission()
+        router.record_saturation(second)
+        for _ in range(10 if second % 3 else 0):
+            router.record_receipt(second, PREFERRED, 0, height=second)
+            router.record_outcome()
+    assert router.is_excess(20, 0)
+
+
 def test_shrinking_backlog_has_no_excess() -> None:
     router = Router(4, 0.1, 1.8)
     for _ in range(10):

@@ -32,9 +32,11 @@ _RECEIPT_SPREAD = 3
 _MAX_TOKENS = 128.0
 _TOKENS_PER_S = 5
 _SUBMISSIONS_PER_TOKEN = 200
-# An overload lasts once the backlog has grown in this many consecutive periods, each of at least
-# half an attempt timeout.
+# An overload lasts once the backlog has grown in this many more periods than it has shrunk. A
+# period takes at least half an attempt timeout.
 _MIN_GROWTH_PERIODS = 4
+# The count stops here, so that it soon falls after a long overload.
+_MAX_GROWTH_PERIODS = 6
 # In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 _MAX_OVERLOAD_WAIT = 2
 
@@ -81,6 +83,10 @@ class Router:
         # outcome, or shedding would end the overload.
         self._backlog_growth = 0
         self._growth_period_count = 0
+        # A large block can shrink the backlog of an overload, so two periods count together.
+        self._previous_growth = 0
+        # For this many more periods, a late block shows a slow network instead of a new stall.
+        self._slow_period_count = 0
 
     def set_timing(self, delay_bound_s: float, attempt_timeout_s: float) -> None:
         self.attempt_timeout_s = attempt_timeout_s
@@ -217,9 +223,19 @@ class Router:
         period_s = self.attempt_timeout_s / 2
         if now < self._period_started_at + period_s:
             return
-        was_saturated = now < self._saturated_at + period_s
-        has_grown = self._backlog_growth > 0 and was_saturated and not self._is_stalled(now)
-        self._growth_period_count = self._growth_period_count + 1 if has_grown else 0
+        was_saturated = self._saturated_at > self._period_started_at
+        is_stalled = self._is_stalled(now)
+        previous_growth, self._previous_growth = self._previous_growth, 0
+        if is_stalled and self._slow_period_count == 0:
+            self._growth_period_count = 0
+        elif was_saturated and self._backlog_growth + previous_growth > 0:
+            self._growth_period_count = min(self._growth_period_count + 1, _MAX_GROWTH_PERIODS)
+            self._previous_growth = max(self._backlog_growth, 0)
+        else:
+            self._growth_period_count = max(self._growth_period_count - 1, 0)
+        self._slow_period_count = (
+            _MIN_GROWTH_PERIODS if is_stalled else max(self._slow_period_count - 1, 0)
+        )
         self._period_started_at, self._backlog_growth = now, 0
 
     def _iter_open(self, now: float) -> Iterator[int]:

@@ -163,7 +163,9 @@ impl Download {
     /// for further chunks, or each hedge would download the whole block again.
     fn is_leading(&self, attempt: &Attempt) -> bool {
         !self.attempts.iter().any(|other| match other.phase {
-            Phase::Requested { is_overdue, .. } => !is_overdue && other.get_position() >= attempt.get_position(),
+            Phase::Requested { is_overdue, .. } => {
+                !is_overdue && other.get_position() >= attempt.get_position()
+            }
             Phase::Ready => other.get_position() > attempt.get_position(),
             Phase::Checking | Phase::Failed(_) => false,
         })
@@ -180,8 +182,11 @@ impl Download {
         let timeout = timeouts.chunk * (1 + self.timeout_count.min(15));
         let mut find_step = |attempt: &Attempt| match attempt.phase {
             Phase::Failed(failure) => Some(Step::ReportFailure(failure)),
-            Phase::Ready if !is_checking => Some(attempt.get_next_step(self.verified))
-                .filter(|step| !matches!(step, Step::Request { position: 1.. }) || self.is_leading(attempt)),
+            Phase::Ready if !is_checking => {
+                Some(attempt.get_next_step(self.verified)).filter(|step| {
+                    !matches!(step, Step::Request { position: 1.. }) || self.is_leading(attempt)
+                })
+            }
             Phase::Requested { at, is_overdue, .. } if !is_overdue => {
                 is_due(at + timeouts.hedge).then_some(Step::ReportOverdue)
             }

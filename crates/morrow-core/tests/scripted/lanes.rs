@@ -183,3 +183,29 @@ fn hostile_reports_do_not_skip_the_signature_check() {
     assert!((0..5).all(|index| cluster.read_log(index).is_empty()));
     assert!(cluster.measure_receipt_ms(0) < 1500);
 }
+
+#[test]
+fn restarted_owner_extends_its_available_batches() {
+    let parameters = Parameters {
+        block_interval_ms: 10_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > Height(0));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Propose { .. }));
+    let mut batches = Vec::new();
+    for _ in 0..2 {
+        cluster.cut_power(0);
+        cluster.start(0);
+        cluster.run_for(2000);
+        let transfer = cluster.create_transfer();
+        cluster.submit(0, &transfer);
+        cluster.run_for(11_000);
+        batches.extend(cluster.sent.iter().rev().find_map(|sent| match sent {
+            (0, _, Message::Batch(batch)) => Some(batch.clone()),
+            _ => None,
+        }));
+    }
+    assert_eq!(batches[1].parent, batches[0].id.digest);
+}
