@@ -90,6 +90,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         nonce: factory.draw_id(),
         witnessed_ms: u64::MAX,
     },
+    |factory| Message::DurableHeader(factory.forge_recovered_header()),
 ];
 
 /// Real values that a member has seen.
@@ -270,6 +271,13 @@ impl MessageFactory<'_> {
             first_position: 0,
             transfers: self.create_transfers(),
         })
+    }
+
+    /// Returns a header that would prove the recipient's latest blocks to be abandoned.
+    fn forge_recovered_header(&self) -> Arc<CertifiedHeader> {
+        let mut certified = self.header.certified;
+        certified.header.view = View::from_epoch(certified.header.view.get_epoch() + 1).minus(1);
+        Arc::new(certified)
     }
 
     fn forge_restart_answer(&mut self) -> Arc<RestartAnswer> {

@@ -34,6 +34,17 @@ pub enum VotingState {
     Voting,
 }
 
+/// How the consensus state relates to the last sequenced block.
+#[derive(Clone, Copy)]
+pub(crate) enum TipRelation {
+    /// Consensus has not passed the block's view, or a vote to resume from the block is open.
+    Unresolved,
+    /// Consensus has passed the block's view.
+    Passed,
+    /// A quorum has certified that the log resumes from the block.
+    Recovered,
+}
+
 /// The check of a vote that `reporter` says this validator has cast.
 pub(crate) struct OwnVoteOutcome {
     reporter: ValidatorIndex,
@@ -175,6 +186,10 @@ impl Restart {
             })
     }
 
+    fn is_recovering(&self, peer: ValidatorIndex) -> bool {
+        self.answers[peer.as_usize()].is_some_and(|answer| answer.is_recovering)
+    }
+
     pub fn get_state(&self, io: &Io, voter: &Voter, view: View) -> VotingState {
         let count_answers = |is_lost| {
             io.network
@@ -197,27 +212,50 @@ impl Restart {
         }
     }
 
-    /// Enables the voter once enough peers have answered, and queries the others.
-    pub fn advance(&mut self, io: &mut Io, voter: &mut Voter, view: View) {
-        if self.resumed_in.is_none()
-            && let VotingState::Starting {
+    pub fn has_required_answers(&self, io: &Io, voter: &Voter, view: View) -> bool {
+        match self.get_state(io, voter, view) {
+            VotingState::Starting {
                 answer_count,
                 required_count,
             }
             | VotingState::Recovering {
                 answer_count,
                 required_count,
-            } = self.get_state(io, voter, view)
-            && answer_count >= required_count
+            } => answer_count >= required_count,
+            _ => true,
+        }
+    }
+
+    /// Returns whether a validator that has lost state may vote in the network's current views.
+    /// Every quorum includes one of f + 1 intact peers. Fewer may all have missed a finalization.
+    fn can_continue_views(&self, io: &Io, view: View, tip: TipRelation) -> bool {
+        let intact_peers = io
+            .network
+            .iter_validators()
+            .filter(|peer| self.is_counted(*peer, true, view) && !self.is_recovering(*peer));
+        match tip {
+            _ if !self.accepts_lost_votes => true,
+            TipRelation::Unresolved => false,
+            TipRelation::Passed => intact_peers.count() >= io.network.get_honest_threshold(),
+            TipRelation::Recovered => true,
+        }
+    }
+
+    /// Enables the voter once enough peers have answered, and queries the others.
+    pub fn advance(&mut self, io: &mut Io, voter: &mut Voter, view: View, tip: TipRelation) {
+        if self.resumed_in.is_none()
+            && self.has_required_answers(io, voter, view)
+            && (voter.get_vote_floor().is_some() || self.can_continue_views(io, view, tip))
         {
             // A vote in view v needs a certificate for v - 1, whose signers had synced one for
             // v - 2. One of them has answered, so no forgotten vote lies above `view + 1`.
             let floor = voter.get_vote_floor().unwrap_or(view.plus(1));
             // If more than f abstained, no quorum could ever pass the floor.
-            let floor = if self.accepts_lost_votes {
-                floor.min(view.minus(1))
-            } else {
-                floor
+            let floor = match tip {
+                _ if !self.accepts_lost_votes => floor,
+                // The recovery view still needs its finalize votes.
+                TipRelation::Recovered => floor.min(view.minus(2)),
+                _ => floor.min(view.minus(1)),
             };
             voter.enable(io, floor);
             self.resumed_in = Some(view);
@@ -238,8 +276,11 @@ impl Restart {
             )
         } else {
             let peers = io.network.iter_validators();
-            let silent =
-                peers.filter(|peer| *peer != io.index && !self.is_counted(*peer, is_lost, view));
+            // A peer that was recovering may have resumed since.
+            let is_settled = |peer: ValidatorIndex| {
+                self.is_counted(peer, is_lost, view) && !(is_lost && self.is_recovering(peer))
+            };
+            let silent = peers.filter(|peer| *peer != io.index && !is_settled(*peer));
             (silent.collect(), io.get_delay(ROUND_TRIP))
         };
         for peer in peers {

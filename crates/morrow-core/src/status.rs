@@ -171,6 +171,8 @@ pub struct Status {
     pub view_duration_ms: u64,
     /// The highest view with a finalization.
     pub finalized_view: View,
+    /// The lowest view with a finalization whose blocks no peer has supplied, while the log stalls.
+    pub missing_finalized_view: Option<View>,
     /// The highest sequenced block.
     pub finalized_height: Height,
     /// The highest durable block.

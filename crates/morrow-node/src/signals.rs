@@ -84,6 +84,17 @@ impl Snapshot {
         ]))
     }
 
+    /// Adds the finalized view whose blocks are missing, because an operator may have to give them up.
+    pub fn describe_unready_reason(&self) -> Option<String> {
+        let (reason, height) = (self.get_unready_reason()?, self.status.finalized_height);
+        Some(match self.status.missing_finalized_view {
+            Some(view) => format!(
+                "{reason}; view {view} is final, but no peer has supplied its blocks above height {height}"
+            ),
+            None => reason.to_owned(),
+        })
+    }
+
     /// Voting means that consensus votes leave for enough peers to form a quorum.
     pub fn get_abstention_reason(&self) -> Option<String> {
         if self.activity.is_disk_stalled() {
@@ -96,6 +107,13 @@ impl Snapshot {
                 required_count,
             } => format!(
                 "{answer_count} of {required_count} required peers have confirmed that the vote log is current"
+            ),
+            VotingState::Recovering {
+                answer_count,
+                required_count,
+            } if answer_count >= required_count => format!(
+                "the vote log was lost, and no quorum has voted to resume from height {}",
+                self.status.durable_height
             ),
             VotingState::Recovering {
                 answer_count,

@@ -1,18 +1,31 @@
 //! The log of votes, proposals and certificates: one preallocated file, rewritten when it is full.
 
+use morrow_crypto::Digest;
 use morrow_types::{LogRecord, View};
 
+use crate::Disk;
 use crate::directory::Directory;
 use crate::error::{Poisonable, Result};
 use crate::frame::FrameKind;
 use crate::log_file::{LogFile, read_values};
 
 pub(crate) const VOTE_LOG_NAME: &str = "votes.log";
+/// An empty file whose presence voids the `VoteFloor` of the log.
+const LOST_MARKER_NAME: &str = "votes.lost";
 
 /// The writer of the vote log.
 pub struct VoteLog(Poisonable<Writer>);
 
 impl VoteLog {
+    /// Durably records that the log on `disk` may lack votes. It reads no file and needs no key.
+    pub fn mark_lost(disk: impl Disk + 'static) -> Result<()> {
+        let directory = Directory::new(disk, Digest::ZERO, None);
+        if directory.open_file(LOST_MARKER_NAME)?.is_none() {
+            directory.create_file(LOST_MARKER_NAME)?.sync()?;
+        }
+        directory.sync()
+    }
+
     /// Replaces the file with one that holds `records`, which are durable on return.
     pub(crate) fn create(
         directory: Directory,
@@ -20,6 +33,10 @@ impl VoteLog {
         file_bytes: u32,
     ) -> Result<Self> {
         let file = write_file(&directory, &records, file_bytes)?;
+        if !records.iter().any(is_vote_floor) && directory.open_file(LOST_MARKER_NAME)?.is_some() {
+            directory.remove_file(LOST_MARKER_NAME)?;
+            directory.sync()?;
+        }
         Ok(Self(Poisonable::new(Writer {
             directory,
             compacted_bytes: file.get_end(),
@@ -89,14 +106,19 @@ fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> 
     })
 }
 
-/// Returns the unpruned records. They include no `VoteFloor` if the file is missing or damaged.
+fn is_vote_floor(record: &LogRecord) -> bool {
+    matches!(record, LogRecord::VoteFloor(_))
+}
+
+/// Returns the unpruned records. They include no `VoteFloor` if the file is missing, damaged or
+/// marked as lost.
 pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
     let Some((mut records, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)?
     else {
         return Ok(Vec::new());
     };
-    if scan.is_damaged {
-        records.retain(|record| !matches!(record, LogRecord::VoteFloor(_)));
+    if scan.is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some() {
+        records.retain(|record| !is_vote_floor(record));
     }
     prune_records(&mut records);
     Ok(records)

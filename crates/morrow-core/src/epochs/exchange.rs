@@ -161,7 +161,12 @@ impl EpochManager {
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
+        let is_abandoned = (self.role.get_log().get_durable_header()).is_some_and(|own| {
+            let (own, other) = (&own.header, &handover.certified.header);
+            own.height >= other.height && own.view < other.view
+        });
         if self.epoch.exchange.asked.remove(&from)
+            && !is_abandoned
             && self.transition.is_none()
             && self.handovers.get(handover.get_epoch()).is_none()
         {

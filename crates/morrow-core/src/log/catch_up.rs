@@ -3,11 +3,14 @@
 //! Only a verified durability certificate moves the target. A short gap is fetched in order. After
 //! a long one the validator jumps close to the target, fetches the duplicate window downward,
 //! resumes work, and fills in the rest of history in the background.
+//!
+//! A certificate does not show that its block descends from the tip. So the next block must extend
+//! the log before a jump, unless peers have pruned it, and no jump crosses a recovery.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use morrow_types::{Height, MAX_ID_LEAD_MS};
+use morrow_types::{Height, LogHeader, MAX_ID_LEAD_MS};
 
 use super::block_sync::MAX_PENDING_BLOCKS;
 use super::sequencer::Tip;
@@ -67,12 +70,16 @@ impl Log {
             .get_failure_count(awaited.unwrap_or(next_height))
             >= MAX_FORWARD_ATTEMPTS;
         let is_far = awaited.is_none() && target > next_height.plus(window_length);
-        self.sync.jump_height =
-            if (is_far || is_refused) && target > next_height.max(self.tip.height) {
-                Some(target)
-            } else {
-                awaited
-            };
+        self.link_height = (is_far && self.tip.height > Height(0))
+            .then(|| self.link_height.unwrap_or(next_height));
+        let is_linked = self.link_height.is_none_or(|height| height < next_height);
+        let may_jump = ((is_far && is_linked) || is_refused)
+            && !self.refused_jump_view.has_recovery_since(self.tip.view);
+        self.sync.jump_height = if may_jump && target > next_height.max(self.tip.height) {
+            Some(target)
+        } else {
+            awaited
+        };
     }
 
     /// A caller that `is_sequencing` gets some time to build recent blocks from their batches.
@@ -80,6 +87,7 @@ impl Log {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
         let sync = &mut self.sync;
+        sync.downloads.filter.tip = (self.tip.height, self.tip.view);
         sync.expire_requests(io, &self.tip);
         sync.history.record_sync(io.get_data_counts().synced);
         while sync
@@ -154,8 +162,14 @@ impl Log {
             return self.certificates.insert(next_height, certificate).is_none();
         }
         let is_complete = self.sync.is_window_complete();
-        let is_next = |height| height < next_height && (is_complete || height == window_height);
-        let Some(block) = self.sync.downloads.take_block(is_next) else {
+        let block = match is_complete {
+            true => self.sync.downloads.take_history_block(next_height.minus(1)),
+            false => self
+                .sync
+                .downloads
+                .take_block(|height| height == window_height),
+        };
+        let Some(block) = block else {
             return false;
         };
         let header = block.certified.header;
@@ -170,7 +184,28 @@ impl Log {
                 .record_window_block(io, &self.tip, header.height, header.timestamp_ms);
         }
         self.sync.recent_block_bytes = header.transfer_bytes;
-        self.sync.store_history(io, block);
+        if self.link_predecessor(io, &header) {
+            self.sync.store_history(io, block);
+        }
+        true
+    }
+
+    /// Requires the block below `header` to have the digest that it names. Returns `false` if the log
+    /// already has another block there.
+    fn link_predecessor(&mut self, io: &mut Io, header: &LogHeader) -> bool {
+        let (sync, height) = (&mut self.sync, header.height.minus(1));
+        let digests = &mut sync.downloads.filter.digests;
+        digests.remove(&header.height);
+        if digests
+            .remove(&height)
+            .is_some_and(|digest| digest != header.previous)
+        {
+            io.emit(Event::Diverged { height });
+            return false;
+        }
+        if sync.history.is_missing(height) || sync.window_height == height {
+            digests.insert(height, header.previous);
+        }
         true
     }
 
@@ -187,12 +222,21 @@ impl Log {
             .take_block(|height| height == forward_height)?;
         let header = block.certified.header;
         if header.height > next_height {
+            if self.tip.height > Height(0) && header.view.has_recovery_since(self.tip.view) {
+                (self.refused_jump_view, self.sync.jump_height) = (header.view, None);
+                return None;
+            }
+            if let Some(durable) = self.get_durable_header().map(|block| block.header) {
+                let digests = &mut self.sync.downloads.filter.digests;
+                digests.insert(durable.height, durable.compute_digest());
+            }
             self.pending.clear();
             self.sync
                 .history
                 .add_missing(next_height..=header.height.minus(1));
             self.sync.window_height = header.height.minus(1);
             self.sync.window_timestamp_ms = header.timestamp_ms;
+            self.link_predecessor(io, &header);
         } else if header.previous != self.tip.digest {
             io.emit(Event::Diverged {
                 height: header.height,
@@ -202,6 +246,7 @@ impl Log {
         self.sync.jump_height = None;
         self.sync.recent_block_bytes = header.transfer_bytes;
         self.tip = Tip::from_block(&io.network, &header, &block.lane_indexes);
+        self.sync.downloads.filter.tip = (header.height, header.view);
         if let Some(window) = &mut self.window {
             window.extend(&block.body.keys);
             window.expire(&io.network, header.timestamp_ms);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use morrow_crypto::Signer;
-use morrow_types::{BlockBody, CertifiedHeader, Height, LogHeader, TransferList, Vote};
+use morrow_types::{
+    BlockBody, CertifiedHeader, Height, LogHeader, TransferList, ValidatorIndex, Vote,
+};
 
 use super::sequencer::{SequenceOutcome, SequenceTask};
 use crate::io::{Io, Priority};
@@ -16,6 +18,12 @@ pub(crate) enum LogOutcome {
         is_valid: bool,
     },
     Body(Height, Option<BlockBody>),
+    /// The check of a header from `source` that contradicts the stored block at `height`.
+    Fork {
+        source: ValidatorIndex,
+        height: Height,
+        is_valid: bool,
+    },
 }
 
 pub(super) fn start_sequencer(io: &mut Io, task: SequenceTask, signer: Arc<dyn Signer>) {
@@ -30,6 +38,17 @@ pub(super) fn start_header_check(io: &mut Io, certified: CertifiedHeader) {
     io.start_job(Priority::Bulk, move |worker| {
         worker.work.certificate_count = 1;
         LogOutcome::Header {
+            height: certified.header.height,
+            is_valid: certified.verify(worker.network, worker.verifier).is_ok(),
+        }
+    });
+}
+
+pub(super) fn start_fork_check(io: &mut Io, source: ValidatorIndex, certified: CertifiedHeader) {
+    io.start_job(Priority::Block, move |worker| {
+        worker.work.certificate_count = 1;
+        LogOutcome::Fork {
+            source,
             height: certified.header.height,
             is_valid: certified.verify(worker.network, worker.verifier).is_ok(),
         }

@@ -5,11 +5,13 @@
 //! quorum of stored votes has made it durable.
 
 mod block_sync;
+mod branch;
 mod catch_up;
 mod download;
 mod download_limit;
 mod downloads;
 mod handover;
+mod header_filter;
 mod history;
 mod jobs;
 mod sequencer;

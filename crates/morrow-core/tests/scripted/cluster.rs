@@ -47,6 +47,8 @@ pub struct Node {
     pub clock_error_ms: i64,
     /// Whether the next start has `--accept-lost-votes`.
     pub accepts_lost_votes: bool,
+    /// The `--discard-above-height` of the next start.
+    pub discard_height: Option<Height>,
 }
 
 /// Holds the keys of genesis, which no scripted test replaces.
@@ -124,6 +126,7 @@ impl Cluster {
                 log_sync_time: Duration::ZERO,
                 clock_error_ms: 0,
                 accepts_lost_votes: false,
+                discard_height: None,
             }
         };
         let create_verifier =
@@ -177,6 +180,7 @@ impl Cluster {
         )
         .unwrap();
         let (timing, accepts_lost_votes) = (self.timing, node.accepts_lost_votes);
+        let discard_height = node.discard_height;
         let setup = ManagerSetup {
             network: self.network,
             member: to_member(index),
@@ -194,6 +198,9 @@ impl Cluster {
                 let mut validator = Validator::with_rules(start, timing, limits);
                 if accepts_lost_votes {
                     validator.accept_lost_votes();
+                }
+                if let Some(height) = discard_height {
+                    validator.discard_blocks_above(height);
                 }
                 Box::new(validator)
             }),

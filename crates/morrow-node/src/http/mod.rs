@@ -84,7 +84,10 @@ async fn get_health(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse 
 }
 
 async fn get_readiness(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
-    create_probe_response("ready", reporter.snapshot.get().get_unready_reason())
+    create_probe_response(
+        "ready",
+        reporter.snapshot.get().describe_unready_reason().as_deref(),
+    )
 }
 
 /// Without an operation it answers for a wipe, which needs the most.

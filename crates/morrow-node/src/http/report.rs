@@ -29,7 +29,7 @@ pub struct Reporter {
 impl Reporter {
     /// Adds to the reason for not being ready how far behind the validator is, or which votes it lacks.
     pub fn describe_unreadiness(&self, snapshot: &Snapshot) -> Option<String> {
-        let (reason, status) = (snapshot.get_unready_reason()?, &snapshot.status);
+        let (reason, status) = (snapshot.describe_unready_reason()?, &snapshot.status);
         let network_height = match status.is_network_height_known {
             true => status.network_height.to_string(),
             false => "unknown".to_owned(),

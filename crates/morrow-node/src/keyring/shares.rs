@@ -104,7 +104,8 @@ impl StoredShare {
         read_configuration_file(&self.path.with_file_name(Self::PARENT_FILE_NAME))
     }
 
-    pub(super) fn create_signer(&self, configuration: &Configuration) -> Result<ShareSigner<Bls>> {
+    /// Returns the signer of this share in the epoch of `configuration`.
+    pub fn create_signer(&self, configuration: &Configuration) -> Result<ShareSigner<Bls>> {
         let Configuration { change, threshold } = configuration;
         let index = change
             .find_index(self.member)

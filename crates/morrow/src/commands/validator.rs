@@ -1,6 +1,7 @@
 //! `morrow validator`.
 
 use morrow_core::{ManagerSetup, Validator};
+use morrow_types::Height;
 
 use crate::network::process::NodeArguments;
 use crate::output::print_line;
@@ -22,6 +23,10 @@ pub struct Arguments {
     /// contradicting a forgotten vote can fork the log; see docs/operations.md
     #[arg(long)]
     accept_lost_votes: bool,
+    /// Like --accept-lost-votes, and also give up the finalized blocks above HEIGHT, which may have
+    /// receipts. It applies only while HEIGHT is the durable height and no peer supplies the next block
+    #[arg(long, value_name = "HEIGHT")]
+    discard_above_height: Option<u64>,
     /// Vote in no earlier epoch. Pass the network's epoch if this validator has missed a change
     ///
     /// Until it learns of the change, its votes could help departed members to fork the log.
@@ -34,6 +39,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // Any later step can fail or be interrupted, and the next start has no flag.
+    if arguments.recover && !arguments.check {
+        arguments.node.mark_votes_lost()?;
+    }
     let setup = arguments.node.load_setup()?;
     if arguments.check {
         morrow_node::check_setup(&setup)?;
@@ -43,6 +52,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ));
     }
     let accepts_lost_votes = arguments.accept_lost_votes;
+    let discard_height = arguments.discard_above_height.map(Height);
     let manager_setup = ManagerSetup {
         recover: arguments.recover,
         min_epoch: arguments.min_epoch,
@@ -50,6 +60,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             let mut validator = Validator::new(start);
             if accepts_lost_votes {
                 validator.accept_lost_votes();
+            }
+            if let Some(height) = discard_height {
+                validator.discard_blocks_above(height);
             }
             Box::new(validator)
         }))

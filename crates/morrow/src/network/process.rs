@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_core::ManagerSetup;
-use morrow_node::{Setup, run_node};
+use morrow_node::{Config, Setup, run_node};
 use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{listen_for_stop_signal, wait_for_closed_input};
+use morrow_storage::{FileDisk, VoteLog};
 
 /// The flags of a process that runs one validator, honest or hostile.
 #[derive(clap::Args)]
@@ -28,6 +29,11 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
+    pub fn mark_votes_lost(&self) -> Result<()> {
+        let disk = FileDisk::open(Config::load(&self.config)?.data_directory)?;
+        Ok(VoteLog::mark_lost(disk)?)
+    }
+
     pub fn load_setup(&self) -> Result<Arc<Setup>> {
         if self.portable_arithmetic {
             assert!(

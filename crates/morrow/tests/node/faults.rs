@@ -188,3 +188,20 @@ fn idle_sockets_and_aborted_handshakes_do_not_keep_peers_out() {
             && network.get_metric(0, "process_open_fds") <= baseline_descriptors + 6.0
     });
 }
+
+#[test]
+fn recover_flag_outlasts_a_start_that_fails() {
+    let mut network = TestNetwork::initialize(&[]);
+    let [key_path, moved_path] = ["validator.key", "moved"].map(|name| network.get_path(0, name));
+    fs::rename(&key_path, &moved_path).unwrap();
+    let mut command = network.create_validator_command(0);
+    assert_failure(
+        &command.arg("--recover").output().unwrap(),
+        1,
+        "validator.key",
+    );
+    fs::rename(&moved_path, &key_path).unwrap();
+    network.start_validators(0..4);
+    assert!(network.read_log(0).contains("the vote log is missing"));
+    assert!(!network.get_path(0, "data/votes.lost").exists());
+}

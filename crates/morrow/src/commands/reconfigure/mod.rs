@@ -7,6 +7,7 @@ mod finish;
 mod join;
 mod propose;
 mod ready;
+mod recover;
 mod rehearse;
 mod seal;
 mod skip;
@@ -44,6 +45,7 @@ enum Command {
     Skip(skip::Arguments),
     Submit(submit::Arguments),
     Seal(seal::Arguments),
+    Recover(recover::Arguments),
     Rehearse(rehearse::Arguments),
 }
 
@@ -60,6 +62,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Skip(arguments) => skip::run(arguments),
         Command::Submit(arguments) => submit::run(arguments),
         Command::Seal(arguments) => seal::run(arguments),
+        Command::Recover(arguments) => recover::run(arguments),
         Command::Rehearse(arguments) => rehearse::run(arguments),
     }
 }

@@ -168,3 +168,49 @@ fn skipped_member_keeps_its_new_identity_and_gets_its_share_beside_a_pending_one
     network.run_members(3..4, "finish --channel first");
     network.wait_for_metric(3, "morrow_voting", 1.0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_from_before_a_resharing_resume_through_a_new_handover() {
+    let mut network = TestNetwork::start(&[]);
+    network.submit_transfers(5, 0).await;
+    let stop_all = |network: &mut TestNetwork| {
+        for index in 0..4 {
+            network.stop_validator(index, Signal::TERM);
+        }
+    };
+    stop_all(&mut network);
+    let export =
+        "archive export --data-directory validator-0/data --genesis genesis.json --output a";
+    let height = network.run_json(export)[0]["last_height"].as_u64().unwrap();
+    network.start_validators(0..4);
+    let blocks = network.read_blocks(0, height);
+    network.approve_refresh("c");
+    network.complete_resharing(0..4, "c");
+    for line in ["finish --channel c", "ready --channel c"] {
+        network.run_members(0..4, line);
+    }
+    network.read_output("reconfigure submit --directory . --channel c --wait 90");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    stop_all(&mut network);
+    for id in 0..4 {
+        std::fs::remove_dir_all(network.get_path(id, "data")).unwrap();
+        network.read_output(&format!(
+            "observe --directory . --data-directory validator-{id}/data --fill-validator {id} --import a --to-height {height}"
+        ));
+    }
+
+    let line = "recover --channel r --discard-above-height";
+    network.assert_member_failure(0, &format!("{line} 0"), "the last stored block has height");
+    let line = format!("{line} {height}");
+    assert!(network.run_members(0..2, &line).contains("Waiting"));
+    assert!(network.run_members(2..4, &line).contains("Complete"));
+    assert!(network.run_members(0..2, &line).contains("Complete"));
+    for id in 0..4 {
+        let mut command = network.create_validator_command(id);
+        command.arg("--accept-lost-votes");
+        network.spawn(id, command);
+    }
+    (0..4).for_each(|id| network.wait_until_ready(id));
+    network.submit_transfers(5, 0).await;
+    assert!(network.read_blocks(3, height) == blocks);
+}

@@ -1,0 +1,91 @@
+//! Resumes the log after more than f validators have lost state.
+//!
+//! The vote logs that remain can end below or above the stored blocks, and forgotten certificates
+//! stay valid. So a quorum notarizes the proposal of the last durable block again, in a *recovery
+//! view* far above every view in use. Consensus continues from that notarization, and all forgotten
+//! certificates are obsolete.
+//!
+//! A validator that has voted for a recovery sequences no successor from an earlier view. So the
+//! notarization and a new durability certificate of the abandoned branch cannot both form.
+
+use std::time::Duration;
+
+use morrow_types::{Height, Subject, View};
+
+use crate::consensus::Consensus;
+use crate::io::{DeltaPercent, Io};
+use crate::log::Log;
+use crate::restart::{Restart, TipRelation};
+use crate::tally::Tally;
+
+/// How long peers get to supply a later block, before a validator votes to resume without it or
+/// reports it as missing.
+pub(crate) const MISSING_BLOCK_TIMEOUT: DeltaPercent = DeltaPercent(3000);
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    /// The operator accepts the loss of the finalized blocks above this height.
+    pub discard_height: Option<Height>,
+    /// The recovery view that has deserved a vote since the given time.
+    candidate: Option<(View, Duration)>,
+}
+
+/// Returns the view in which the network would resume from the last sequenced block.
+pub(crate) fn get_recovery_view(consensus: &Consensus, log: &Log) -> Option<View> {
+    let view = consensus.get_view().max(log.get_tip_proposal().0);
+    view.get_recovery_view(log.get_sequenced_height())
+}
+
+pub(crate) fn get_tip_relation(consensus: &Consensus, log: &Log) -> TipRelation {
+    let tip = log.get_tip_proposal();
+    if consensus.get_view() <= tip.0 || consensus.voter.find_recovery_vote(tip).is_some() {
+        TipRelation::Unresolved
+    } else if log.is_tip_recovered() {
+        TipRelation::Recovered
+    } else {
+        TipRelation::Passed
+    }
+}
+
+impl Recovery {
+    /// Casts the recovery vote once its conditions have held for [`MISSING_BLOCK_TIMEOUT`].
+    pub fn advance(
+        &mut self,
+        io: &mut Io,
+        consensus: &mut Consensus,
+        log: &Log,
+        restart: &Restart,
+        tally: &Tally,
+    ) {
+        let previous = self.candidate.take();
+        let (Some(view), Some((tip_view, proposal))) = (
+            get_recovery_view(consensus, log),
+            log.get_sequencing_parent(io),
+        ) else {
+            return;
+        };
+        let (height, voter) = (log.get_synced_height(), &consensus.voter);
+        let is_behind = log.sync.network_height > height;
+        let has_successor = is_behind || consensus.store.get_finalized_view() > tip_view;
+        let is_requested = restart.accepts_lost_votes
+            && restart.has_required_answers(io, voter, consensus.get_view())
+            && match (self.discard_height == Some(height), has_successor) {
+                (true, true) => !is_behind || log.is_next_block_refused(),
+                (true, false) => !log.is_tip_recovered(),
+                (false, true) => false,
+                (false, false) => voter.get_vote_floor().is_none(),
+            };
+        // One of f + 1 voters is honest, so its operator has asked for the recovery.
+        let voters = tally.get_voters(&Subject::Notarize { view, proposal });
+        let may_join = !has_successor && voters.len() >= io.network.get_honest_threshold();
+        if log.get_sequenced_height() > height || !(is_requested || may_join) {
+            return;
+        }
+        let candidate = previous.filter(|(other, _)| *other == view);
+        let (_, since) = *self.candidate.insert(candidate.unwrap_or((view, io.now)));
+        if io.now >= since + io.get_delay(MISSING_BLOCK_TIMEOUT) {
+            self.discard_height = None;
+            consensus.voter.cast_recovery_vote(io, view, proposal);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! More than f validators lose state.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use morrow_core::{Event, VotingState};
+use morrow_storage::{Disk, MemoryDisk, VoteLog};
+use morrow_types::*;
+
+use crate::cluster::Cluster;
+
+const VOTE_LOG_NAME: &str = "votes.log";
+/// More than the duplicate window of `start_cluster`, plus 32 blocks.
+const JUMP_DISTANCE_MS: u64 = 90_000;
+
+fn start_cluster() -> Cluster {
+    let parameters = Parameters {
+        transfer_lifetime_ms: 10_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(2500);
+    cluster
+}
+
+fn order_transfer(cluster: &mut Cluster) -> Receipt {
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(1, &transfer);
+    let receipt = cluster.wait_for_receipt(ticket);
+    cluster.run_for(200);
+    receipt
+}
+
+fn stop_all(cluster: &mut Cluster) {
+    (0..4).for_each(|index| cluster.cut_power(index));
+    // Drops the messages in flight.
+    cluster.run_for(100);
+}
+
+fn take_backups(cluster: &Cluster) -> Vec<MemoryDisk> {
+    Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.take_snapshot()))
+}
+
+fn restore_backups(cluster: &mut Cluster, backups: &[MemoryDisk]) {
+    stop_all(cluster);
+    for (node, backup) in cluster.nodes.iter().zip(backups) {
+        node.disk.roll_back(backup);
+        VoteLog::mark_lost(node.disk.clone()).unwrap();
+    }
+}
+
+fn accept_lost_votes(cluster: &mut Cluster, indexes: Range<usize>, discard_height: Option<Height>) {
+    for index in indexes {
+        cluster.cut_power(index);
+        let node = &mut cluster.nodes[index];
+        (node.accepts_lost_votes, node.discard_height) = (true, discard_height);
+        cluster.start(index);
+        let node = &mut cluster.nodes[index];
+        (node.accepts_lost_votes, node.discard_height) = (false, None);
+    }
+}
+
+/// Returns the receipt of a new transfer.
+fn wait_for_new_blocks(cluster: &mut Cluster) -> Receipt {
+    let start_ms = cluster.get_now().unix_ms;
+    cluster.run_until(|cluster| {
+        cluster.nodes[1].events.iter().rev().take(50).any(
+            |event| matches!(event, Event::Sequenced { header, .. } if header.timestamp_ms > start_ms),
+        )
+    });
+    cluster.run_for(500);
+    order_transfer(cluster)
+}
+
+fn has_diverged(cluster: &Cluster, index: usize) -> bool {
+    (cluster.nodes[index].events.iter()).any(|event| matches!(event, Event::Diverged { .. }))
+}
+
+/// Validators 0 to 2 resume from backups of `age_ms`. Validator 3 is down, with its current disk.
+fn abandon_branch(age_ms: u64) -> (Cluster, Receipt) {
+    let mut cluster = start_cluster();
+    let backups = take_backups(&cluster);
+    cluster.run_for(age_ms);
+    restore_backups(&mut cluster, &backups[..3]);
+    accept_lost_votes(&mut cluster, 0..3, None);
+    let receipt = wait_for_new_blocks(&mut cluster);
+    (cluster, receipt)
+}
+
+#[test]
+fn blocks_resume_if_every_vote_log_ends_below_them() {
+    for has_survivor in [true, false] {
+        let mut cluster = start_cluster();
+        cluster.cut_power(0);
+        cluster.run_for(5000);
+        let before = order_transfer(&mut cluster);
+        stop_all(&mut cluster);
+        // Validator 3 stays down, so the survivor must join the recovery without a flag.
+        let lost_indexes = usize::from(has_survivor)..3;
+        for node in &cluster.nodes[lost_indexes.clone()] {
+            node.disk.remove_file(VOTE_LOG_NAME).unwrap();
+            node.disk.sync_directory().unwrap();
+        }
+        cluster.start(0);
+        accept_lost_votes(&mut cluster, lost_indexes, None);
+        let after = wait_for_new_blocks(&mut cluster);
+        assert_eq!(cluster.read_log(0), [before.transfer, after.transfer]);
+        assert_eq!(cluster.get_status(0).offenders, []);
+    }
+}
+
+/// The survivor has sequenced an acknowledged block without its certificate, and holds later
+/// finalizations without their proposals.
+#[test]
+fn finalized_blocks_without_data_are_reported_and_discarded_only_on_request() {
+    let mut cluster = start_cluster();
+    let proves_durability = |message: &Message| {
+        message.is_about_durable_block()
+            || matches!(message, Message::Vote(vote) if vote.subject.get_view().is_none())
+    };
+    cluster.set_filter(move |_, to, message| to != 0 || !proves_durability(message));
+    let before = order_transfer(&mut cluster);
+    let height = cluster.get_status(0).finalized_height;
+    assert!(cluster.get_status(0).durable_height < height);
+    cluster.set_filter(move |_, to, message| {
+        to != 0 || (matches!(message, Message::Certificate(_)) && !proves_durability(message))
+    });
+    order_transfer(&mut cluster);
+    cluster.run_for(3000);
+    stop_all(&mut cluster);
+    cluster.heal();
+    (1..4).for_each(|index| cluster.nodes[index].disk.wipe());
+    cluster.start(0);
+    accept_lost_votes(&mut cluster, 1..4, None);
+    cluster.run_for(20_000);
+    for status in (0..4).map(|index| cluster.get_status(index)) {
+        assert_eq!(status.durable_height, height);
+        assert!(status.missing_finalized_view.is_some());
+    }
+
+    accept_lost_votes(&mut cluster, 0..4, Some(height.minus(1)));
+    cluster.run_for(20_000);
+    assert_eq!(cluster.get_status(1).durable_height, height);
+    accept_lost_votes(&mut cluster, 0..4, Some(height));
+    let after = wait_for_new_blocks(&mut cluster);
+    assert_eq!(cluster.read_log(0), [before.transfer, after.transfer]);
+}
+
+#[test]
+fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
+    let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
+    let subjects = cluster.list_certified(3);
+    for subject in subjects.iter().rev() {
+        let message = Message::Certificate(cluster.certify(*subject));
+        (0..3).for_each(|to| cluster.inject(3, to, message.clone()));
+    }
+    let reader = morrow_storage::open_reader(cluster.nodes[3].disk.clone(), &cluster.network);
+    let reader = reader.unwrap();
+    let header = Arc::new(reader.read_header(reader.get_height()).unwrap().unwrap());
+    (0..3).for_each(|to| cluster.inject(3, to, Message::DurableHeader(header.clone())));
+    cluster.run_for(5000);
+    let second = order_transfer(&mut cluster);
+    assert_eq!(cluster.read_log(0), [first.transfer, second.transfer]);
+    assert!(!(0..3).any(|index| has_diverged(&cluster, index)));
+}
+
+#[test]
+fn longer_abandoned_branch_stops_only_its_holder() {
+    let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
+    cluster.start(3);
+    cluster.run_for(5000);
+    let diverged = Vec::from_iter((0..4).filter(|index| has_diverged(&cluster, *index)));
+    assert_eq!(diverged, [3]);
+    let second = order_transfer(&mut cluster);
+    assert_eq!(cluster.read_log(0), [first.transfer, second.transfer]);
+}
+
+#[test]
+fn holder_of_an_abandoned_branch_never_jumps_to_the_current_one() {
+    for is_pruned in [false, true] {
+        let (mut cluster, _) = abandon_branch(10_000);
+        cluster.run_for(JUMP_DISTANCE_MS + 10_000);
+        cluster.start(3);
+        let height = cluster.get_status(3).durable_height;
+        cluster.set_filter(move |_, _, message| match message {
+            Message::BlockChunk(chunk) if is_pruned => {
+                chunk.certified.header.height > height.plus(1)
+            }
+            _ => true,
+        });
+        cluster.run_for(if is_pruned { 120_000 } else { 5000 });
+        assert_eq!(has_diverged(&cluster, 3), !is_pruned);
+        assert_eq!(cluster.get_status(3).durable_height, height);
+    }
+}
+
+/// Undeclared rollbacks of a quorum fork the log without a recovery view.
+#[test]
+fn next_block_must_extend_the_log_before_a_jump() {
+    let mut cluster = start_cluster();
+    let backups = take_backups(&cluster);
+    order_transfer(&mut cluster);
+    stop_all(&mut cluster);
+    for (index, backup) in backups.iter().enumerate().take(3) {
+        cluster.nodes[index].disk.roll_back(backup);
+        cluster.start(index);
+    }
+    cluster.run_for(JUMP_DISTANCE_MS);
+    cluster.start(3);
+    let height = cluster.get_status(3).durable_height;
+    cluster.run_until(|cluster| has_diverged(cluster, 3));
+    assert_eq!(cluster.get_status(3).durable_height, height);
+}
+
+#[test]
+fn backfill_takes_no_block_of_an_abandoned_branch() {
+    let (mut cluster, receipt) = abandon_branch(30_000);
+    let disk = cluster.nodes[3].disk.take_snapshot();
+    let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
+    cluster.run_for(JUMP_DISTANCE_MS + 30_000);
+    cluster.nodes[3].disk.wipe();
+    cluster.start(3);
+    // Validator 2 answers from the abandoned branch, and sooner than any other.
+    for _ in 0..20_000 {
+        cluster.run_for(1);
+        for (from, to, message) in std::mem::take(&mut cluster.sent) {
+            if let (3, Some(2), Message::GetBlock { height, position }) = (from, to, message)
+                && let Some(chunk) = abandoned.read_chunk(height, position).unwrap()
+            {
+                cluster.inject(2, 3, Message::BlockChunk(Arc::new(chunk)));
+            }
+        }
+    }
+    let read_header = |index: usize, height| {
+        let storage = &cluster.nodes[index].process.as_ref().unwrap().storage;
+        storage.reader.read_header(Height(height)).unwrap()
+    };
+    for height in 1..=abandoned.get_height().0 {
+        assert_eq!(read_header(3, height), read_header(0, height));
+    }
+    assert_eq!(cluster.read_log(3), [receipt.transfer]);
+    assert_eq!(cluster.get_status(3).voting, VotingState::Voting);
+}
