@@ -1,0 +1,148 @@
+//! The sender index of pruned blocks, as validators exchange it.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The index names a sender by the first 48 bits of its key, so every prefix is below this.
+pub const SENDER_PREFIX_END: u64 = 1 << 48;
+/// The limit on the tombstones of a [`TombstonePage`].
+pub const MAX_PAGE_TOMBSTONES: usize = 1024;
+
+/// Senders with this prefix have no transfer above this height, in the blocks of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tombstone {
+    /// The start of the sender's key.
+    pub sender_prefix: u64,
+    /// At least the height of its last transfer.
+    pub height: u64,
+}
+
+/// Asks which senders may have transfers in some blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TombstoneQuery {
+    /// The heights of the blocks.
+    pub heights: Range<u64>,
+    /// The lowest sender prefix to list.
+    pub first_prefix: u64,
+}
+
+/// The unproven answer to a query. An absent sender below `end_prefix` has no transfer in its blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TombstonePage {
+    /// The query.
+    pub query: TombstoneQuery,
+    /// By ascending prefix.
+    pub tombstones: Vec<Tombstone>,
+    /// Where the next page starts, or [`SENDER_PREFIX_END`].
+    pub end_prefix: u64,
+}
+
+impl TombstonePage {
+    /// Returns whether the tombstones are ascending, and within the query and the size limit.
+    pub fn is_well_formed(&self) -> bool {
+        let prefixes = self.query.first_prefix..self.end_prefix;
+        let is_in_query = |tombstone: &Tombstone| {
+            prefixes.contains(&tombstone.sender_prefix)
+                && self.query.heights.contains(&tombstone.height)
+        };
+        self.tombstones.len() <= MAX_PAGE_TOMBSTONES
+            && !prefixes.is_empty()
+            && self.end_prefix <= SENDER_PREFIX_END
+            && self.tombstones.iter().all(is_in_query)
+            && (self.tombstones)
+                .is_sorted_by(|left, right| left.sender_prefix < right.sender_prefix)
+    }
+
+    /// Returns the longest page that follows from `pages` if fewer than `honest_threshold` are false.
+    /// They must be well-formed answers to one query, each from another member.
+    ///
+    /// Nothing certifies an absence, and honest pages differ because validators prune at other
+    /// heights. So each height is chosen between two honest ones, where an absent sender has height 0.
+    /// A liar can then neither hide a transfer nor add a sender.
+    pub fn combine_pages(pages: &[&Self], honest_threshold: usize) -> Option<Self> {
+        let mut end_prefixes = Vec::from_iter(pages.iter().map(|page| page.end_prefix));
+        end_prefixes.sort_unstable();
+        let mut combined = Self {
+            query: pages.first()?.query.clone(),
+            tombstones: Vec::new(),
+            end_prefix: *end_prefixes.iter().nth_back(honest_threshold - 1)?,
+        };
+        let mut tombstones = Vec::from_iter(pages.iter().flat_map(|page| &page.tombstones));
+        tombstones.sort_by_key(|tombstone| (tombstone.sender_prefix, tombstone.height));
+        for listed in tombstones.chunk_by(|left, right| left.sender_prefix == right.sender_prefix) {
+            let sender_prefix = listed[0].sender_prefix;
+            if sender_prefix >= combined.end_prefix {
+                break;
+            }
+            let answer_count =
+                pages.len() - end_prefixes.partition_point(|end| *end <= sender_prefix);
+            let get_sorted_height = |index: usize| {
+                let listed_index = index.checked_sub(answer_count - listed.len());
+                listed_index.map_or(0, |index| listed[index].height)
+            };
+            let height = get_sorted_height(honest_threshold - 1);
+            if height > get_sorted_height(answer_count - honest_threshold) {
+                combined.end_prefix = sender_prefix;
+            } else if height > 0 {
+                combined.tombstones.push(Tombstone {
+                    sender_prefix,
+                    height,
+                });
+            }
+        }
+        (combined.end_prefix > combined.query.first_prefix).then_some(combined)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn create_page(
+        heights: impl IntoIterator<Item = (u64, u64)>,
+        end_prefix: u64,
+    ) -> TombstonePage {
+        let tombstones = (heights.into_iter())
+            .filter(|(prefix, _)| *prefix < end_prefix)
+            .map(|(sender_prefix, height)| Tombstone {
+                sender_prefix,
+                height,
+            });
+        TombstonePage {
+            query: TombstoneQuery {
+                heights: 1..9,
+                first_prefix: 0,
+            },
+            tombstones: tombstones.collect(),
+            end_prefix,
+        }
+    }
+
+    #[test]
+    fn page_with_a_repeated_or_foreign_tombstone_is_malformed() {
+        assert!(create_page([(1, 2), (2, 8)], 9).is_well_formed());
+        for heights in [[(1, 2), (1, 3)], [(2, 2), (1, 3)], [(1, 2), (2, 9)]] {
+            assert!(!create_page(heights, 9).is_well_formed(), "{heights:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn two_liars_neither_change_a_page_nor_block_three_honest_ones(
+            truth in btree_map(0..6u64, 1..4u64, 0..6),
+            lies in vec((btree_map(0..6u64, 1..4u64, 0..6), 1..8u64), 0..=2),
+            honest_count in 0..=4usize,
+        ) {
+            let mut pages = vec![create_page(truth.clone(), 6); honest_count];
+            pages.extend(lies.into_iter().map(|(heights, end)| create_page(heights, end)));
+            let combined = TombstonePage::combine_pages(&Vec::from_iter(&pages), 3);
+            let end_prefix = combined.as_ref().map(|page| page.end_prefix);
+            prop_assert_eq!(combined, end_prefix.map(|end| create_page(truth, end)));
+            prop_assert!(honest_count < 3 || end_prefix == Some(6));
+        }
+    }
+}
