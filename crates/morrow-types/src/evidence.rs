@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Verifier;
 use serde::Serialize;
 
-use crate::{Network, Subject, ValidatorIndex, Vote};
+use crate::{Network, Subject, ValidatorIndex, View, Vote};
 
 /// Something that an honest validator never sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -94,6 +94,16 @@ impl Evidence {
             Self::InvalidShare { .. } => Offense::InvalidShare,
             Self::ConflictingVotes { .. } => Offense::ConflictingVotes,
         }
+    }
+
+    /// Returns whether the evidence proves an offense in the epoch of `network` and `verifier`. A stored
+    /// vote does not name its epoch, so only its signature shows whose index the evidence gives.
+    pub fn is_valid_in_epoch(&self, network: &Network, verifier: &dyn Verifier) -> bool {
+        let is_in_epoch = match self.get_subject() {
+            Subject::Stored { height, .. } => height > network.get_handover_height(),
+            subject => subject.get_view().map(View::get_epoch) == Some(network.get_epoch()),
+        };
+        is_in_epoch && self.verify(network, verifier).is_ok()
     }
 
     /// Checks that the evidence proves its offense.

@@ -13,6 +13,7 @@ use super::manager::{EpochManager, Transition};
 use super::records::take_epoch_records;
 use super::role::Role;
 use crate::io::{Input, Ticket};
+use crate::keyring::EpochKeys;
 use crate::status::Participation;
 use crate::validator::EpochStart;
 
@@ -149,7 +150,11 @@ impl EpochManager {
 
     /// Replaces a follower that has no jobs with the epoch's validator.
     fn start_validator(&mut self, is_successor: bool) {
-        let Some(signer) = self.epoch.keys.get_signer().cloned() else {
+        let Some(EpochKeys {
+            verifier,
+            signer: Some(signer),
+        }) = self.epoch.keys.keys.clone()
+        else {
             return;
         };
         let start = EpochStart {
@@ -158,7 +163,7 @@ impl EpochManager {
             configuration: Arc::clone(&self.epoch.configuration),
             signer,
             now: self.now,
-            records: take_epoch_records(&mut self.records, &self.epoch.network),
+            records: take_epoch_records(&mut self.records, &self.epoch.network, &*verifier),
             is_successor,
         };
         let mut machine = (self.setup.create_machine)(start);

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use morrow_core::{Input, get_max_request_wait};
-use morrow_types::{Envelope, Height, MAX_MEMBER_IDS, MemberId};
+use morrow_types::{Envelope, Height, MAX_MEMBER_IDS, MemberId, Network, Parameters};
 
 use super::Reader;
 use crate::fair_queue::FairQueue;
@@ -19,8 +19,10 @@ const MAX_REQUESTS_PER_PEER: usize = 256;
 const REQUEST_COST: usize = 8 * 1024;
 
 pub struct BlockServer {
-    /// Each has a height, a position in that block and its time of arrival.
+    /// Each has a height, a position in that block and the time after which it is dropped.
     requests: Arc<FairQueue<(Height, u32, Instant)>>,
+    /// Has the parameters of the current epoch.
+    network: Network,
 }
 
 impl BlockServer {
@@ -34,17 +36,17 @@ impl BlockServer {
         let requests = Arc::new(requests);
         let server = Self {
             requests: requests.clone(),
+            network: setup.network,
         };
         let mib_per_second = setup.config.limits.peer_block_mib_per_second.get() as usize;
         let mut limiter = RateLimiter::new(mib_per_second * MIB);
         let read_bytes = reader.metrics.block_read_bytes.with_label_values(&["peer"]);
-        let max_wait = get_max_request_wait(&setup.network);
         supervisor.spawn("block-server", ThreadClass::Background, move || {
             loop {
-                let (peer, (height, position, queued_at)) = requests.pop();
+                let (peer, (height, position, deadline)) = requests.pop();
                 let to = MemberId(peer as u16);
                 // Answers that nobody awaits would use up the rate, and make all later ones late too.
-                if queued_at.elapsed() > max_wait {
+                if Instant::now() > deadline {
                     reader.inputs.send(Input::BlockServed { to, byte_count: 0 });
                     continue;
                 }
@@ -64,9 +66,41 @@ impl BlockServer {
         Ok(server)
     }
 
+    pub fn set_parameters(&mut self, parameters: Parameters) {
+        self.network.parameters = parameters;
+    }
+
     /// Queues the request, or drops it if `peer` has too many queued.
     pub fn request_chunk(&self, peer: MemberId, height: Height, position: u32) {
+        let deadline = Instant::now() + get_max_request_wait(&self.network);
         self.requests
-            .try_push(peer.as_usize(), (height, position, Instant::now()));
+            .try_push(peer.as_usize(), (height, position, deadline));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use morrow_crypto::Bls;
+    use morrow_types::Genesis;
+
+    use super::*;
+
+    #[test]
+    fn request_may_wait_five_delay_bounds_of_the_current_epoch() {
+        let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [7; 32]);
+        let mut server = BlockServer {
+            requests: Arc::new(FairQueue::new(1, 1)),
+            network: genesis.to_network(),
+        };
+        server.set_parameters(Parameters {
+            delay_bound_ms: 10_000,
+            ..Parameters::default()
+        });
+        let requested_at = Instant::now();
+        server.request_chunk(MemberId(0), Height(1), 0);
+        let (_, (_, _, deadline)) = server.requests.pop();
+        assert!(deadline >= requested_at + Duration::from_secs(50));
     }
 }
