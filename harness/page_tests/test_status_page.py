@@ -221,6 +221,8 @@ def test_joiner_and_departed_member_blame_no_network(
 def check_other_followers(pages: list[Page]) -> None:
     """Every follower's report has the shape of the current one, and differs in the reason."""
     report = pages[0].evaluate("fetch('status.json').then((response) => response.json())")
+    for member in report["members"]:
+        member["is_connected"] = True
     for page in pages:
         page.route("**/status.json", lambda route: route.fulfill(json=report))
     for participation, headline, scope in [
@@ -231,3 +233,26 @@ def check_other_followers(pages: list[Page]) -> None:
     ]:
         report["status"]["participation"] = participation
         expect_state(pages, participation, headline, scope, [])
+    for member in report["members"]:
+        member["is_connected"] = False
+    report["status"]["participation"] = "joiner"
+    report["status"]["packages"] = [{"activation_ms": 0, "unprepared": [1], "skipped": []}]
+    report["unready_reason"] = "the validator is catching up"
+    expect_state(pages, "isolated", "This validator is waiting to join", "No peer is connected", [])
+    expect(pages[0].locator("#notices")).to_contain_text("not yet seen the preparation of: 1")
+
+
+def test_page_needs_no_recent_browser(processes: Processes, pages: list[Page]) -> None:
+    pages[0].add_init_script("delete Map.groupBy; delete Array.prototype.toSorted")
+    pages[0].reload()
+    expect(pages[0].locator("#validators")).to_contain_text(NAMES[6])
+
+
+@pytest.mark.xfail(strict=True, reason="a failed majority looks like a local network fault")
+def test_failed_majority_is_not_blamed_on_this_machine(
+    processes: Processes, pages: list[Page]
+) -> None:
+    processes.kill_validators([3, 4, 5, 6])
+    expect(pages[0].locator("tr", has_text="disconnected")).to_have_count(4)
+    expect(pages[0].locator("#headline")).not_to_have_text("This validator is starting")
+    assert find_figure(pages[0], "Problem").inner_text() != "Probably local"

@@ -77,7 +77,9 @@ function diagnoseLocalProblem(report, validators) {
   }
   if (status.participation !== "member") {
     const [level, headline, advice] = FOLLOWER_DIAGNOSES[status.participation];
-    return createDiagnosis(status.participation, level, headline, advice, level === "bad" ? "Local" : "None");
+    const isConnected = validators.some(({ state }) => state === "connected");
+    const scope = isConnected || status.participation === "departed" ? "None" : "No peer is connected";
+    return createDiagnosis(status.participation, level, headline, advice, level === "bad" ? "Local" : scope);
   }
   const failedCount = validators.filter(({ isFailed, state }) => isFailed && !OFFENDER_STATES.includes(state)).length;
   if (report.uptime_ms < STARTUP_DURATION_MS && (reason || failedCount > 0)) {

@@ -99,9 +99,11 @@ function renderBanner({ state, level, headline, advice }) {
   setContent("advice", advice);
 }
 
-function describeChange({ activation_ms, unprepared, skipped, preparation }) {
+function describeChange({ activation_ms, unprepared, skipped, preparation }, report) {
+  // Preparations arrive through the log, so an old log says nothing about the members.
+  const label = report.unready_reason ? "This validator has not yet seen the preparation of" : "Unprepared members";
   return [
-    `A change is pending from ${new Date(activation_ms).toUTCString()}. Unprepared members: ${unprepared.join(", ") || "none"}.`,
+    `A change is pending from ${new Date(activation_ms).toUTCString()}. ${label}: ${unprepared.join(", ") || "none"}.`,
     skipped.length > 0 && `Skipped members, which count as failed after it: ${skipped.join(", ")}.`,
     preparation in PREPARATION_PROBLEMS && `This validator is not prepared: ${PREPARATION_PROBLEMS[preparation]}.`,
   ].filter(Boolean).join(" ");
@@ -115,7 +117,8 @@ function renderDiagnosis(report, diagnosis) {
     ["Problem", scope],
     ["Banks to call", calls.length || "None"],
   ]));
-  setContent("calls", [...Map.groupBy(calls, (call) => call.reason)].map(([reason, group]) =>
+  const groups = new Map(calls.map(({ reason }) => [reason, calls.filter((call) => call.reason === reason)]));
+  setContent("calls", [...groups].map(([reason, group]) =>
     createElement("li", [...group.map(({ name }) => createElement("bdi", name)), createElement("span", reason)])));
   const notices = [
     report.status.has_twin && "Another process votes with this validator's key. Stop one of them.",
@@ -126,7 +129,7 @@ function renderDiagnosis(report, diagnosis) {
     report.status.unconfirmed_members.length > 0
       && `Members not seen in epoch ${report.status.epoch}: ${report.status.unconfirmed_members.join(", ")}. `
       + `Each should start with --min-epoch ${report.status.epoch}.`,
-    ...report.status.packages.map(describeChange),
+    ...report.status.packages.map((change) => describeChange(change, report)),
   ];
   setContent("notices", notices.filter(Boolean).map((text) => createElement("li", text)));
 }
@@ -189,7 +192,7 @@ function renderReport(report) {
   renderDiagnosis(report, diagnosis);
   renderFigures(report, validators);
   const getPriority = (validator) => 4 * (validator.offenses.length > 0) + 2 * validator.isFailed + validator.isSkipped;
-  const sorted = validators.toSorted((a, b) => getPriority(b) - getPriority(a));
+  const sorted = [...validators].sort((a, b) => getPriority(b) - getPriority(a));
   setContent("validators", sorted.map((validator) => createValidatorRow(validator, diagnosis)));
 }
 

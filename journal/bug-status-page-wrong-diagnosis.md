@@ -1,0 +1,27 @@
+# The status page gave wrong diagnoses (narrowed)
+
+A model found it in release 0.3.0. A joiner that reached no peer showed no problem, and a validator with an old log called
+prepared members unprepared. The page also blames the local machine when most peers fail, and shows the old margin for a few
+seconds after a quorum is lost.
+
+## Cause
+
+A follower's diagnosis ignored its connections, and the list of preparations ignored the log's age. The page also used
+`Map.groupBy` and `toSorted`, and reported their absence in an older browser as a validator that does not answer.
+
+## Fix and options
+
+A follower says when no peer is connected. An unready validator says only that it has not seen a preparation. The page uses
+neither function.
+
+The other two cases remain. One validator cannot tell a failed majority from its own isolation, and it notices a silent peer only
+after a timeout.
+
+## Cost
+
+None.
+
+## Test
+
+`test_joiner_and_departed_member_blame_no_network` and `test_page_needs_no_recent_browser`.
+`test_failed_majority_is_not_blamed_on_this_machine` is expected to fail.
