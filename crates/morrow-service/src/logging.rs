@@ -1,9 +1,10 @@
 //! Structured logs on standard error.
 
+use std::backtrace::Backtrace;
 use std::borrow::Cow;
 use std::io::{IsTerminal, Stderr, stderr};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{fmt, panic, process, thread};
 
@@ -21,6 +22,7 @@ const MAX_QUEUED_LINES: usize = 2_048;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 static QUEUE: OnceLock<NonBlocking> = OnceLock::new();
+static IS_JSON: AtomicBool = AtomicBool::new(false);
 
 /// The encoding of a log line.
 #[derive(Clone, Copy)]
@@ -56,6 +58,27 @@ pub fn initialize_logging(level: Level, format: LogFormat) {
     tracing_subscriber::registry()
         .with(layer.with_filter(filter))
         .init();
+    if matches!(format, LogFormat::Json) {
+        IS_JSON.store(true, Ordering::Relaxed);
+        panic::set_hook(Box::new(|info| {
+            let thread = thread::current();
+            let name = thread.name().unwrap_or_default();
+            write_json_error(&format!("thread '{name}' {info}\n{}", Backtrace::capture()));
+        }));
+    }
+}
+
+/// Returns whether each line of standard error must be a JSON object.
+pub fn is_json_format() -> bool {
+    IS_JSON.load(Ordering::Relaxed)
+}
+
+/// Writes a JSON log line without the queue, which an ending process no longer empties.
+pub fn write_json_error(message: &str) {
+    let builder = tracing_subscriber::fmt().log_internal_errors(false);
+    let builder = builder.with_writer(stderr).with_target(false);
+    let subscriber = builder.json().flatten_event(true).finish();
+    tracing::subscriber::with_default(subscriber, || tracing::error!("{message}"));
 }
 
 /// A value may quote a peer or a file, and must not start a line or control the terminal.

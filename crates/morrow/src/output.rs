@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use morrow_service::logging::escape_controls;
+use morrow_service::logging::{escape_controls, is_json_format, write_json_error};
 
 /// Arguments that parse but cannot be used together. It ends the process with exit code 2.
 #[derive(Debug)]
@@ -55,13 +55,21 @@ pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {
 /// Prints `error` with its causes and returns the exit code.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if !error.is::<OutputClosed>() {
-        // A message can quote its input, so no line of it may pass for a line of a result.
-        let message = escape_controls(&format!("{error:#}"), &['\n']).replace('\n', "\nerror: ");
-        // No other channel remains if standard error is closed too.
-        let _ = writeln!(io::stderr(), "error: {message}");
+        write_error(&format!("{error:#}"));
     }
     let is_usage_error = error.is::<UsageError>() || error.is::<morrow_ceremony::InvalidArgument>();
     ExitCode::from(if is_usage_error { 2 } else { 1 })
+}
+
+fn write_error(message: &str) {
+    let message = escape_controls(message, &['\n']);
+    if is_json_format() {
+        return write_json_error(&message);
+    }
+    // A message can quote its input, so no line of it may pass for a line of a result.
+    let message = message.replace('\n', "\nerror: ");
+    // No other channel remains if standard error is closed too.
+    let _ = writeln!(io::stderr(), "error: {message}");
 }
 
 /// Prints an error of the argument parser, which quotes an invalid value without escaping it.

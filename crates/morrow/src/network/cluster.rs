@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use morrow_api::NODES_FILE_NAME;
 use morrow_client::{Connector, NodeList};
-use morrow_node::{CONFIG_FILE_NAME, get_validator_directory};
+use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
+use morrow_service::sockets::bind_listener;
+use morrow_types::Genesis;
 use tokio::process::{ChildStdin, Command};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -41,6 +43,14 @@ impl Cluster {
             inputs: BTreeMap::new(),
             exits: JoinSet::new(),
         };
+        let commands = Vec::from_iter(commands);
+        // A running network keeps its logs and process id files, and is not mistaken for this one.
+        for (index, _) in &commands {
+            let path = get_validator_directory(directory, *index).join(CONFIG_FILE_NAME);
+            Config::load(&path)
+                .and_then(|config| bind_listener("api.listen", config.api.listen))
+                .with_context(|| format!("validator {index} did not start"))?;
+        }
         for (index, command) in commands {
             (cluster.start_child(index, &command))
                 .with_context(|| format!("cannot start validator {index}"))?;
@@ -52,13 +62,15 @@ impl Cluster {
     /// exits with an error first.
     pub async fn wait_until_ready(&mut self, id_limit: usize) -> Result<()> {
         let nodes = NodeList::read_file(&self.directory.join(NODES_FILE_NAME))?.nodes;
+        let (genesis, _) = Genesis::load(&self.directory.join(GENESIS_FILE_NAME))?;
+        let network_id = genesis.to_network().id;
         for node in nodes.iter().filter(|node| node.index.as_usize() < id_limit) {
             let connector = Connector::from_node(node)?;
             while self.inputs.contains_key(&node.index.as_usize()) {
                 tokio::select! {
                     biased;
                     exit = self.wait_for_exit() => self.check_startup_exit(exit?)?,
-                    () = wait_for_ready_status(&connector) => break,
+                    () = wait_for_ready_status(&connector, &network_id.0) => break,
                 }
             }
         }
@@ -126,8 +138,10 @@ impl Cluster {
     }
 }
 
-async fn wait_for_ready_status(connector: &Connector) {
-    while !(connector.get_status().await).is_ok_and(|status| status.is_ready) {
+async fn wait_for_ready_status(connector: &Connector, network_id: &[u8]) {
+    while !(connector.get_status().await)
+        .is_ok_and(|status| status.is_ready && status.network_id == network_id)
+    {
         sleep(READY_POLL_INTERVAL).await;
     }
 }

@@ -84,6 +84,38 @@ async fn devnet_survives_a_killed_child_and_leaves_no_process() {
 }
 
 #[test]
+fn second_devnet_names_the_port_conflict_and_keeps_the_process_ids() {
+    let network = TestNetwork::reserve();
+    let _devnet = Devnet::start(&network, &[]);
+    let read_process_id = || fs::read_to_string(network.get_path(0, "validator.pid")).unwrap();
+    let expected_id = read_process_id();
+    for directory in ["other", "."] {
+        let port = network.base_port;
+        let output = network.run_client(&format!(
+            "devnet --directory {directory} --base-port {port}"
+        ));
+        assert_failure(&output, 1, "cannot listen on");
+        assert!(!String::from_utf8_lossy(&output.stdout).contains("is ready"));
+        assert_eq!(read_process_id(), expected_id);
+    }
+}
+
+#[test]
+fn json_log_reports_the_cause_of_an_exit_as_json() {
+    let arguments = [
+        "validator",
+        "--config",
+        "missing.toml",
+        "--log-format",
+        "json",
+    ];
+    let output = create_command(&arguments).output().unwrap();
+    let line: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert_eq!(line["level"], "ERROR");
+    assert!(line["message"].as_str().unwrap().contains("missing.toml"));
+}
+
+#[test]
 fn devnet_reports_why_a_validator_did_not_start() {
     let network = TestNetwork::reserve();
     let _listener = std::net::TcpListener::bind(network.get_address(2, 1)).unwrap();
