@@ -1,5 +1,8 @@
 //! One connection of a hub: its TLS handshake, its timeouts, and the tokens that it has presented.
 
+use std::io;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -8,29 +11,38 @@ use axum::{BoxError, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use morrow_service::http2::{MAX_ANONYMOUS_STREAMS, ResetCount, copy_uri};
 use morrow_service::sockets::set_write_timeout;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::Server;
 use crate::bodies::BODY_TIMEOUT;
 use crate::credentials::Grant;
 use crate::fragments::{FragmentScanner, TruncatedPaths};
+use crate::{Gateway, Server};
 
 const MAX_HTTP2_STREAM_COUNT: u32 = 16_384;
+/// h2 charges up to 256 bytes for a small DATA frame to half of this, and each stream may have one.
+const CONNECTION_WINDOW_BYTES: u32 = 2 * 256 * MAX_HTTP2_STREAM_COUNT;
 pub const MAX_HEADER_BYTES: u32 = 64 * 1024;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+const ANONYMOUS_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a connection shares with its requests.
 #[derive(Clone, Default)]
 pub struct ConnectionState {
     grants: Arc<Mutex<Vec<Grant>>>,
+    /// Cancelled with the first grant.
+    authentication: CancellationToken,
+    /// Cancelled to ask the client to use a new connection.
+    reconnection: CancellationToken,
+    anonymous_stream_count: Arc<AtomicUsize>,
     /// Cancelled when the client has not read a response in time.
     pub write_timeout: CancellationToken,
     pub truncated_paths: TruncatedPaths,
@@ -38,21 +50,40 @@ pub struct ConnectionState {
 
 impl ConnectionState {
     pub fn is_authenticated(&self) -> bool {
-        !self.lock_grants().is_empty()
+        self.authentication.is_cancelled()
     }
 
     pub fn record_grant(&self, grant: Grant) {
         let mut grants = self.lock_grants();
         if !grants.contains(&grant) {
             grants.push(grant);
+            self.authentication.cancel();
         }
+    }
+
+    /// Asks for a new connection before reading pauses, so that frequent probes never hang.
+    pub fn record_anonymous_stream(&self) {
+        let count = self.anonymous_stream_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if count >= MAX_ANONYMOUS_STREAMS / 2 {
+            self.reconnection.cancel();
+        }
+    }
+
+    /// Returns at `deadline`, or never if the client has presented a token by then.
+    async fn wait_for_anonymous_timeout(&self, deadline: Instant) {
+        sleep_until(deadline).await;
+        if self.is_authenticated() {
+            std::future::pending().await
+        }
+    }
+
+    fn is_revoked(&self, gateway: &Gateway) -> bool {
+        (self.lock_grants().iter()).any(|grant| gateway.credentials.has_withdrawn(grant))
     }
 
     async fn wait_until_revoked(&self, server: &Server) {
         let mut gateways = server.0.subscribe();
-        let revocation = gateways.wait_for(|gateway| {
-            (self.lock_grants().iter()).any(|grant| gateway.credentials.has_withdrawn(grant))
-        });
+        let revocation = gateways.wait_for(|gateway| self.is_revoked(gateway));
         revocation.await.expect("the server holds the sender");
     }
 
@@ -69,13 +100,14 @@ pub async fn serve_connection(
     state: ConnectionState,
 ) -> Result<(), BoxError> {
     tokio::select! {
-        result = serve_http(&server, router, socket, &state) => return result,
+        biased;
         () = state.wait_until_revoked(&server) => {
             tracing::info!("closing a connection whose token was withdrawn");
         }
         () = state.write_timeout.cancelled() => {
             tracing::warn!("closing a connection that has not read a response within {BODY_TIMEOUT:?}");
         }
+        result = serve_http(&server, router, socket, &state) => return result,
     }
     Ok(())
 }
@@ -86,6 +118,7 @@ async fn serve_http(
     socket: TcpStream,
     state: &ConnectionState,
 ) -> Result<(), BoxError> {
+    let deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
     set_write_timeout(&socket, IDLE_TIMEOUT)?;
     // A connection must not hold the gateway, whose client has to close after a reload.
     let (acceptor, shutdown) = {
@@ -98,30 +131,45 @@ async fn serve_http(
     };
     let stream = match acceptor {
         Some(acceptor) => Either::Left(Box::new(
-            timeout(AUTHENTICATION_TIMEOUT, acceptor.accept(socket)).await??,
+            timeout_at(deadline, acceptor.accept(socket)).await??,
         )),
         None => Either::Right(socket),
     };
     let (mut scanner, paths) = (FragmentScanner::new(), state.truncated_paths.clone());
     let stream = InspectReader::new(stream, move |bytes| scanner.scan_bytes(bytes, &paths));
+    let (access_state, gateways) = (state.clone(), server.0.subscribe());
+    let check_access = move || match access_state.is_revoked(&gateways.borrow()) {
+        true => Err(io::Error::other("the token was withdrawn")),
+        false => Ok(()),
+    };
+    let authentication = state.authentication.clone().cancelled_owned();
+    let (stream, resets) = ResetCount::attach_with_access(stream, authentication, check_access);
     let request_state = state.clone();
     let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
+        copy_uri(&mut request);
         request.extensions_mut().insert(request_state.clone());
         request
     }));
     let builder = create_builder();
-    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let wait_until_closing = async {
-        let _ = timeout(AUTHENTICATION_TIMEOUT, shutdown.cancelled()).await;
-        if state.is_authenticated() {
-            shutdown.cancelled().await;
+    let serving = pin!(async {
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            result = &mut connection => return result,
+            () = shutdown.cancelled() => {}
+            () = state.reconnection.cancelled() => {}
+            () = state.wait_for_anonymous_timeout(deadline) => {}
         }
-    };
-    tokio::select! {
-        result = &mut connection => return result,
-        () = wait_until_closing => connection.as_mut().graceful_shutdown(),
-    }
-    timeout(DRAIN_TIMEOUT, connection).await?
+        connection.as_mut().graceful_shutdown();
+        tokio::select! {
+            result = timeout(DRAIN_TIMEOUT, connection) => result?,
+            () = state.wait_for_anonymous_timeout(Instant::now() + ANONYMOUS_DRAIN_TIMEOUT) => Ok(()),
+        }
+    });
+    resets
+        .run_connection(serving, MAX_HTTP2_STREAM_COUNT, |_| {
+            state.reconnection.cancel()
+        })
+        .await?
 }
 
 fn create_builder() -> Builder<TokioExecutor> {
@@ -131,6 +179,7 @@ fn create_builder() -> Builder<TokioExecutor> {
         .max_buf_size(MAX_HEADER_BYTES as usize);
     (builder.http2().timer(TokioTimer::new()))
         .keep_alive_interval(IDLE_TIMEOUT)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
         // The default closes the connection when a client cancels 21 new requests together.

@@ -9,6 +9,7 @@ use morrow_client::NodeSurvey;
 use morrow_service::certificates::{CertificateLog, CertificateReport};
 use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::error::ErrorCode;
@@ -16,6 +17,9 @@ use crate::{ApiError, Gateway, Server};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Limits the jobs that requests without a token can queue for the state file.
+static HEALTH_QUERIES: Semaphore = Semaphore::const_new(256);
 
 impl Gateway {
     pub fn get_unready_reason(&self) -> Option<&'static str> {
@@ -93,12 +97,22 @@ async fn follow_log(gateway: &Gateway) {
 
 /// Healthy means that the state file answers. Validators have no effect on it.
 pub async fn get_health(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, ApiError> {
-    let query = timeout(
-        HANG_TIMEOUT,
-        gateway.payer.get_record().count_paid_references(),
-    );
+    let query = timeout(HANG_TIMEOUT, async {
+        let permit = HEALTH_QUERIES.acquire().await;
+        // A queued job outlives a cancelled request, so its permit must too.
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            gateway
+                .payer
+                .get_record()
+                .count_paid_references()
+                .await
+                .ok()
+        });
+        task.await.ok().flatten()
+    });
     // This needs no token, so the cause, which names the file, is left to the log.
-    (query.await.ok().and_then(Result::ok)).context("the state file does not answer")?;
+    (query.await.ok().flatten()).context("the state file does not answer")?;
     Ok("ok\n")
 }
 

@@ -87,6 +87,14 @@ impl Server {
     /// block streams move to the new client. An error is returned, and changes only the metrics.
     pub fn apply_reload(&self, settings: Result<Settings>) -> Result<()> {
         let previous = self.get_gateway();
+        let settings = settings.and_then(|settings| {
+            if let (Some(tls), Some(current)) =
+                (&settings.credentials.tls, &previous.credentials.tls)
+            {
+                tls.chain.check_renewal(Some(&current.chain))?;
+            }
+            Ok(settings)
+        });
         previous.metrics.reload_failed.set(settings.is_err().into());
         let settings = settings?;
         self.0.send_replace(Arc::new(Gateway {

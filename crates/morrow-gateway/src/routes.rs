@@ -64,7 +64,11 @@ async fn handle_request(
     next: Next,
 ) -> Response {
     let request = request.map(|body| Body::new(DrainedBody(body)));
-    let response = match authorize_request(&server, &connection, &request) {
+    let authorization = authorize_request(&server, &connection, &request);
+    if request.version() == Version::HTTP_2 && !connection.is_authenticated() {
+        connection.record_anonymous_stream();
+    }
+    let response = match authorization {
         Ok(())
             if connection
                 .truncated_paths

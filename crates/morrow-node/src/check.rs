@@ -1,17 +1,24 @@
 //! Checks a configuration without starting a validator.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
-use crate::Setup;
 use crate::api::Authenticator;
-use crate::descriptors::reserve_descriptors;
+use crate::descriptors::{check_client_count, reserve_descriptors};
+use crate::timeline::check_timeline_file;
+use crate::{Config, Setup};
 
-/// Checks what [`Setup::load`] does not: the API clients, the limit on open files, and that every
-/// key file loads and can be erased. It binds no port and does not open the data directory, so the
-/// validator may be running.
+/// Checks what [`Setup::load`] does not: the API clients, the listeners, the timeline file, the limit
+/// on open files, and that every key file loads and can be erased. It binds no port and does not
+/// open the data directory, so the validator may be running.
 pub fn check_setup(setup: &Setup) -> Result<()> {
     reserve_descriptors(setup.keyring.roster.count_validators())?;
+    check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;
+    check_listeners(&setup.config)?;
+    if let Some(path) = &setup.config.timeline_file {
+        check_timeline_file(path, &setup.config.data_directory)
+            .with_context(|| format!("cannot create timeline_file {}", path.display()))?;
+    }
     // Every removal is a resharing, so the key files show it without the data directory.
     if let Some(configuration) = setup.keyring.get_latest_configuration() {
         (setup.config.api).check_client_members(&configuration.change, setup.keyring.member)?;
@@ -26,5 +33,24 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
         !report.is_server_authority,
         "api.tls.certificate has CA:TRUE, so no morrow command can connect"
     );
+    Ok(())
+}
+
+fn check_listeners(config: &Config) -> Result<()> {
+    let listeners = [
+        ("peer", config.peer.listen),
+        ("api", config.api.listen),
+        ("http", config.http.listen),
+    ];
+    for (name, address) in listeners.iter().filter(|(_, address)| address.port() != 0) {
+        for (other_name, other) in listeners.iter().filter(|(other, _)| other != name) {
+            let includes_host = address.ip() == other.ip()
+                || (address.ip().is_unspecified() && address.is_ipv4() == other.is_ipv4());
+            ensure!(
+                address.port() != other.port() || !includes_host,
+                "{name}.listen is {address}, which conflicts with {other_name}.listen {other}"
+            );
+        }
+    }
     Ok(())
 }

@@ -4,6 +4,7 @@
 use anyhow::{Result, ensure};
 use morrow_service::sockets::{MAX_DESCRIPTORS, get_descriptor_limit, raise_descriptor_limit};
 
+use crate::ApiConfig;
 use crate::peer::MAX_CONCURRENT_ATTEMPTS;
 
 /// Storage keeps under 32 files open. The rest is for polls, listeners, signals and a reload.
@@ -14,10 +15,25 @@ const LISTENER_COUNT: usize = 3;
 /// Above the 598 connections that the peers of the largest network open at once.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
 const MIN_CLIENT_CONNECTIONS: usize = 32;
+/// Half of these are guaranteed, and a gateway holds two connections.
+const DESCRIPTORS_PER_CLIENT: usize = 4;
 
 /// Raises the soft limit to the hard one. Fails if that is too low for `validator_count`.
 pub fn reserve_descriptors(validator_count: usize) -> Result<()> {
-    check_limit(raise_descriptor_limit()?, validator_count)
+    check_limit(raise_descriptor_limit()?, validator_count, 1)
+}
+
+/// Fails unless the limit guarantees connections to each client of `config`.
+pub fn check_client_count(config: &ApiConfig, validator_count: usize) -> Result<()> {
+    check_limit(
+        get_descriptor_limit(),
+        validator_count,
+        count_clients(config),
+    )
+}
+
+pub fn count_clients(config: &ApiConfig) -> usize {
+    config.tls.as_ref().map_or(1, |tls| tls.clients.len())
 }
 
 /// Returns how many connections each listener may hold before they are authenticated.
@@ -39,14 +55,14 @@ fn count_client_connections(limit: usize, validator_count: usize) -> usize {
     limit.saturating_sub(reserved_count + LISTENER_COUNT * count_pending_connections(limit))
 }
 
-fn check_limit(limit: usize, validator_count: usize) -> Result<()> {
-    let is_enough =
-        |limit: &usize| count_client_connections(*limit, validator_count) >= MIN_CLIENT_CONNECTIONS;
+fn check_limit(limit: usize, validator_count: usize, client_count: usize) -> Result<()> {
+    let min_count = MIN_CLIENT_CONNECTIONS.max(DESCRIPTORS_PER_CLIENT * client_count);
+    let is_enough = |limit: &usize| count_client_connections(*limit, validator_count) >= min_count;
     let min_limit = (limit..MAX_DESCRIPTORS as usize).find(is_enough);
     ensure!(
         is_enough(&limit),
         "the limit on open files is {limit}, but a network of {validator_count} validators needs \
-         at least {}; raise it with `ulimit -n` or LimitNOFILE",
+         at least {}; raise it with `ulimit -n` or LimitNOFILE (API clients: {client_count})",
         min_limit.unwrap_or(limit)
     );
     Ok(())
@@ -58,9 +74,17 @@ mod tests {
 
     #[test]
     fn check_names_the_lowest_sufficient_limit() {
-        assert!(check_limit(1024, 4).is_ok());
-        let error = check_limit(1024, 150).unwrap_err().to_string();
+        assert!(check_limit(1024, 4, 1).is_ok());
+        let error = check_limit(1024, 150, 1).unwrap_err().to_string();
         assert!(error.contains("at least 2159;"), "{error}");
-        assert!(check_limit(2159, 150).is_ok());
+        assert!(check_limit(2159, 150, 1).is_ok());
+    }
+
+    #[test]
+    fn accepted_limit_guarantees_two_connections_to_each_client() {
+        for limit in 2000..4000 {
+            let share = count_client_connections(limit, 150) / 2 / 150;
+            assert_eq!(check_limit(limit, 150, 150).is_ok(), share >= 2);
+        }
     }
 }

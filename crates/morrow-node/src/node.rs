@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 use crate::activity::ActivityMonitor;
 use crate::api::{ApiParts, Authenticator, spawn_api};
 use crate::clock::Clock;
-use crate::descriptors::reserve_descriptors;
+use crate::descriptors::{check_client_count, reserve_descriptors};
 use crate::driver::{Driver, InputSender};
 use crate::http::{Reporter, spawn_http};
 use crate::membership::Membership;
@@ -54,6 +54,7 @@ pub async fn run_node(
     let reload_signal = ReloadSignal::install_handler()?;
     let mut stop_signal = pin!(stop_signal);
     reserve_descriptors(setup.keyring.roster.count_validators())?;
+    check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     let authenticator = Authenticator::new(setup)?;
     let opening_setup = setup.clone();
     let opening = spawn_blocking(move || open_resources(&opening_setup));

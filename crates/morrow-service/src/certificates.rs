@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use morrow_types::read_text_file;
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
-use x509_cert::der::Decode;
+use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
 use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{TbsCertificate, Version};
 
@@ -20,6 +21,7 @@ pub struct Certificate {
     /// Its encoding.
     pub der: CertificateDer<'static>,
     fields: TbsCertificate,
+    signature: Vec<u8>,
 }
 
 /// A PEM file with at least one certificate.
@@ -34,7 +36,7 @@ pub struct CertificateFile {
 /// The state of the API's certificates at one time.
 #[derive(PartialEq, Eq)]
 pub struct CertificateReport {
-    /// Whether the server's whole chain is within its validity period.
+    /// Whether the server's own certificate is within its validity period.
     pub is_server_valid: bool,
     /// Whether the server's own certificate is an authority's, which a rustls client refuses.
     pub is_server_authority: bool,
@@ -66,8 +68,12 @@ impl CertificateLog {
 impl Certificate {
     fn parse(der: CertificateDer<'static>) -> Result<Self> {
         let parsed = x509_cert::Certificate::from_der(&der).ok();
-        let fields = parsed.context("it is not X.509")?.tbs_certificate;
-        Ok(Self { der, fields })
+        let parsed = parsed.context("it is not X.509")?;
+        Ok(Self {
+            der,
+            fields: parsed.tbs_certificate,
+            signature: parsed.signature.raw_bytes().to_vec(),
+        })
     }
 
     fn is_authority(&self) -> bool {
@@ -94,7 +100,34 @@ impl Certificate {
     }
 
     fn is_issued_by(&self, other: &Self) -> bool {
-        self.fields.issuer == other.fields.subject && self.fields.issuer != self.fields.subject
+        let has_other_name = self.fields.subject != other.fields.subject;
+        let has_other_key =
+            self.fields.subject_public_key_info != other.fields.subject_public_key_info;
+        // A self-signed renewal that keeps its name and key has no issuer but itself.
+        self.fields.issuer == other.fields.subject
+            && (has_other_name || has_other_key)
+            && self.verify_signature(other).unwrap_or(has_other_name)
+    }
+
+    /// Returns whether the key of `issuer` signed this, or `None` for an unsupported algorithm.
+    fn verify_signature(&self, issuer: &Self) -> Option<bool> {
+        let key = &issuer.fields.subject_public_key_info;
+        let key_id = key.algorithm.to_der().ok()?;
+        let signature_id = self.fields.signature.to_der().ok()?;
+        let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
+        // The identifiers of rustls lack the header of their sequence.
+        let algorithm = algorithms.all.iter().find(|it| {
+            key_id.ends_with(&it.public_key_alg_id())
+                && signature_id.ends_with(&it.signature_alg_id())
+        })?;
+        let contents = AnyRef::from_der(&self.der).ok()?.value();
+        let message = SliceReader::new(contents).ok()?.tlv_bytes().ok()?;
+        let key = key.subject_public_key.raw_bytes();
+        Some(
+            algorithm
+                .verify_signature(key, message, &self.signature)
+                .is_ok(),
+        )
     }
 
     fn describe_problem(&self, now: UnixTime) -> Option<String> {
@@ -117,6 +150,22 @@ impl CertificateFile {
         check_version(path, &certificates[0])?;
         let path = path.to_owned();
         Ok(Self { path, certificates })
+    }
+
+    /// Fails if this server chain brings a new certificate that is outside its validity period. The
+    /// one of `current` always passes, so that its expiry never blocks the removal of a client.
+    pub fn check_renewal(&self, current: Option<&Self>) -> Result<()> {
+        let certificate = &self.certificates[0];
+        let validity = &certificate.fields.validity;
+        ensure!(
+            certificate.is_valid(UnixTime::now())
+                || current.is_some_and(|file| file.certificates[0].der == certificate.der),
+            "the server certificate {} is valid only from {} to {}",
+            self.path.display(),
+            validity.not_before,
+            validity.not_after
+        );
+        Ok(())
     }
 
     /// Reads the certificates with which one client may connect, such as an old and a renewed one.
@@ -150,7 +199,7 @@ impl CertificateFile {
 }
 
 impl CertificateReport {
-    /// A chain is as good as its worst certificate, and a client's file as good as its best.
+    /// A chain expires with its worst certificate, and a client's file with its best.
     pub fn new<'a>(
         server: Option<&CertificateFile>,
         clients: impl Iterator<Item = &'a CertificateFile>,
@@ -167,7 +216,8 @@ impl CertificateReport {
         if let Some(file) = server
             && let Some(worst) = file.certificates.iter().min_by_key(get_rank)
         {
-            report.is_server_valid = worst.is_valid(now);
+            // A client stops at its trust anchor, so it may need none of the other certificates.
+            report.is_server_valid = file.certificates[0].is_valid(now);
             report.add_file("server", &file.path, worst, now);
             report.is_server_authority = file.certificates[0].is_authority();
             if report.is_server_authority {

@@ -1,16 +1,23 @@
-//! Limits the memory that the HTTP/2 library holds for a client beyond its open streams.
+//! Limits the memory and the work that a client can cause in the HTTP/2 library.
 
+mod transport;
+
+use std::io;
 use std::pin::Pin;
 
 use http::Request;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
-use tokio_util::io::InspectReader;
+
+use self::transport::GuardedTransport;
+pub use self::transport::MAX_ANONYMOUS_STREAMS;
 
 /// The fixed text that opens an HTTP/2 connection.
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
+const HEADERS_FRAME_TYPE: u8 = 1;
 const RESET_FRAME_TYPE: u8 = 3;
+const SETTINGS_FRAME_TYPE: u8 = 4;
 /// A client that is asked to reconnect may still reset its open streams, and those on their way.
 const RESET_LIMIT_FACTOR: usize = 3;
 
@@ -26,18 +33,24 @@ pub struct TooManyResets;
 pub struct ResetCount(watch::Sender<usize>);
 
 impl ResetCount {
-    /// Returns `transport` with a count of its resets. A client of HTTP/1 has none.
+    /// Returns `transport` with a count of its resets. A client of HTTP/1 has none. A read fails
+    /// after a flood of SETTINGS frames.
     pub fn attach(
         transport: impl AsyncRead + AsyncWrite + Send + Unpin,
     ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
-        let (count, mut scanner) = (watch::Sender::new(0), FrameScanner::default());
-        let sender = count.clone();
-        let inspect_bytes = move |bytes: &[u8]| {
-            if let reset_count @ 1.. = scanner.count_resets(bytes) {
-                sender.send_modify(|count| *count += reset_count);
-            }
-        };
-        (InspectReader::new(transport, inspect_bytes), Self(count))
+        Self::attach_with_access(transport, async {}, || Ok(()))
+    }
+
+    /// As [`Self::attach`], but reading pauses at [`MAX_ANONYMOUS_STREAMS`] until `authentication`
+    /// completes, and each read and write fails if `check_access` does.
+    pub fn attach_with_access(
+        transport: impl AsyncRead + AsyncWrite + Send + Unpin,
+        authentication: impl Future<Output = ()> + Send + 'static,
+        check_access: impl Fn() -> io::Result<()> + Send + Unpin,
+    ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
+        let count = watch::Sender::new(0);
+        let guarded = GuardedTransport::new(transport, count.clone(), authentication, check_access);
+        (guarded, Self(count))
     }
 
     /// Runs `connection`, which allows `max_stream_count` open streams. After that many resets it
@@ -76,28 +89,41 @@ struct FrameScanner {
     remaining_payload_bytes: usize,
 }
 
+#[derive(Default)]
+struct FrameCounts {
+    headers: usize,
+    resets: usize,
+    settings: usize,
+}
+
 impl FrameScanner {
-    fn count_resets(&mut self, mut bytes: &[u8]) -> usize {
-        let mut reset_count = 0;
+    fn count_missing_header_bytes(&self) -> usize {
+        self.is_http2.map_or(PREFACE.len(), |_| FRAME_HEADER_BYTES) - self.header.len()
+    }
+
+    fn count_frames(&mut self, mut bytes: &[u8]) -> FrameCounts {
+        let mut counts = FrameCounts::default();
         while !bytes.is_empty() && self.is_http2 != Some(false) {
-            let header_bytes = self.is_http2.map_or(PREFACE.len(), |_| FRAME_HEADER_BYTES);
+            let missing_bytes = self.count_missing_header_bytes();
             let start = self.remaining_payload_bytes.min(bytes.len());
-            let end = bytes.len().min(start + header_bytes - self.header.len());
+            let end = bytes.len().min(start + missing_bytes);
             self.remaining_payload_bytes -= start;
             self.header.extend(&bytes[start..end]);
             bytes = &bytes[end..];
-            if self.header.len() < header_bytes {
+            if end - start < missing_bytes {
                 break;
             }
             if let [high, middle, low, frame_type, _, _, _, _, _] = self.header[..] {
                 self.remaining_payload_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
-                reset_count += usize::from(frame_type == RESET_FRAME_TYPE);
+                counts.headers += usize::from(frame_type == HEADERS_FRAME_TYPE);
+                counts.resets += usize::from(frame_type == RESET_FRAME_TYPE);
+                counts.settings += usize::from(frame_type == SETTINGS_FRAME_TYPE);
             } else {
                 self.is_http2 = Some(self.header == PREFACE);
             }
             self.header.clear();
         }
-        reset_count
+        counts
     }
 }
 
@@ -129,7 +155,7 @@ mod tests {
                 let mut scanner = FrameScanner::default();
                 let counts = bytes
                     .chunks(length)
-                    .map(|chunk| scanner.count_resets(chunk));
+                    .map(|chunk| scanner.count_frames(chunk).resets);
                 assert_eq!(counts.sum::<usize>(), expected, "length={length}");
             }
         }

@@ -136,6 +136,9 @@ impl Authenticator {
     /// Applies `config` to new and open connections. After an error, nothing has changed.
     pub fn reload_policy(&self, config: &ApiConfig) -> Result<()> {
         let policy = AccessPolicy::load(config, self.key_origin, Some(&self.get_policy()))?;
+        if let Some(settings) = policy.get_tls_settings() {
+            settings.check_renewal(self.get_policy().get_tls_settings())?;
+        }
         self.policy.send_replace(policy.into());
         Ok(())
     }

@@ -20,6 +20,12 @@ const MAX_LARGE_CONNECTIONS: usize = 16;
 /// After the machine finds a client's queue full, the API refuses for it for this long, which
 /// keeps a flood off the consensus thread. A full queue takes longer than this to drain.
 const PAUSE_DURATION: Duration = Duration::from_millis(50);
+/// Finding an invalid signature takes up to 32 single checks, which delay the whole lane. Each adds
+/// this to its client's debt, which time repays.
+const INVALID_SIGNATURE_DEBT: Duration = Duration::from_millis(20);
+/// A client with more debt is paused.
+const ALLOWED_DEBT: Duration = Duration::from_secs(1);
+const MAX_DEBT: Duration = Duration::from_secs(11);
 
 pub struct Client {
     /// Fixed while the client is in `api.tls.clients`, and 0 without TLS.
@@ -34,6 +40,7 @@ pub struct Client {
     calls: CountLimit,
     lookups: Mutex<RateLimiter>,
     paused_until: Mutex<Instant>,
+    debt_repaid_at: Mutex<Instant>,
 }
 
 struct CountLimit(Arc<Semaphore>, IntGauge);
@@ -90,6 +97,7 @@ impl Client {
                 calls: CountLimit::new(limits.client_streams.get(), &metrics.client_streams),
                 lookups: Mutex::new(RateLimiter::new(lookups_per_second)),
                 paused_until: Mutex::new(Instant::now()),
+                debt_repaid_at: Mutex::new(Instant::now()),
             })
         };
         (0..Ticket::MAX_CLIENT_COUNT).map(create_client).collect()
@@ -108,7 +116,13 @@ impl Client {
         *self.paused_until.lock() = Instant::now() + PAUSE_DURATION;
     }
 
+    pub fn charge_invalid_signature(&self) {
+        let (now, mut repaid_at) = (Instant::now(), self.debt_repaid_at.lock());
+        *repaid_at = (now.max(*repaid_at) + INVALID_SIGNATURE_DEBT).min(now + MAX_DEBT);
+    }
+
     pub fn is_paused(&self) -> bool {
-        Instant::now() < *self.paused_until.lock()
+        let now = Instant::now();
+        now < *self.paused_until.lock() || now + ALLOWED_DEBT < *self.debt_repaid_at.lock()
     }
 }

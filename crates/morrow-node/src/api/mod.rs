@@ -106,7 +106,6 @@ pub fn spawn_api(
     // Each queued transfer holds part of its client's quota. A shared limit would let one client
     // exclude the others.
     let (submissions, submission_receiver) = crossbeam_channel::unbounded();
-    let (router, replies) = Router::spawn();
     let (limits, reader) = (&setup.config.limits, parts.reader);
     let max_connection_count = get_max_client_connections(setup.keyring.roster.count_validators());
     if max_connection_count < limits.client_connections.get() as usize {
@@ -116,6 +115,8 @@ pub fn spawn_api(
         );
     }
     let metrics = reader.metrics.clone();
+    let clients = Client::create_all(limits, max_connection_count, &metrics);
+    let (router, replies) = Router::spawn(clients.clone());
     let api = Api {
         network: setup.network,
         genesis: encode(&setup.genesis).into(),
@@ -127,7 +128,7 @@ pub fn spawn_api(
         inputs: reader.inputs.clone(),
         lookups: Lookups::spawn(supervisor, &reader, Arc::new(parts.snapshot.clone()))?,
         blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
-        clients: Client::create_all(limits, max_connection_count, &metrics),
+        clients,
         snapshot: parts.snapshot,
         authenticator: parts.authenticator.clone(),
         submissions,
@@ -138,6 +139,7 @@ pub fn spawn_api(
     };
     tokio::spawn(limit_connections(
         api.clients[0].clone(),
+        parts.authenticator.clone(),
         setup.keyring.roster.clone(),
     ));
     server::spawn_server(Arc::new(api), parts.listener, parts.authenticator)?;
@@ -145,10 +147,12 @@ pub fn spawn_api(
 }
 
 /// Keeps the connection pool of `client`, which all clients share, within the descriptors that peers leave.
-async fn limit_connections(client: Arc<Client>, roster: Arc<Roster>) {
+async fn limit_connections(client: Arc<Client>, authenticator: Authenticator, roster: Arc<Roster>) {
     loop {
         let validator_count = roster.count_validators();
         (client.connections).set_pool_total(get_max_client_connections(validator_count));
+        // Makes the access monitor divide the new total.
+        authenticator.policy.send_modify(|_| {});
         roster.wait_for_other_count(validator_count).await;
     }
 }

@@ -12,6 +12,7 @@ use morrow_core::{Refusal, Ticket};
 use morrow_types::DurableBlock;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use super::client::Client;
 use crate::lock::Mutex;
 
 /// A ticket is a session id followed by the index of a slot in that session.
@@ -56,6 +57,7 @@ pub enum SessionEvent {
 
 #[derive(Default)]
 pub struct Router {
+    clients: Vec<Arc<Client>>,
     sessions: Mutex<HashMap<u64, UnboundedSender<SessionEvent>>>,
     next_serial: AtomicU64,
 }
@@ -73,9 +75,12 @@ fn split_ticket(ticket: Ticket) -> (u64, usize) {
 }
 
 impl Router {
-    pub fn spawn() -> (Arc<Self>, ReplySender) {
+    pub fn spawn(clients: Vec<Arc<Client>>) -> (Arc<Self>, ReplySender) {
         let (sender, receiver) = unbounded_channel();
-        let router = Arc::new(Self::default());
+        let router = Arc::new(Self {
+            clients,
+            ..Self::default()
+        });
         tokio::spawn(router.clone().route_replies(receiver));
         (router, ReplySender(sender))
     }
@@ -123,6 +128,11 @@ impl Router {
                 self.send_event(id, SessionEvent::NeedsLookup(slot));
             }
             Reply::Refusal(ticket, refusal) => {
+                // A client that has ended its session is charged too.
+                if refusal == Refusal::InvalidSignature {
+                    self.clients[(ticket.0 >> Ticket::CLIENT_SHIFT) as usize]
+                        .charge_invalid_signature();
+                }
                 let (id, slot) = split_ticket(ticket);
                 self.send_event(id, SessionEvent::Refused(slot, refusal));
             }
@@ -133,6 +143,31 @@ impl Router {
     fn send_event(&self, session_id: u64, event: SessionEvent) {
         if let Some(events) = self.sessions.lock().get(&session_id) {
             let _ = events.send(event);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Limits;
+    use crate::metrics::Metrics;
+
+    #[test]
+    fn many_invalid_signatures_pause_only_their_client() {
+        let clients = Client::create_all(&Limits::default(), 32, &Metrics::new().unwrap());
+        let router = Router {
+            clients,
+            ..Router::default()
+        };
+        for (index, count, is_paused) in [(1, 1000, true), (2, 50, false), (0, 0, false)] {
+            let id = router.add_session(index, unbounded_channel().0);
+            router.remove_session(id);
+            for slot in 0..count {
+                let ticket = create_ticket(id, slot, false);
+                router.route_reply(Reply::Refusal(ticket, Refusal::InvalidSignature));
+            }
+            assert_eq!(router.clients[index].is_paused(), is_paused);
         }
     }
 }

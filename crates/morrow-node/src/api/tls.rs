@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_service::certificates::{CertificateFile, CertificateReport};
 use morrow_service::tls::TlsServer;
 use morrow_types::MemberId;
@@ -52,6 +52,18 @@ impl TlsSettings {
             clients,
             members: config.client_members.clone(),
         })
+    }
+
+    /// Fails if clients that accept the server certificate of `current` would refuse this one.
+    pub fn check_renewal(&self, current: Option<&Self>) -> Result<()> {
+        let is_authority = |settings: &Self| settings.check_certificates().is_server_authority;
+        let chain = &self.server.chain;
+        ensure!(
+            !is_authority(self) || current.is_some_and(is_authority),
+            "the server certificate {} has CA:TRUE, so no morrow command could connect",
+            chain.path.display()
+        );
+        chain.check_renewal(current.map(|settings| &settings.server.chain))
     }
 
     /// Returns the member that operates the client at `client_index`.

@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 pub(crate) use recorder::Recorder;
 use serde::{Deserialize, Serialize};
+pub(crate) use writer::check_timeline_file;
 
 /// The version of the timeline file format.
 pub const FORMAT_VERSION: u32 = 1;

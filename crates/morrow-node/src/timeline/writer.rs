@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, TryRecvError};
 use morrow_types::MAX_TEXT_FILE_BYTES;
+use rustix::fs::{Access, access};
 use serde::Serialize;
 
 use super::{Header, Record};
@@ -57,10 +58,19 @@ fn append_records(
     }
 }
 
-/// Renames `path` to `path.1`, and starts a new file. It replaces nothing but a timeline.
-fn rotate_file(path: &Path, header: &Header) -> Result<BufWriter<File>> {
-    let previous_path = path.with_added_extension("1");
-    for path in [path, &previous_path]
+/// Fails if [`write_records`] could not create `path`. It changes no file.
+pub fn check_timeline_file(path: &Path, data_directory: &Path) -> Result<()> {
+    check_replaceable(path)?;
+    let directory = path.parent().context("it is not a file")?;
+    // The start creates the data directory first.
+    if directory != data_directory || directory.exists() {
+        access(directory.join("."), Access::WRITE_OK | Access::EXEC_OK)?;
+    }
+    Ok(())
+}
+
+fn check_replaceable(path: &Path) -> Result<()> {
+    for path in [path, &path.with_added_extension("1")]
         .into_iter()
         .filter(|path| path.exists())
     {
@@ -74,8 +84,14 @@ fn rotate_file(path: &Path, header: &Header) -> Result<BufWriter<File>> {
             path.display()
         );
     }
+    Ok(())
+}
+
+/// Renames `path` to `path.1`, and starts a new file. It replaces nothing but a timeline.
+fn rotate_file(path: &Path, header: &Header) -> Result<BufWriter<File>> {
+    check_replaceable(path)?;
     if path.exists() {
-        fs::rename(path, previous_path)?;
+        fs::rename(path, path.with_added_extension("1"))?;
     }
     let file = OpenOptions::new()
         .write(true)

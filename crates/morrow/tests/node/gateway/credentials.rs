@@ -202,3 +202,30 @@ fn client_certificate_is_reloaded() {
     gateway.client.wait_for_status("GET /readyz", 200);
     gateway.client.pay_until_acknowledged(2..=2);
 }
+
+#[test]
+fn reload_refuses_an_expired_certificate_unless_it_is_already_in_use() {
+    let network = TestNetwork::initialize(&[]);
+    let key = rcgen::KeyPair::generate().unwrap();
+    morrow_node::create_secret_file(
+        &network.directory.path().join("server.key"),
+        key.serialize_pem(),
+    )
+    .unwrap();
+    let write_certificate = |end_year| {
+        let mut parameters = rcgen::CertificateParams::default();
+        parameters.not_after = rcgen::date_time_ymd(end_year, 1, 1);
+        network.write_file("server.pem", parameters.self_signed(&key).unwrap().pem());
+    };
+    write_certificate(2020);
+    let flags = "--server-certificate server.pem --server-private-key server.key";
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, flags);
+    gateway.reload_config();
+    write_certificate(4000);
+    gateway.reload_config();
+    write_certificate(2020);
+    send_signal(gateway.child.id(), Signal::HUP);
+    wait_until("the reload fails", || {
+        gateway.read_log().contains("is valid only from")
+    });
+}

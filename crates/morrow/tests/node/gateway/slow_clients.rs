@@ -122,3 +122,47 @@ fn client_that_sends_its_whole_body_first_gets_the_error() {
         client.assert_error("POST /v1/batches", &body, status, code);
     }
 }
+
+#[test]
+fn connection_window_allows_a_small_body_on_each_stream() {
+    let network = TestNetwork::initialize(&[]);
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, "");
+    let mut socket = gateway
+        .client
+        .send_bytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0")
+        .unwrap();
+    // Whether a burst is buffered depends on scheduling, so this checks the window that allows it.
+    let increment = loop {
+        let mut header = [0; 9];
+        socket.read_exact(&mut header).unwrap();
+        let mut payload = vec![0; header[2].into()];
+        socket.read_exact(&mut payload).unwrap();
+        if header[3] == 8 {
+            break u32::from_be_bytes(payload.try_into().unwrap());
+        }
+    };
+    assert!((increment + 65_535) / 2 >= 16_384 * 256, "{increment}");
+}
+
+#[tokio::test]
+async fn connection_without_a_token_gets_few_streams() {
+    let network = TestNetwork::initialize(&[]);
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, "");
+    let (sender, mut response_count) = (connect_http2(&gateway.client, 0).await, 0);
+    let send_request = async || {
+        let request = http::Request::get("http://localhost/").body(()).unwrap();
+        sender
+            .clone()
+            .ready()
+            .await?
+            .send_request(request, true)?
+            .0
+            .await
+    };
+    while let Ok(response) = send_request().await {
+        assert_eq!(response.status(), 401);
+        response_count += 1;
+        assert!(response_count <= 16);
+    }
+    assert!(response_count > 0);
+}

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use morrow_api::proto;
 use morrow_client::Connector;
+use morrow_service::certificates::CertificateFile;
 use rustix::process::Signal;
 use tonic::Streaming;
 
@@ -169,4 +170,56 @@ fn check_refuses_an_authority_as_the_server_certificate() {
     tls.write_file("api.pem", &tls.authority.pem());
     tls.write_file("api.key", &tls.authority.key().serialize_pem());
     assert_failure(&run_check(&tls.network), 1, "CA:FALSE");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reload_keeps_a_working_server_certificate() {
+    let mut tls = TlsNetwork::initialize();
+    let (certificate, client) = tls.create_client(YEAR);
+    tls.write_file(CLIENT_FILE, &certificate);
+    tls.network.start_validators(0..3);
+    tls.write_server_certificate(SystemTime::UNIX_EPOCH + 50 * YEAR);
+    for expected in [
+        "api.pem is valid only from",
+        "api.pem has CA:TRUE, so no morrow",
+    ] {
+        tls.network.signal_validator(0, Signal::HUP);
+        tls.network.wait_for_log(0, expected);
+        assert_eq!(tls.network.get_metric(0, RELOAD_FAILED), 1.0);
+        client.get_status().await.unwrap();
+        tls.write_file("api.pem", &tls.authority.pem());
+        tls.write_file("api.key", &tls.authority.key().serialize_pem());
+    }
+}
+
+#[test]
+fn expired_cross_certificate_is_only_a_warning() {
+    let mut tls = TlsNetwork::initialize();
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.not_after = rcgen::date_time_ymd(2020, 5, 30);
+    let expired = parameters.self_signed(tls.authority.key()).unwrap();
+    let chain = std::fs::read_to_string(tls.network.get_path(0, "api.pem")).unwrap();
+    tls.write_file("api.pem", &(chain + &expired.pem()));
+    assert!(run_check(&tls.network).status.success());
+    tls.network.start_validators(0..3);
+    tls.network.wait_for_log(0, "api.pem expired at 2020-05-30");
+    tls.network.wait_until_ready(0);
+}
+
+#[test]
+fn issuer_is_identified_by_its_signature_when_subjects_are_equal() {
+    let [issuer_key, key] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap());
+    let parameters = rcgen::CertificateParams::default();
+    let issuer = rcgen::CertifiedIssuer::self_signed(parameters.clone(), issuer_key).unwrap();
+    let issued = parameters.signed_by(&key, &issuer).unwrap();
+    let [old, renewed] = [(); 2].map(|()| parameters.self_signed(&key).unwrap());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(
+        &file,
+        [issued.pem(), issuer.pem(), old.pem(), renewed.pem()].concat(),
+    )
+    .unwrap();
+    let admitted = CertificateFile::read_client_certificates(file.path()).unwrap();
+    let actual = Vec::from_iter(admitted.certificates.iter().map(|it| &it.der));
+    assert_eq!(actual, [issued.der(), old.der(), renewed.der()]);
 }

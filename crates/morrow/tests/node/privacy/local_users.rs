@@ -69,3 +69,33 @@ fn ceremony_network_serves_only_its_own_and_listed_users() {
     network.start_observer(&format!("--allow-user-id {OTHER_USER_ID}"));
     read_block_as_user(&network, OBSERVER, other_user).unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_plaintext_client_submits_to_any_listener_on_the_port() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut channel = morrow_client::Connector::new(&url, None)
+        .unwrap()
+        .open_channel();
+    let request = morrow_api::proto::SubmitRequest {
+        transfer: "payment".into(),
+    };
+    let receive_request = async {
+        let socket = listener.accept().await.unwrap().0;
+        h2::server::handshake(socket)
+            .await
+            .ok()?
+            .accept()
+            .await?
+            .ok()
+    };
+    let is_received = tokio::select! {
+        received = receive_request => received.is_some(),
+        _ = channel.submit(request) => false,
+    };
+    assert!(
+        !is_received,
+        "known issue: the listener has proved no identity"
+    );
+}

@@ -61,3 +61,18 @@ fn key_file_may_be_readable_by_its_group_and_no_more() {
         assert_failure(&run_check(&network), 1, "chmod 600");
     }
 }
+
+#[test]
+fn check_refuses_an_unusable_timeline_file_and_conflicting_listeners() {
+    let network = TestNetwork::initialize(&[]);
+    for path in ["missing/timeline.jsonl", "validator.key"] {
+        network.edit_config(0, |config| config.timeline_file = Some(path.into()));
+        assert_failure(&run_check(&network), 1, "cannot create timeline_file");
+    }
+    network.edit_config(0, |config| {
+        config.timeline_file = Some("data/timeline.jsonl".into())
+    });
+    assert!(run_check(&network).status.success());
+    network.edit_config(0, |config| config.http.listen = config.api.listen);
+    assert_failure(&run_check(&network), 1, "conflicts with http.listen");
+}
