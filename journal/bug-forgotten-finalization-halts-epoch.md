@@ -25,8 +25,9 @@ A handover at a height that the log already holds in an earlier epoch is ignored
 
 A validator that falls behind in a recovered epoch learns so from answers to its queries, and no longer from forwarded certificates.
 
-Three cases remain, by reasoning. A second restore of the same backups reuses the first recovery's views. A handover on the abandoned branch, above the new height, is still accepted.
+Three cases remain. A second restore of the same backups reuses the first recovery's views. A handover on the abandoned branch, above the new height, is still accepted.
 And after the next change, an abandoned durability certificate counts again until the log has passed its height. Each lets a member that kept such a certificate stop blocks.
+`known_issue_second_restore_of_one_backup_survives_a_replay` shows the first, which `--discard-above-height` ends. The others are only reasoned.
 
 ## Test
 

@@ -26,8 +26,9 @@ The first version removed a rejected download instead of restarting it. The bloc
 
 One more round trip before a jump. Backfilled blocks are stored in order. A validator that missed a recovery catches up in order, and needs an empty data directory if peers have pruned the gap.
 
-Two cases remain, by reasoning. If peers have pruned the gap and the epoch has changed since the recovery, nothing shows that the old tip was abandoned. And the expected digests are kept in memory,
-so the first block of a gap after a restart or a handover, and a repaired block, are checked only against their certificates.
+Two cases remain. If peers have pruned the gap and the epoch has changed since the recovery, nothing shows that the old tip was abandoned. And the expected digests are kept in memory,
+so the first block of a gap after a restart, and a repaired block, are checked only against their certificates. `known_issue_repair_takes_no_block_of_an_abandoned_branch` shows the second;
+the first is only reasoned.
 
 ## Test
 

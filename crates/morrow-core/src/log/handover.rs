@@ -39,7 +39,8 @@ impl Log {
 
     /// Continues with the peers and parameters of `io`. No job may be running, and no write unsynced.
     pub fn enter_epoch(&mut self, io: &Io) {
-        self.sync.downloads = Downloads::new(&io.network);
+        let previous = std::mem::replace(&mut self.sync.downloads, Downloads::new(&io.network));
+        self.sync.downloads.filter = previous.filter;
         self.sync.history.clear_refusals();
         self.sync.set_block_period(io.get_block_interval());
         if let Some(window) = &mut self.window {

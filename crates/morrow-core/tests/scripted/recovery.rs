@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use morrow_core::{Event, VotingState};
-use morrow_storage::{Disk, MemoryDisk, VoteLog};
+use morrow_core::{Event, Input, VotingState};
+use morrow_storage::{BlockReader, Disk, MemoryDisk, VoteLog};
 use morrow_types::*;
 
 use crate::cluster::Cluster;
@@ -147,14 +147,19 @@ fn finalized_blocks_without_data_are_reported_and_discarded_only_on_request() {
     assert_eq!(cluster.read_log(0), [before.transfer, after.transfer]);
 }
 
-#[test]
-fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
-    let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
+/// Validator 3 sends every certificate that it has ever held.
+fn replay_certificates(cluster: &mut Cluster) {
     let subjects = cluster.list_certified(3);
     for subject in subjects.iter().rev() {
         let message = Message::Certificate(cluster.certify(*subject));
         (0..3).for_each(|to| cluster.inject(3, to, message.clone()));
     }
+}
+
+#[test]
+fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
+    let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
+    replay_certificates(&mut cluster);
     let reader = morrow_storage::open_reader(cluster.nodes[3].disk.clone(), &cluster.network);
     let reader = reader.unwrap();
     let header = Arc::new(reader.read_header(reader.get_height()).unwrap().unwrap());
@@ -213,6 +218,21 @@ fn next_block_must_extend_the_log_before_a_jump() {
     assert_eq!(cluster.get_status(3).durable_height, height);
 }
 
+/// For 20 s, validator 2 answers `requester` from `abandoned`, and sooner than any other peer.
+fn serve_abandoned_blocks(cluster: &mut Cluster, requester: usize, abandoned: &BlockReader) {
+    for _ in 0..20_000 {
+        cluster.run_for(1);
+        for (from, to, message) in std::mem::take(&mut cluster.sent) {
+            if let Message::GetBlock { height, position } = message
+                && (from, to) == (requester, Some(2))
+                && let Some(chunk) = abandoned.read_chunk(height, position).unwrap()
+            {
+                cluster.inject(2, requester, Message::BlockChunk(Arc::new(chunk)));
+            }
+        }
+    }
+}
+
 #[test]
 fn backfill_takes_no_block_of_an_abandoned_branch() {
     let (mut cluster, receipt) = abandon_branch(30_000);
@@ -221,17 +241,7 @@ fn backfill_takes_no_block_of_an_abandoned_branch() {
     cluster.run_for(JUMP_DISTANCE_MS + 30_000);
     cluster.nodes[3].disk.wipe();
     cluster.start(3);
-    // Validator 2 answers from the abandoned branch, and sooner than any other.
-    for _ in 0..20_000 {
-        cluster.run_for(1);
-        for (from, to, message) in std::mem::take(&mut cluster.sent) {
-            if let (3, Some(2), Message::GetBlock { height, position }) = (from, to, message)
-                && let Some(chunk) = abandoned.read_chunk(height, position).unwrap()
-            {
-                cluster.inject(2, 3, Message::BlockChunk(Arc::new(chunk)));
-            }
-        }
-    }
+    serve_abandoned_blocks(&mut cluster, 3, &abandoned);
     let read_header = |index: usize, height| {
         let storage = &cluster.nodes[index].process.as_ref().unwrap().storage;
         storage.reader.read_header(Height(height)).unwrap()
@@ -241,4 +251,60 @@ fn backfill_takes_no_block_of_an_abandoned_branch() {
     }
     assert_eq!(cluster.read_log(3), [receipt.transfer]);
     assert_eq!(cluster.get_status(3).voting, VotingState::Voting);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_repair_takes_no_block_of_an_abandoned_branch() {
+    let (mut cluster, receipt) = abandon_branch(30_000);
+    let disk = cluster.nodes[3].disk.clone();
+    let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
+    let height = receipt.certified.header.height;
+    cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
+    cluster.handle(0, Input::BlockDamaged(height));
+    serve_abandoned_blocks(&mut cluster, 0, &abandoned);
+    assert!(cluster.read_log(0) == [receipt.transfer], "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_second_restore_of_one_backup_survives_a_replay() {
+    let mut cluster = start_cluster();
+    let backups = take_backups(&cluster);
+    for (validator_count, duration_ms) in [(4, 20_000), (3, 0)] {
+        restore_backups(&mut cluster, &backups[..validator_count]);
+        accept_lost_votes(&mut cluster, 0..validator_count, None);
+        wait_for_new_blocks(&mut cluster);
+        cluster.run_for(duration_ms);
+    }
+    replay_certificates(&mut cluster);
+    cluster.run_for(10_000);
+    let status = cluster.get_status(0);
+    accept_lost_votes(&mut cluster, 0..3, Some(status.durable_height));
+    wait_for_new_blocks(&mut cluster);
+    assert!(status.missing_finalized_view.is_none(), "known issue");
+}
+
+/// The peers that hold the forgotten votes restart too, so no answer reveals the rollback.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_undeclared_snapshot_restore_casts_no_conflicting_vote() {
+    let mut cluster = start_cluster();
+    cluster.cut_power(3);
+    let backups = take_backups(&cluster);
+    order_transfer(&mut cluster);
+    cluster.run_for(5000);
+    stop_all(&mut cluster);
+    let forgotten_votes = cluster.list_votes(0);
+    // Validator 3 has missed those views, and validator 2 is hostile and pretends to have.
+    for index in [0, 2] {
+        cluster.nodes[index].disk.roll_back(&backups[index]);
+    }
+    for index in [0, 2, 3] {
+        cluster.start(index);
+    }
+    cluster.run_for(10_000);
+    let votes = cluster.list_votes(0);
+    let is_contradicted = |old: &Subject| votes.iter().any(|vote| vote.conflicts_with(old));
+    assert!(!forgotten_votes.iter().any(is_contradicted), "known issue");
 }
