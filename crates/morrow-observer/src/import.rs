@@ -9,6 +9,7 @@ use morrow_client::ChainVerifier;
 use morrow_storage::ArchiveReader;
 
 use crate::Observer;
+use crate::handovers::get_next_epoch;
 
 impl Observer {
     /// Stores the blocks of the archive at `path` that are not stored yet.
@@ -25,20 +26,26 @@ impl Observer {
         let handovers = archive
             .verify_handovers(&self.network, &*self.verifier)?
             .to_vec();
+        if let Err(error) = self.check_retained(*archive.get_heights().start()) {
+            tracing::warn!(?path, %error, "skipping the pruned blocks of the archive");
+        }
         let mut block_count = 0;
         for gap in self.list_gaps(archive.get_heights()) {
             archive.seek_to_height(*gap.start())?;
             let mut chain = ChainVerifier::new(self.network, self.verifier.clone(), *gap.start());
             while chain.get_next_height() <= *gap.end() {
                 let chunk = archive.read_chunk()?.context("the last block is missing")?;
+                let epoch = get_next_epoch(&chunk.lane_indexes);
                 if let Some(block) = chain.handle_chunk(chunk)? {
-                    self.store_archived_handovers(&handovers, block.get_header().height)
-                        .await;
+                    self.store_archived_handovers(&handovers, epoch).await;
                     self.store_block(block).await?;
                     block_count += 1;
                 }
             }
         }
+        let stored_epoch = self.replica.get_network().get_epoch();
+        self.store_archived_handovers(&handovers, stored_epoch)
+            .await;
         Ok(block_count)
     }
 }

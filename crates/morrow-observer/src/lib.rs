@@ -11,7 +11,7 @@ mod salvage;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use morrow_client::{Connector, NodeSurvey, VerifiedBlock};
 use morrow_crypto::GroupVerifier;
 use morrow_node::Replica;
@@ -24,7 +24,7 @@ pub struct Observer {
     network: Network,
     verifier: Arc<GroupVerifier>,
     sources: watch::Sender<Vec<Connector>>,
-    /// Held while handovers are fetched, because they must be stored in ascending order.
+    /// Held while handovers are fetched, so that each is stored once.
     handover_lock: Mutex<()>,
 }
 
@@ -55,9 +55,33 @@ impl Observer {
         tokio::select! {
             result = self.follow_log() => result,
             result = self.repair_gaps() => result,
+            () = self.repair_handovers() => Ok(()),
             () = self.monitor_sources() => Ok(()),
             () = self.replica.monitor_health() => Ok(()),
         }
+    }
+
+    /// Fails if retention has pruned `first_height`, because storage would discard its block.
+    pub fn check_retained(&self, first_height: Height) -> Result<()> {
+        let retained_height = self.replica.blocks.get_first_height();
+        ensure!(
+            first_height >= retained_height,
+            "cannot store height {first_height}: the data directory has pruned the heights below {retained_height} for good; pass --from-height {retained_height}, or fill an empty directory"
+        );
+        Ok(())
+    }
+
+    /// Fails unless every block at `heights` is synced.
+    pub fn check_stored(&self, heights: RangeInclusive<Height>) -> Result<()> {
+        self.check_retained(*heights.start())?;
+        if let Some(gap) = self.list_gaps(heights).first() {
+            bail!(
+                "heights {} to {} are missing or damaged; run the command again",
+                gap.start(),
+                gap.end()
+            );
+        }
+        Ok(())
     }
 
     async fn monitor_sources(&self) {

@@ -5,7 +5,7 @@
 //! (4), then from version 2 the file offset (8) of each block.
 //! It has no checksum: certificates cover the handovers and the blocks, which determine the offsets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,7 +13,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{
-    BlockChunk, Channel, EpochRecord, Handover, Height, Network, encode, hash_lane_indexes,
+    BlockChunk, Channel, EpochRecord, Handover, Height, Network, encode, get_index_epoch,
+    hash_lane_indexes,
 };
 
 use crate::permanent_log::read_records;
@@ -129,6 +130,8 @@ pub struct ArchiveReader<R> {
     input: R,
     heights: RangeInclusive<Height>,
     handovers: Vec<Arc<Handover>>,
+    /// The epochs that continue after the blocks that were read.
+    epochs: BTreeSet<u64>,
     /// The height and position of the next chunk, or `None` after the last block.
     next: Option<(Height, u32)>,
     /// The file offset of the next chunk.
@@ -171,6 +174,7 @@ impl<R: Read> ArchiveReader<R> {
             input,
             heights: first..=last,
             handovers,
+            epochs: BTreeSet::new(),
             next: Some((first, 0)),
             offset,
             block_offsets: BTreeMap::from([(first, offset)]),
@@ -190,6 +194,18 @@ impl<R: Read> ArchiveReader<R> {
             true => Ok(&self.handovers),
             false => Err(ArchiveError::InvalidHandover),
         }
+    }
+
+    /// Returns the epochs after the first that the chunks read so far reach, and whose handovers the
+    /// archive lacks.
+    pub fn list_missing_handovers(&self) -> Vec<u64> {
+        let is_stored = |epoch: u64| self.handovers.iter().any(|it| it.get_epoch() == epoch);
+        (self
+            .epochs
+            .range(1..)
+            .copied()
+            .filter(|epoch| !is_stored(*epoch)))
+        .collect()
     }
 
     /// Returns the heights that the archive claims to hold.
@@ -220,6 +236,7 @@ impl<R: Read> ArchiveReader<R> {
         {
             return Err(ArchiveError::InvalidChunk(height));
         }
+        (self.epochs).extend(chunk.lane_indexes.first().copied().map(get_index_epoch));
         let end = position.saturating_add(chunk.transfers.len() as u32);
         self.next = match end < header.transfer_count {
             true => Some((height, end)),

@@ -13,7 +13,7 @@ use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
-use crate::manifest::{Manifest, get_segment_name};
+use crate::manifest::{HistorySegments, Manifest, get_segment_name};
 use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
 use crate::retention::{Pruner, find_first_retained, has_prunable_gap};
@@ -23,6 +23,8 @@ use crate::store::Store;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 /// An unordered batch this many segments old is copied forward, so that it cannot stop retention.
 const MAX_BATCH_AGE_SEGMENTS: u32 = 4;
+/// The blocks of a shorter gap are not worth a history segment of their own.
+const MIN_HISTORY_GAP_BLOCKS: u64 = 16;
 
 /// The writer of the data log.
 pub struct DataLog(Poisonable<Writer>);
@@ -49,6 +51,7 @@ impl DataLog {
             epochs: PermanentLog::resume(&store.directory, epochs)?,
             store,
             segment,
+            history_segment: None,
             batches: replay.batches,
             height,
             lane_indexes,
@@ -56,7 +59,7 @@ impl DataLog {
             unindexed_blocks: BTreeMap::new(),
             bytes_since_manifest: 0,
             copied_bytes: 0,
-            pruner: Pruner::new(replay.first_files),
+            pruner: Pruner::new(replay.first_files, replay.history.highest_heights),
         };
         writer.write_manifest()?;
         Ok(Self(Poisonable::new(writer)))
@@ -76,6 +79,8 @@ impl DataLog {
 struct Writer {
     store: Arc<Store>,
     segment: LogFile,
+    /// The open one of the [`HistorySegments`], and the highest block at its creation.
+    history_segment: Option<(LogFile, u64)>,
     evidence: PermanentLog<Evidence>,
     epochs: PermanentLog<EpochRecord>,
     /// The batches above `lane_indexes`.
@@ -95,13 +100,18 @@ struct Writer {
 
 impl Writer {
     fn append(&mut self, record: &DataRecord) -> Result<()> {
+        if let DataRecord::Block(block) = record
+            && self.is_history(block.certified.header.height.0)
+        {
+            return self.append_history(block);
+        }
         let limit = self
             .store
             .options
             .segment_bytes
             .saturating_add(self.copied_bytes);
         if self.segment.get_end() >= limit.min(MAX_SEGMENT_BYTES) {
-            self.start_segment()?;
+            self.start_segment(self.segment.get_segment() + 1)?;
         }
         let start = self.segment.get_end();
         match record {
@@ -154,10 +164,71 @@ impl Writer {
         Ok(())
     }
 
-    /// Syncs the current segment first, so that only the last segment can have a torn tail.
-    fn start_segment(&mut self) -> Result<()> {
-        self.segment.sync()?;
+    /// Returns whether the block at `height` belongs in a history segment.
+    fn is_history(&self, height: u64) -> bool {
+        let catalog = self.store.get_catalog();
+        if self.store.options.retention_ms.is_none()
+            || !(catalog.first_height..catalog.height).contains(&height)
+        {
+            return false;
+        }
+        let retained = catalog.first_height..=catalog.height;
+        let gap = catalog
+            .held
+            .gaps(&retained)
+            .find(|gap| gap.contains(&height));
+        gap.is_some_and(|gap| {
+            gap.end() - gap.start() + 1 >= MIN_HISTORY_GAP_BLOCKS || self.can_append_history(height)
+        })
+    }
+
+    /// The start of the next segment states that no earlier segment has a block above `max_height`.
+    fn can_append_history(&self, height: u64) -> bool {
+        let limit = self.store.options.segment_bytes.min(MAX_SEGMENT_BYTES);
+        (self.history_segment.as_ref())
+            .is_some_and(|(file, max_height)| height <= *max_height && file.get_end() < limit)
+    }
+
+    fn append_history(&mut self, block: &DurableBlock) -> Result<()> {
+        let height = block.certified.header.height.0;
+        if !self.can_append_history(height) {
+            self.start_history_segment(height)?;
+        }
+        // The new segment's manifest can have pruned `height`, and so have closed the segment.
+        let Some((file, _)) = &mut self.history_segment else {
+            return Ok(());
+        };
+        let start = file.get_end();
+        let entry = write_block(file, &BTreeMap::new(), block)?;
+        self.unsynced_blocks.push((height, entry));
+        self.bytes_since_manifest += u64::from(file.get_end() - start);
+        let highest = self.pruner.history_heights.entry(file.get_segment());
+        highest.and_modify(|highest| *highest = height.max(*highest));
+        Ok(())
+    }
+
+    /// New blocks move on to a later segment. The manifest then names the history segment, so that a
+    /// start expects a torn tail there too.
+    fn start_history_segment(&mut self, height: u64) -> Result<()> {
+        self.sync_files()?;
         let number = self.segment.get_segment() + 1;
+        let file = create_segment(&self.store, number, self.height, &self.batches)?;
+        self.history_segment = Some((file, self.height));
+        self.pruner.history_heights.insert(number, height);
+        self.start_segment(number + 1)?;
+        self.segment.sync()?;
+        self.write_manifest()
+    }
+
+    /// Syncs the current segment first, so that only the last segment can have a torn tail.
+    fn start_segment(&mut self, number: u32) -> Result<()> {
+        self.segment.sync()?;
+        // A start cannot notice the loss of a last segment that no manifest names, so the next sync
+        // writes one. Smaller segments would defeat `manifest_interval_bytes`.
+        let options = &self.store.options;
+        if u64::from(options.segment_bytes) > options.manifest_interval_bytes {
+            self.bytes_since_manifest = options.manifest_interval_bytes;
+        }
         self.segment = create_segment(&self.store, number, self.height, &self.batches)?;
         let start = self.segment.get_end();
         let is_old = |location: &Location| number - location.segment > MAX_BATCH_AGE_SEGMENTS;
@@ -171,15 +242,24 @@ impl Writer {
         Ok(())
     }
 
-    fn sync(&mut self) -> Result<()> {
+    /// Makes all appended records durable and readable.
+    fn sync_files(&mut self) -> Result<()> {
         self.segment.sync()?;
+        if let Some((file, _)) = &mut self.history_segment {
+            file.sync()?;
+        }
         self.evidence.sync()?;
         self.epochs.sync()?;
-        let has_new_block = !self.unsynced_blocks.is_empty();
         for (height, entry) in self.unsynced_blocks.drain(..) {
             self.store.get_catalog_mut().insert_block(height, entry);
             self.unindexed_blocks.insert(height, entry);
         }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        let has_new_block = !self.unsynced_blocks.is_empty();
+        self.sync_files()?;
         let options = &self.store.options;
         if self.bytes_since_manifest >= options.manifest_interval_bytes
             || self.unindexed_blocks.len() >= options.manifest_interval_blocks
@@ -201,6 +281,11 @@ impl Writer {
         catalog.pin_blocks(&store.network, &self.lane_indexes);
         catalog.prune_blocks(first_height);
         catalog.trim_entries();
+        let highest_heights = self.pruner.history_heights.clone();
+        (self.history_segment).take_if(|(file, _)| {
+            highest_heights.get(&file.get_segment()) < Some(&catalog.first_height)
+        });
+        let history_file = self.history_segment.as_ref().map(|(file, _)| file);
         let manifest = Manifest {
             segment: self.segment.get_segment(),
             offset: self.segment.get_end(),
@@ -212,6 +297,10 @@ impl Writer {
                 .map(|r| (*r.start(), *r.end()))
                 .collect(),
             batches: self.batches.clone(),
+            history: HistorySegments {
+                highest_heights,
+                replay_start: history_file.map(|file| (file.get_segment(), file.get_end())),
+            },
         };
         drop(catalog);
         manifest.write(&store.directory)?;
@@ -219,9 +308,13 @@ impl Writer {
     }
 }
 
-fn follow_epoch(store: &Store, record: &EpochRecord) {
-    if let Some(handover) = record.get_handover() {
-        store.get_catalog_mut().epoch_network = Some(handover.to_network(&store.network));
+pub(crate) fn follow_epoch(store: &Store, record: &EpochRecord) {
+    let mut catalog = store.get_catalog_mut();
+    let epoch = catalog.epoch_network.map(|network| network.get_epoch());
+    if let Some(handover) = record.get_handover()
+        && Some(handover.get_epoch()) > epoch
+    {
+        catalog.epoch_network = Some(handover.to_network(&store.network));
     }
 }
 

@@ -18,6 +18,10 @@ pub const STORAGE_FORMAT_VERSION: u32 = 4;
 const MAGIC: [u8; 8] = *b"MORROWDB";
 pub(crate) const FILE_HEADER_BYTES: usize = 46 + CHECKSUM_BYTES;
 const DIRECTORY_NAME: &str = "the data directory";
+/// The errors of a failing device, and of ext4 and XFS for corrupt metadata.
+const MEDIUM_ERRORS: [Errno; 3] = [Errno::IO, Errno::UCLEAN, Errno::BADMSG];
+/// A network volume can fail a single read of intact data.
+const MAX_READ_ATTEMPTS: u32 = 3;
 
 /// Every format version keeps this layout, so that a newer file is not mistaken for a damaged one.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,6 +38,7 @@ pub(crate) struct Directory {
     network: Digest,
     /// `None` for a reader that accepts any validator's directory and writes nothing.
     validator: Option<ValidatorIndex>,
+    is_writable: bool,
 }
 
 impl Directory {
@@ -46,15 +51,24 @@ impl Directory {
             disk: Arc::new(disk),
             network,
             validator,
+            is_writable: validator.is_some(),
+        }
+    }
+
+    /// Returns the same directory for a replay that must change nothing.
+    pub fn to_read_only(&self) -> Self {
+        Self {
+            is_writable: false,
+            ..self.clone()
         }
     }
 
     pub fn is_writable(&self) -> bool {
-        self.validator.is_some()
+        self.is_writable
     }
 
     pub fn open_file(&self, name: &str) -> Result<Option<File>> {
-        let handle = add_context(self.disk.open_file(name), "open", name)?;
+        let handle = retry_read("open", name, 0, || self.disk.open_file(name))?;
         Ok(handle.map(|handle| File::new(name, handle)))
     }
 
@@ -140,16 +154,14 @@ impl File {
         Self { name, handle }
     }
 
-    /// Reports a short file and an unreadable sector as damage.
+    /// Reports a short file as damage.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        match self.handle.read_at(offset, buffer) {
-            Err(cause)
-                if cause.kind() == ErrorKind::UnexpectedEof
-                    || Errno::from_io_error(&cause) == Some(Errno::IO) =>
-            {
+        let read = || self.handle.read_at(offset, buffer);
+        match retry_read("read", &self.name, offset, read) {
+            Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::UnexpectedEof => {
                 Err(self.to_damage_error(offset))
             }
-            result => add_context(result, "read", &self.name),
+            result => result,
         }
     }
 
@@ -158,7 +170,7 @@ impl File {
     }
 
     pub fn get_length(&self) -> Result<u64> {
-        add_context(self.handle.get_length(), "measure", &self.name)
+        retry_read("measure", &self.name, 0, || self.handle.get_length())
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {
@@ -176,6 +188,32 @@ impl File {
     pub fn to_damage_error(&self, offset: u64) -> StorageError {
         let file = self.name.to_string();
         StorageError::DamagedFile { file, offset }
+    }
+}
+
+/// Repeats `read` after one of the [`MEDIUM_ERRORS`].
+fn retry_read<T>(
+    operation: &'static str,
+    name: &str,
+    offset: u64,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> Result<T> {
+    let is_medium_error = |cause: &io::Error| {
+        Errno::from_io_error(cause).is_some_and(|errno| MEDIUM_ERRORS.contains(&errno))
+    };
+    let mut result = read();
+    for _ in 1..MAX_READ_ATTEMPTS {
+        if result.as_ref().is_err_and(is_medium_error) {
+            result = read();
+        }
+    }
+    match result {
+        Err(cause) if is_medium_error(&cause) => Err(StorageError::Unreadable {
+            file: name.to_owned(),
+            offset,
+            cause,
+        }),
+        result => add_context(result, operation, name),
     }
 }
 

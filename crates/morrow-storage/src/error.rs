@@ -48,6 +48,15 @@ pub enum StorageError {
     /// Reads of blocks report this as [`StorageError::Damaged`].
     #[error("{file} is missing, truncated or damaged at offset {offset}")]
     DamagedFile { file: String, offset: u64 },
+    #[error("{0} is damaged or unreadable; the next start recovers its intact records")]
+    DamagedLog(&'static str),
+    /// The device or the file system has refused every attempt. The data may still be intact.
+    #[error("cannot read {file} at offset {offset}: {cause}")]
+    Unreadable {
+        file: String,
+        offset: u64,
+        cause: io::Error,
+    },
     #[error("a record of {bytes} bytes exceeds the size limit of {file}")]
     TooLarge { file: String, bytes: usize },
     #[error("the log is unusable after a failed write or sync")]
@@ -55,6 +64,14 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Returns the offset at which a file is damaged or unreadable, or `None` for another failure.
+    pub(crate) fn get_damage_offset(&self) -> Option<u64> {
+        match self {
+            Self::DamagedFile { offset, .. } | Self::Unreadable { offset, .. } => Some(*offset),
+            _ => None,
+        }
+    }
+
     pub(crate) fn from_io(operation: &'static str, file: &str, cause: io::Error) -> Self {
         Self::Io {
             operation,
@@ -68,7 +85,8 @@ impl StorageError {
 pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Ok(value) => Ok(Some(value)),
-        Err(StorageError::Damaged(_) | StorageError::DamagedFile { .. }) => Ok(None),
+        Err(StorageError::Damaged(_)) => Ok(None),
+        Err(error) if error.get_damage_offset().is_some() => Ok(None),
         Err(error) => Err(error),
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
+pub(crate) use self::permissions::is_storage_name;
 use self::permissions::restrict_directory;
 use crate::error::Result;
 use crate::{Disk, DiskFile, DiskSpace, StorageError};

@@ -57,6 +57,7 @@ pub(crate) enum FrameKind {
     BlockHead = 10,
     Epoch = 11,
     SenderPage = 12,
+    BatchLoss = 13,
 }
 
 /// A byte range of a segment. Files other than segments use the number 0.

@@ -27,7 +27,7 @@ pub(crate) fn parse_index_name(name: &str) -> Option<u64> {
         .ok()
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct IndexEntry {
     pub head: Location,
     pub timestamp_ms: u64,
@@ -46,6 +46,12 @@ impl IndexEntry {
             first_second: first_page.map_or(u32::MAX, |page| page.first_key.second),
             last_second: head.last_second,
         }
+    }
+
+    /// Returns whether this is the entry of `head` at `height`. An index file names no network or
+    /// validator, so only this comparison shows that an entry belongs to the segments.
+    pub fn describes(&self, height: u64, head: &BlockHead) -> bool {
+        head.certified.header.height.0 == height && *self == Self::new(self.head, head)
     }
 
     pub fn may_hold(&self, key: &TransferKey) -> bool {

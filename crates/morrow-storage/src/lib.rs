@@ -4,6 +4,7 @@
 //! `docs/storage.md` describes the files.
 
 mod archive;
+mod batch_loss;
 mod block_writer;
 mod cache;
 mod catalog;
@@ -11,6 +12,7 @@ mod data_log;
 mod directory;
 mod disk;
 mod error;
+mod file_check;
 mod file_disk;
 mod frame;
 mod index;
@@ -39,6 +41,7 @@ pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;
 pub use disk::{Disk, DiskFile, DiskSpace};
 pub use error::StorageError;
+pub use file_check::LostBlocks;
 pub use file_disk::{FileDisk, create_directory};
 pub use lookup::{Lookup, Resolution};
 #[cfg(feature = "simulation")]

@@ -25,6 +25,7 @@ pub(crate) const FIRST_FRAME_OFFSET: u32 = (FILE_HEADER_BYTES + WATERMARK_BYTES)
 /// From this size on, a system call costs less than a copy into the buffer.
 const DIRECT_WRITE_BYTES: usize = 32 << 10;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
+const SECTOR_BYTES: u32 = 512;
 
 pub(crate) struct LogFile {
     file: File,
@@ -166,12 +167,24 @@ pub(crate) struct Scan {
     end: u32,
     /// Whether the file header or a synced frame is invalid.
     pub is_damaged: bool,
+    /// Whether a read at `end` has failed. The watermark can lag by one sync, so such a frame may be
+    /// synced and intact.
+    has_unreadable_tail: bool,
 }
 
 impl Scan {
+    /// Converts damage in a read of the frame at `end` to `None`.
+    fn record_read<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        if matches!(result, Err(StorageError::Unreadable { .. })) {
+            (self.is_damaged, self.has_unreadable_tail) = (true, self.end >= self.watermark);
+        }
+        ignore_damage(result)
+    }
+
     /// Returns whether bytes follow the valid frames, and no valid watermark shows them to be unsynced.
     pub fn has_unexplained_tail(&self, file: &File) -> Result<bool> {
-        Ok(u64::from(self.end) < file.get_length()? && read_watermark(file)?.is_none())
+        Ok(self.has_unreadable_tail
+            || (u64::from(self.end) < file.get_length()? && read_watermark(file)?.is_none()))
     }
 }
 
@@ -191,19 +204,22 @@ pub(crate) fn scan_frames(
         is_damaged: !directory.check_header(file)?,
         watermark: read_watermark(file)?.unwrap_or(0).max(synced.end),
         end: synced.start,
+        has_unreadable_tail: false,
     };
     let limit = file.get_length()?.min(u32::MAX.into());
     let mut payload = Vec::new();
     loop {
         let is_synced = scan.end < scan.watermark;
-        let Some((header, location)) = read_frame_header(file, segment, scan.end, limit)? else {
+        let header = read_frame_header(file, segment, scan.end, limit);
+        let Some((header, location)) = scan.record_read(header)? else {
             if !is_synced {
                 return Ok(scan);
             }
             (scan.end, scan.is_damaged) = (scan.watermark, true);
             continue;
         };
-        if read_payload(file, &header, location, &mut payload)? {
+        let result = read_payload(file, &header, location, &mut payload);
+        if scan.record_read(result)?.is_some() {
             visit(header.kind, location, &payload);
         } else if is_synced {
             scan.is_damaged = true;
@@ -241,10 +257,14 @@ pub(crate) fn search_frames(
     let limit = file.get_length()?.min(u32::MAX.into());
     let (mut offset, mut payload) = (FIRST_FRAME_OFFSET, Vec::new());
     while u64::from(offset) < limit {
-        let frame = read_frame_header(file, segment, offset, limit)?;
-        offset += 1;
-        if let Some((header, location)) = frame
-            && read_payload(file, &header, location, &mut payload)?
+        let frame = read_frame_header(file, segment, offset, limit);
+        offset = match frame {
+            // Each read of a bad sector can take seconds.
+            Err(StorageError::Unreadable { .. }) => (offset | (SECTOR_BYTES - 1)).saturating_add(1),
+            _ => offset + 1,
+        };
+        if let Some((header, location)) = ignore_damage(frame)?
+            && ignore_damage(read_payload(file, &header, location, &mut payload))?.is_some()
         {
             visit(header.kind, location, &payload);
             offset = location.get_end() as u32;
@@ -253,16 +273,19 @@ pub(crate) fn search_frames(
     Ok(())
 }
 
-/// Reads the payload of `header` into `payload`, and returns whether it is intact.
+/// Reads the payload of `header` into `payload`, and verifies it.
 fn read_payload(
     file: &File,
     header: &FrameHeader,
     location: Location,
     payload: &mut Vec<u8>,
-) -> Result<bool> {
+) -> Result<()> {
     payload.resize(location.length as usize, 0);
-    let is_read = ignore_damage(file.read_at(location.offset.into(), payload))?.is_some();
-    Ok(is_read && header.matches(payload))
+    file.read_at(location.offset.into(), payload)?;
+    match header.matches(payload) {
+        true => Ok(()),
+        false => Err(file.to_damage_error(location.offset.into())),
+    }
 }
 
 /// Decodes every valid frame of the file `name`. Returns `None` if the file does not exist.
@@ -285,8 +308,11 @@ pub(crate) fn read_values<T: BorshDeserialize>(
     };
     let synced = FIRST_FRAME_OFFSET..FIRST_FRAME_OFFSET;
     let mut scan = scan_frames(directory, &file, 0, synced, visit)?;
+    // A running validator moves the tail and the watermark under a reader that holds no lock.
     scan.is_damaged |= has_invalid_value
-        || (has_tail(&file, scan.end)? && !is_watermark_explained(&file, &frame_ends)?);
+        || (directory.is_writable()
+            && has_tail(&file, scan.end)?
+            && !is_watermark_explained(&file, &frame_ends)?);
     Ok(Some((values, scan)))
 }
 
@@ -318,7 +344,7 @@ fn is_watermark_explained(file: &File, frame_ends: &[u32]) -> Result<bool> {
     Ok(masks.iter().any(is_completed))
 }
 
-fn read_watermark(file: &File) -> Result<Option<u32>> {
+pub(crate) fn read_watermark(file: &File) -> Result<Option<u32>> {
     let mut bytes = [0; WATERMARK_BYTES];
     let watermark = ignore_damage(file.read_at(WATERMARK_OFFSET, &mut bytes))?
         .and_then(|()| strip_checksum(WATERMARK_OFFSET, &bytes));
@@ -331,10 +357,10 @@ fn read_frame_header(
     segment: u32,
     start: u32,
     limit: u64,
-) -> Result<Option<(FrameHeader, Location)>> {
+) -> Result<(FrameHeader, Location)> {
     let mut bytes = [0; FRAME_HEADER_BYTES];
-    let is_read = ignore_damage(file.read_at(start.into(), &mut bytes))?;
-    Ok(is_read.and_then(|()| {
+    file.read_at(start.into(), &mut bytes)?;
+    let decode = || {
         let mut location = Location {
             segment,
             offset: start.checked_add(FRAME_HEADER_BYTES as u32)?,
@@ -343,5 +369,6 @@ fn read_frame_header(
         let header = FrameHeader::decode(location, &bytes)?;
         location.length = header.length;
         (location.get_end() <= limit).then_some((header, location))
-    }))
+    };
+    decode().ok_or_else(|| file.to_damage_error(start.into()))
 }

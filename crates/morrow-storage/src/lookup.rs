@@ -203,7 +203,10 @@ impl Search<'_> {
             let search =
                 |entry: IndexEntry| Ok((entry.timestamp_ms, self.find_receipt(height, entry)?));
             let timestamp_ms = match entry {
-                Some(entry) if !entry.may_hold(&self.key) => entry.timestamp_ms,
+                // The entry that ends a search is compared with its block.
+                Some(entry) if !entry.may_hold(&self.key) && !is_last(entry.timestamp_ms) => {
+                    entry.timestamp_ms
+                }
                 _ => match self.store.read_block(height, search)? {
                     Some((timestamp_ms, None)) => timestamp_ms,
                     Some((_, Some(receipt))) => return Ok(Some(Lookup::Found(receipt))),

@@ -1,6 +1,7 @@
 //! A summary of the segments up to one offset, so that a start replays only what follows it.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_types::BatchId;
@@ -42,6 +43,41 @@ pub(crate) struct Manifest {
     pub held: Vec<(u64, u64)>,
     /// The unordered batches.
     pub batches: BTreeMap<BatchId, Location>,
+    pub history: HistorySegments,
+}
+
+/// The segments that hold only old, fetched blocks. Among new blocks, their space would stay in use
+/// for a whole retention period after the fetch.
+#[derive(Clone, Default)]
+pub(crate) struct HistorySegments {
+    /// The highest block of each, by segment number. Deleted ones stay until `first_files` passes them.
+    pub highest_heights: BTreeMap<u32, u64>,
+    /// The segment that can still grow, and the offset at which its replay starts.
+    pub replay_start: Option<(u32, u32)>,
+}
+
+/// A manifest without history segments ends before this value.
+impl BorshSerialize for HistorySegments {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.highest_heights.is_empty() {
+            true => Ok(()),
+            false => (&self.highest_heights, self.replay_start).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for HistorySegments {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        let (highest_heights, replay_start) = match reader.read_to_end(&mut bytes)? {
+            0 => Default::default(),
+            _ => borsh::from_slice(&bytes)?,
+        };
+        Ok(Self {
+            highest_heights,
+            replay_start,
+        })
+    }
 }
 
 impl Manifest {
@@ -61,6 +97,7 @@ impl Manifest {
             first_height: 1,
             held: Vec::new(),
             batches: BTreeMap::new(),
+            history: HistorySegments::default(),
         }
     }
 

@@ -2,18 +2,26 @@
 
 use std::sync::Arc;
 
-use morrow_types::{EpochRecord, Evidence, LogRecord, Network, Restored, ValidatorIndex, View};
+use morrow_types::{
+    Checkpoint, EpochRecord, Evidence, LogRecord, Network, Restored, ValidatorIndex, View,
+};
 
+use crate::batch_loss::restore_loss_view;
+use crate::data_log::follow_epoch;
 use crate::directory::Directory;
 use crate::error::Result;
+use crate::file_disk::is_storage_name;
 use crate::manifest::{MANIFEST_NAME, Manifest, parse_segment_name};
-use crate::permanent_log::{quarantine_damage, read_records};
+use crate::permanent_log::{Contents, read_records};
 use crate::recovery::{
     ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
 };
+use crate::retention::{Pruner, find_first_retained};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
-use crate::{BlockReader, DataLog, Disk, Options, StorageError, VoteLog};
+use crate::{
+    BlockReader, DataLog, Disk, Options, SenderIndexer, SpaceLevel, StorageError, VoteLog,
+};
 
 /// An open data directory. The disk is released when the last of its parts is dropped.
 pub struct Opened {
@@ -27,6 +35,10 @@ pub struct Opened {
     pub restored: Restored,
     /// The damage that this start has found.
     pub report: ReplayReport,
+    /// Further proofs from quarantined files. The driver verifies them, and appends the valid ones.
+    pub unverified_evidence: Vec<Evidence>,
+    /// The same for packages and handovers.
+    pub unverified_epochs: Vec<EpochRecord>,
 }
 
 /// Creates the vote log of a validator that has never voted. Refuses a used directory.
@@ -56,17 +68,22 @@ pub fn open(
     let directory = Directory::new(disk, network.id, Some(validator));
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
     let log = read_vote_log(&directory)?;
-    let evidence = read_records(&directory)?;
-    let epochs = read_records(&directory)?;
+    let evidence = Contents::<Evidence>::read(&directory)?;
+    let epochs = Contents::<EpochRecord>::read(&directory)?;
     directory.sync()?;
+    free_space(&directory, network, options, &epochs.records)?;
     let store = Arc::new(Store::new(directory.clone(), *network, options));
     let mut replay = replay_segments(&store)?;
     let replayed_height = store.get_catalog().height;
     let checkpoint = restore_checkpoint(&store)?;
+    SenderIndexer::mark_unconfirmed_runs(&store)?;
     let copies = [
-        quarantine_damage::<Evidence>(&directory)?,
-        quarantine_damage::<EpochRecord>(&directory)?,
+        evidence.quarantine_damage(&directory)?,
+        epochs.quarantine_damage(&directory)?,
     ];
+    let unverified_evidence = evidence.search_quarantine(&directory)?;
+    let unverified_epochs = epochs.search_quarantine(&directory)?;
+    let (evidence, epochs) = (evidence.records, epochs.records);
     let report = ReplayReport {
         damaged_log_copies: copies.into_iter().flatten().collect(),
         lost_block_count: replayed_height - store.get_catalog().height,
@@ -80,6 +97,13 @@ pub fn open(
         None => Default::default(),
     };
     let batches = restore_batches(&store, &mut replay, &lane_indexes)?;
+    let has_lost_frames = replay.may_lack_batches
+        || !report.damaged_segments.is_empty()
+        || report.missing_segment_count > 0
+        || report.lost_block_count > 0;
+    // The next manifest erases every other sign of the loss.
+    let batch_loss_view =
+        restore_loss_view(&directory, &log, checkpoint.as_ref(), has_lost_frames)?;
     let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence, &epochs)?;
     let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
     let reader = BlockReader { store };
@@ -89,6 +113,7 @@ pub fn open(
         window,
         missing: reader.get_missing(),
         batches,
+        batch_loss_view,
         evidence,
         epochs,
     };
@@ -98,6 +123,54 @@ pub fn open(
         reader,
         restored,
         report,
+        unverified_evidence,
+        unverified_epochs,
+    })
+}
+
+/// If the volume is full, applies retention before the first write, and deletes temporary files.
+fn free_space(
+    directory: &Directory,
+    network: &Network,
+    options: Options,
+    epochs: &[EpochRecord],
+) -> Result<()> {
+    let space = directory.get_space()?;
+    if options.get_space_level(space) != SpaceLevel::Exhausted
+        && Options::default().get_space_level(space) != SpaceLevel::Exhausted
+    {
+        return Ok(());
+    }
+    let store = Store::new(directory.to_read_only(), *network, options);
+    let replay = replay_segments(&store)?;
+    for name in directory.list_files()? {
+        if name.ends_with(".tmp") && is_storage_name(&name) {
+            directory.remove_file(&name)?;
+        }
+    }
+    directory.sync()?;
+    let Some(Checkpoint { lane_indexes, .. }) = restore_checkpoint(&store)? else {
+        return Ok(());
+    };
+    epochs
+        .iter()
+        .for_each(|record| follow_epoch(&store, record));
+    let Some(first_height) = find_first_retained(&store, &lane_indexes)? else {
+        return Ok(());
+    };
+    store.get_catalog_mut().pin_blocks(network, &lane_indexes);
+    store.get_catalog_mut().prune_blocks(first_height);
+    let manifest = Manifest::read(directory)?;
+    let last_segment = replay.next_segment.saturating_sub(1);
+    let replay_segment = manifest.as_ref().map_or(last_segment, |it| it.segment);
+    let mut pruner = Pruner::new(replay.first_files, replay.history.highest_heights);
+    pruner.delete_files(&store, replay_segment)?;
+    manifest.map_or(Ok(()), |manifest| {
+        Manifest {
+            first_height,
+            ..manifest
+        }
+        .write(directory)
     })
 }
 

@@ -1,17 +1,16 @@
 //! The small files that retention never touches. Each is created with its first record.
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_types::{EpochRecord, Evidence};
+use morrow_types::{EpochRecord, Evidence, encode};
 
+use crate::StorageError;
 use crate::directory::Directory;
 use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
-use crate::log_file::{LogFile, read_values};
-
-/// A damaged file is copied in parts of this size, so that an unreadable sector costs only itself.
-const SECTOR_BYTES: usize = 4096;
+use crate::log_file::{LogFile, read_values, search_frames};
 
 pub(crate) trait PermanentRecord: BorshSerialize + BorshDeserialize {
     const FILE_NAME: &str;
@@ -28,39 +27,90 @@ impl PermanentRecord for EpochRecord {
     const FRAME_KIND: FrameKind = FrameKind::Epoch;
 }
 
-/// Returns the intact records.
-pub(crate) fn read_records<T: PermanentRecord>(directory: &Directory) -> Result<Vec<T>> {
-    let values = read_values(directory, T::FILE_NAME, T::FRAME_KIND)?;
-    Ok(values.map(|(values, _)| values).unwrap_or_default())
+/// The result of one read of a permanent log.
+pub(crate) struct Contents<T> {
+    /// The intact records that precede the first damaged frame header.
+    pub records: Vec<T>,
+    is_damaged: bool,
 }
 
-/// If the file is damaged, copies it and then replaces it with its intact records. Returns the name
-/// of the copy, which may hold the last trace of the other records.
-pub(crate) fn quarantine_damage<T: PermanentRecord>(
-    directory: &Directory,
-) -> Result<Option<String>> {
-    let values = read_values::<T>(directory, T::FILE_NAME, T::FRAME_KIND)?;
-    let Some(((records, scan), file)) = values.zip(directory.open_file(T::FILE_NAME)?) else {
-        return Ok(None);
-    };
-    if !scan.is_damaged && !scan.has_unexplained_tail(&file)? {
-        return Ok(None);
+impl<T: PermanentRecord> Contents<T> {
+    pub fn read(directory: &Directory) -> Result<Self> {
+        let values = read_values(directory, T::FILE_NAME, T::FRAME_KIND)?;
+        let (records, is_damaged) = match values.zip(directory.open_file(T::FILE_NAME)?) {
+            Some(((records, scan), file)) => {
+                let has_tail = directory.is_writable() && scan.has_unexplained_tail(&file)?;
+                (records, scan.is_damaged || has_tail)
+            }
+            None => Default::default(),
+        };
+        Ok(Self {
+            records,
+            is_damaged,
+        })
     }
-    let names = directory.list_files()?;
-    let name = (0..=names.len())
-        .map(|number| format!("{}.damaged-{number}", T::FILE_NAME))
-        .find(|name| !names.contains(name))
-        .expect("there are more candidates than files");
-    let (copy, length) = (directory.create_file(&name)?, file.get_length()?);
-    for offset in (0..length).step_by(SECTOR_BYTES) {
-        let mut sector = vec![0; SECTOR_BYTES.min((length - offset) as usize)];
-        ignore_damage(file.read_at(offset, &mut sector))?;
-        copy.write_at(offset, &sector)?;
+
+    /// Replaces a damaged file with its intact records, and returns its new name. It is renamed,
+    /// because a copy would lack the sectors that are only temporarily unreadable.
+    pub fn quarantine_damage(&self, directory: &Directory) -> Result<Option<String>> {
+        if !self.is_damaged {
+            return Ok(None);
+        }
+        let names = directory.list_files()?;
+        let name = (0..=names.len())
+            .map(|number| format!("{}{number}", get_quarantine_prefix::<T>()))
+            .find(|name| !names.contains(name))
+            .expect("there are more candidates than files");
+        LogFile::create(directory, T::FILE_NAME, 0, 0, |replacement| {
+            append_records(replacement, &self.records)?;
+            replacement.sync()?;
+            if let Some(mut file) = directory.open_file(T::FILE_NAME)? {
+                directory.rename_file(&mut file, &name)?;
+            }
+            directory.sync()
+        })?;
+        Ok(Some(name))
     }
-    copy.sync()?;
-    directory.sync()?;
-    PermanentLog::write_file(directory, &records)?;
-    Ok(Some(name))
+
+    /// Returns what looks like a further record in the quarantined files. A member can have placed
+    /// such bytes inside another record, so the caller must verify each one.
+    pub fn search_quarantine(&self, directory: &Directory) -> Result<Vec<T>> {
+        let mut names = directory.list_files()?;
+        names.retain(|name| name.starts_with(&get_quarantine_prefix::<T>()));
+        let mut payloads: BTreeSet<Vec<u8>> = self.records.iter().map(encode).collect();
+        let mut records = Vec::new();
+        for name in names {
+            let Some(file) = ignore_damage(directory.open_file(&name))?.flatten() else {
+                continue;
+            };
+            ignore_damage(search_frames(&file, 0, |kind, _, payload| {
+                if kind == T::FRAME_KIND
+                    && let Ok(record) = T::try_from_slice(payload)
+                    && payloads.insert(encode(&record))
+                {
+                    records.push(record);
+                }
+            }))?;
+        }
+        Ok(records)
+    }
+}
+
+fn get_quarantine_prefix<T: PermanentRecord>() -> String {
+    format!("{}.damaged-", T::FILE_NAME)
+}
+
+fn append_records<T: PermanentRecord>(file: &mut LogFile, records: &[T]) -> Result<()> {
+    (records.iter()).try_for_each(|record| file.append_value(T::FRAME_KIND, record).map(drop))
+}
+
+/// Returns all records, or fails if one is damaged. The validator may be running.
+pub(crate) fn read_records<T: PermanentRecord>(directory: &Directory) -> Result<Vec<T>> {
+    let contents = Contents::read(&directory.to_read_only())?;
+    match contents.is_damaged {
+        true => Err(StorageError::DamagedLog(T::FILE_NAME)),
+        false => Ok(contents.records),
+    }
 }
 
 pub(crate) struct PermanentLog<T> {
@@ -92,10 +142,7 @@ impl<T: PermanentRecord> PermanentLog<T> {
 
     fn write_file(directory: &Directory, records: &[T]) -> Result<LogFile> {
         LogFile::create(directory, T::FILE_NAME, 0, 0, |file| {
-            for record in records {
-                file.append_value(T::FRAME_KIND, record)?;
-            }
-            Ok(())
+            append_records(file, records)
         })
     }
 }

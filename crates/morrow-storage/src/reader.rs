@@ -35,6 +35,24 @@ impl BlockReader {
         Height(self.store.get_catalog().first_height)
     }
 
+    /// Returns the lowest retained height whose block is stored. After a loss of the disk, the oldest
+    /// retained blocks are absent until they are fetched.
+    pub fn get_first_stored_height(&self) -> Height {
+        let first_height = self.get_first_height();
+        match self.get_missing().first() {
+            Some(gap) if *gap.start() == first_height => gap.end().plus(1),
+            _ => first_height,
+        }
+    }
+
+    /// Returns the lowest retained height whose block is stored, or was found damaged in this run.
+    pub fn get_first_written_height(&self) -> Height {
+        let (first, stored) = (self.get_first_height(), self.get_first_stored_height());
+        let catalog = self.store.get_catalog();
+        let damaged = catalog.damaged.overlapping(first.0..=stored.0).next();
+        damaged.map_or(stored, |heights| Height(*heights.start()).max(first))
+    }
+
     /// Returns the retained heights up to the highest one that are missing or known to be damaged.
     pub fn get_missing(&self) -> Vec<RangeInclusive<Height>> {
         let catalog = self.store.get_catalog();

@@ -9,11 +9,14 @@ use morrow_types::{Batch, BatchId, Checkpoint, ClockState, Height, TransferKey, 
 
 use crate::directory::File;
 use crate::error::{Result, ignore_damage};
+use crate::file_check::FileCheck;
 use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::{BlockHead, SegmentStart, decode_key_entry};
 use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, scan_segment};
-use crate::manifest::{FirstFiles, Manifest, get_segment_name, parse_segment_name};
+use crate::manifest::{
+    FirstFiles, HistorySegments, Manifest, get_segment_name, parse_segment_name,
+};
 use crate::scrub::verify_block;
 use crate::store::Store;
 
@@ -28,7 +31,9 @@ pub struct ReplayReport {
     pub lost_block_count: u64,
     /// The number of segments from the manifest's on that have existed and are gone.
     pub missing_segment_count: u32,
-    /// The names of the copies that this start has made of a damaged `epochs.log` or `evidence.log`.
+    /// The segments and index files that are missing, truncated or replaced, and so have cost blocks.
+    pub lost_files: Vec<String>,
+    /// The names under which this start has kept a damaged `epochs.log` or `evidence.log`.
     pub damaged_log_copies: Vec<String>,
 }
 
@@ -36,10 +41,13 @@ pub struct ReplayReport {
 pub(crate) struct Replay {
     pub batches: BTreeMap<BatchId, Location>,
     pub first_files: FirstFiles,
+    pub history: HistorySegments,
     /// The last segment, if the directory is writable and that segment is intact.
     pub last_file: Option<LogFile>,
     /// The lowest segment number that was never used.
     pub next_segment: u32,
+    /// Whether a synced batch can be lost, although `report` shows no damage.
+    pub may_lack_batches: bool,
     pub report: ReplayReport,
 }
 
@@ -58,14 +66,25 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     catalog.held = manifest.held.iter().map(|&(a, b)| a..=b).collect();
     catalog.height = catalog.held.last().map_or(0, |range| *range.end());
     drop(catalog);
+    // The replay extends a truncated segment, so the lengths are measured first.
+    let file_check = FileCheck::new(store, &manifest, last_known_segment)?;
     let mut replay = Replay {
         batches: manifest.batches,
         first_files: manifest.first_files,
+        history: manifest.history,
         last_file: None,
         next_segment: manifest.segment,
+        may_lack_batches: manifest_segment.is_none(),
         report: ReplayReport::default(),
     };
-    let open_segment = |number| store.directory.open_file(&get_segment_name(number));
+    let open_segment = |number| {
+        ignore_damage(store.directory.open_file(&get_segment_name(number))).map(Option::flatten)
+    };
+    if let Some((number, offset)) = replay.history.replay_start.take()
+        && let Some(file) = open_segment(number)?
+    {
+        replay_segment(store, &mut replay, (number, file), offset..offset)?;
+    }
     let (mut file, mut offset) = (open_segment(manifest.segment)?, manifest.offset);
     while replay.next_segment < u32::MAX
         && (file.is_some() || Some(replay.next_segment) <= last_known_segment)
@@ -77,25 +96,32 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
             let length = u32::try_from(file.get_length()?).unwrap_or(u32::MAX);
             let is_last = next_file.is_none() && Some(replay.next_segment) >= last_known_segment;
             let synced_end = if is_last { offset } else { length.max(offset) };
-            replay_segment(store, &mut replay, file, offset..synced_end)?;
+            let segment = (replay.next_segment, file);
+            replay.last_file = replay_segment(store, &mut replay, segment, offset..synced_end)?;
         } else if manifest_segment.is_some() {
             replay.report.missing_segment_count += 1;
         }
         replay.next_segment += 1;
         (file, offset) = (next_file, FIRST_FRAME_OFFSET);
     }
+    replay.report.lost_files = file_check
+        .mark_lost_blocks()?
+        .file_names
+        .into_iter()
+        .collect();
     Ok(replay)
 }
 
-/// Replays one segment from the start of `synced`, a range that is known to be durable.
+/// Replays one segment from the start of `synced`, a range that is known to be durable. Returns
+/// the segment if it is writable and intact.
 fn replay_segment(
     store: &Store,
     replay: &mut Replay,
-    file: File,
+    (segment, file): (u32, File),
     synced: Range<u32>,
-) -> Result<()> {
-    let (directory, segment) = (&store.directory, replay.next_segment);
-    let mut entries = BTreeMap::new();
+) -> Result<Option<LogFile>> {
+    let directory = &store.directory;
+    let (mut entries, mut intact_file) = (BTreeMap::new(), None);
     let visit = |kind, location, payload: &[u8]| {
         entries.extend(apply_frame(store, replay, kind, location, payload));
     };
@@ -104,9 +130,12 @@ fn replay_segment(
         let length = file.get_length()?;
         let file = LogFile::resume(file, segment, &scan)?;
         replay.report.trimmed_bytes += length.saturating_sub(file.get_end().into());
-        replay.last_file = (!scan.is_damaged).then_some(file);
+        intact_file = (!scan.is_damaged).then_some(file);
         write_index(directory, &entries)?;
         store.get_catalog_mut().trim_entries();
+    }
+    if let Some(height) = replay.history.highest_heights.get_mut(&segment) {
+        *height = entries.keys().copied().fold(*height, u64::max);
     }
     if scan.is_damaged {
         replay
@@ -117,7 +146,7 @@ fn replay_segment(
             ignore_damage(verify_block(store, height, 0, &mut { usize::MAX }))?;
         }
     }
-    Ok(())
+    Ok(intact_file)
 }
 
 /// Applies one frame, and returns the index entry if it completes a retained block.
@@ -235,12 +264,15 @@ pub(crate) fn restore_batches(
 ) -> Result<Vec<Arc<Batch>>> {
     let mut batches = Vec::new();
     for (id, location) in std::mem::take(&mut replay.batches) {
-        if id.is_unordered(lane_indexes)
-            && let Some(batch) = ignore_damage(store.read_batch(location))?
-        {
-            replay.batches.insert(id, location);
-            batches.push(Arc::new(batch));
+        if !id.is_unordered(lane_indexes) {
+            continue;
         }
+        let Some(batch) = ignore_damage(store.read_batch(location))? else {
+            replay.may_lack_batches = true;
+            continue;
+        };
+        replay.batches.insert(id, location);
+        batches.push(Arc::new(batch));
     }
     Ok(batches)
 }

@@ -1,6 +1,6 @@
 //! Chooses the first retained height, and deletes the files that only lower heights need.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use morrow_types::{ClockState, Height};
@@ -67,22 +67,53 @@ pub(crate) struct Pruner {
     pub first_files: FirstFiles,
     /// Whether files below `first_files` may exist, because they were kept for pinned blocks.
     has_kept_files: bool,
+    /// The highest block of each history segment from `first_files` on.
+    pub history_heights: BTreeMap<u32, u64>,
+    /// The history segments that this run has deleted, or has kept for pinned blocks.
+    pruned_history: BTreeSet<u32>,
 }
 
 impl Pruner {
-    pub fn new(first_files: FirstFiles) -> Self {
+    pub fn new(first_files: FirstFiles, history_heights: BTreeMap<u32, u64>) -> Self {
         Self {
             first_files,
             has_kept_files: true,
+            history_heights,
+            pruned_history: BTreeSet::new(),
         }
     }
 
-    /// The first retained height and the held heights must be in a durable manifest.
+    /// Deletes the history segments whose blocks are all pruned, although earlier segments remain.
+    fn delete_history(&mut self, store: &Store, first_height: u64) -> Result<()> {
+        self.history_heights = self.history_heights.split_off(&self.first_files.segment);
+        self.pruned_history = self.pruned_history.split_off(&self.first_files.segment);
+        let mut deleted_count = 0;
+        for (&number, &height) in &self.history_heights {
+            if height < first_height
+                && deleted_count < MAX_DELETED_SEGMENTS
+                && self.pruned_history.insert(number)
+                && let name = get_segment_name(number)
+                && !matches!(store.directory.open_file(&name), Ok(None))
+                && !list_pinned_files(store)?.contains(&name)
+            {
+                store.directory.remove_file(&name)?;
+                deleted_count += 1;
+            }
+        }
+        if deleted_count > 0 {
+            store.directory.sync()?;
+            store.close_files();
+        }
+        Ok(())
+    }
+
+    /// Until a durable manifest has the first retained height, a start counts the files as lost.
     pub fn delete_files(&mut self, store: &Store, current_segment: u32) -> Result<()> {
         let (first, first_height) = (self.first_files, store.get_catalog().first_height);
         if first_height == 1 {
             return Ok(());
         }
+        self.delete_history(store, first_height)?;
         let index_limit = first.index.saturating_add(MAX_DELETED_INDEX_FILES);
         let next = FirstFiles {
             segment: find_first_needed_segment(store, first.segment, current_segment)?,
@@ -135,7 +166,7 @@ fn list_pinned_files(store: &Store) -> Result<BTreeSet<String>> {
     Ok(names)
 }
 
-fn read_segment_start(store: &Store, segment: u32) -> Result<Option<SegmentStart>> {
+pub(crate) fn read_segment_start(store: &Store, segment: u32) -> Result<Option<SegmentStart>> {
     let location = Location {
         segment,
         offset: FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES as u32,

@@ -86,6 +86,20 @@ impl Store {
         height: u64,
         read: impl FnOnce(IndexEntry) -> Result<T>,
     ) -> Result<Option<T>> {
+        let Some((entry, replacement_count)) = self.find_entry(height)? else {
+            return Ok(None);
+        };
+        match entry.and_then(read) {
+            Err(error) if error.get_damage_offset().is_some() => {
+                self.mark_damaged(height, replacement_count)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the result of reading the entry at `height`, and the catalog's `replacement_count`
+    /// before that read. Returns `None` for a block that is missing or pruned.
+    pub fn find_entry(&self, height: u64) -> Result<Option<(Result<IndexEntry>, u64)>> {
         let catalog = self.get_catalog();
         if !catalog.held.contains(&height) {
             return match catalog.damaged.contains(&height) {
@@ -97,13 +111,10 @@ impl Store {
         let replacement_count = catalog.replacement_count;
         drop(catalog);
         let entry = entry.map_or_else(|| self.read_index_entry(height), Ok);
-        match entry.and_then(read) {
-            Err(StorageError::DamagedFile { .. }) => self.mark_damaged(height, replacement_count),
-            result => result.map(Some),
-        }
+        Ok(Some((entry, replacement_count)))
     }
 
-    fn mark_damaged<T>(&self, height: u64, replacement_count: u64) -> Result<Option<T>> {
+    pub fn mark_damaged<T>(&self, height: u64, replacement_count: u64) -> Result<Option<T>> {
         // A descriptor may refer to a file that was deleted or replaced.
         self.close_files();
         let mut catalog = self.get_catalog_mut();
@@ -161,7 +172,7 @@ impl Store {
         Ok(entries)
     }
 
-    fn read_index_entry(&self, height: u64) -> Result<IndexEntry> {
+    pub fn read_index_entry(&self, height: u64) -> Result<IndexEntry> {
         let file = self.open_file(FileId::Index(height / HEIGHTS_PER_INDEX_FILE))?;
         IndexEntry::read(&file, height)
     }
@@ -169,18 +180,23 @@ impl Store {
     /// Reads a head from the disk, without the cache.
     pub fn read_head(&self, height: u64, entry: IndexEntry) -> Result<BlockHead> {
         self.read_frame(FrameKind::BlockHead, entry.head, |payload| {
-            BlockHead::decode(payload).filter(|head| head.certified.header.height.0 == height)
+            BlockHead::decode(payload).filter(|head| entry.describes(height, head))
         })
     }
 
     pub fn load_head(&self, height: u64, entry: IndexEntry) -> Result<Arc<LoadedHead>> {
         // The tree is nearly as large as the head.
         let weight = 2 * entry.head.length as usize;
-        self.heads.get_or_load(entry.head, || {
+        let loaded = self.heads.get_or_load(entry.head, || {
             let head = self.read_head(height, entry)?;
             let tree = MerkleTree::new(head.pages.iter().map(|page| page.root).collect());
             Ok((Arc::new(LoadedHead { head, tree }), weight))
-        })
+        })?;
+        // The entry of another height can have loaded the head.
+        match entry.describes(height, &loaded.head) {
+            true => Ok(loaded),
+            false => Err(to_damage_error(entry.head)),
+        }
     }
 
     pub fn read_tree_page(&self, page: &PageSummary) -> Result<TreePage> {

@@ -147,6 +147,8 @@ pub struct Restored {
     pub missing: Vec<RangeInclusive<Height>>,
     /// Batches whose index is above their lane's index in the checkpoint.
     pub batches: Vec<Arc<Batch>>,
+    /// The highest view of the vote log when storage last lost batches, if it ever did.
+    pub batch_loss_view: Option<View>,
     /// All stored evidence.
     pub evidence: Vec<Evidence>,
     /// The epoch log in write order.

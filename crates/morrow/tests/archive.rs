@@ -9,7 +9,7 @@ use std::process::Command;
 
 use morrow_crypto::{Bls, deal_keys};
 use morrow_storage::{FileDisk, Opened, Options};
-use morrow_types::{Genesis, Parameters};
+use morrow_types::{Configuration, DataRecord, Genesis, Parameters};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -238,4 +238,100 @@ fn stream_joins_overlapping_archives_and_refuses_a_gap() {
             .unwrap()
             .contains("no archive holds height 3")
     );
+}
+
+impl Fixture {
+    /// Stores the block that starts `epoch`, and returns its handover.
+    fn add_handover_block(&mut self, epoch: u64) -> DataRecord {
+        let genesis = Genesis::load(&self.root.path().join("genesis.json"))
+            .unwrap()
+            .0;
+        let mut configuration = Configuration::from_genesis(&genesis);
+        configuration.change.epoch = epoch;
+        let [block, handover] = self.chain.add_handover(configuration);
+        write_records(&mut self.opened, &[block]);
+        handover
+    }
+
+    /// Runs `observe` on `directory`, with a source that never answers.
+    fn run_observer(&self, directory: &str, arguments: &str, expected_code: i32) -> String {
+        let source = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = source.local_addr().unwrap();
+        let command = format!("observe --genesis genesis.json --node http://{address}");
+        self.run(
+            &format!("{command} --data-directory {directory} {arguments}"),
+            expected_code,
+        )
+    }
+}
+
+#[test]
+fn missing_handover_is_refused_and_an_import_repairs_it() {
+    let mut fixture = Fixture::new();
+    let [first, second] = [1, 2].map(|epoch| fixture.add_handover_block(epoch));
+    write_records(&mut fixture.opened, &[second]);
+    let export = format!("{EXPORT} --output partial");
+    for command in [
+        &export,
+        "archive verify partial --genesis genesis.json --json",
+    ] {
+        assert!(fixture.run(command, 1).contains("handovers of epochs [1]"));
+        let summary = fixture.run_json(&format!("{command} --allow-missing-handovers"));
+        assert_eq!(summary["missing_handovers"][0], 1);
+    }
+    fixture.run_observer("copy", "--import partial --to-height 7", 0);
+
+    write_records(&mut fixture.opened, &[first]);
+    fixture.run(&format!("{EXPORT} --output complete"), 0);
+    fixture.run_observer("copy", "--import complete --to-height 7", 0);
+    fixture.run(
+        &format!("{} --output again", EXPORT.replace(" data ", " copy ")),
+        0,
+    );
+}
+
+#[test]
+fn valid_records_after_a_damaged_frame_header_are_recovered() {
+    let mut fixture = Fixture::new();
+    let valid = [1, 2].map(|epoch| fixture.add_handover_block(epoch));
+    fixture.chain.dealing = None;
+    let forged = fixture.add_handover_block(3);
+    write_records(&mut fixture.opened, &[&valid[..], &[forged]].concat());
+    let directory = fixture.root.path().join("copy");
+    let mut bytes = fs::read(fixture.root.path().join("data/epochs.log")).unwrap();
+    bytes[58] ^= 1;
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("epochs.log"), bytes).unwrap();
+    fixture.run(&format!("{EXPORT} --output a --to-height 1"), 0);
+    fixture.run_observer("copy", "--fill-validator 2 --import a --to-height 1", 0);
+    let disk = FileDisk::open_read_only(directory).unwrap();
+    let records = morrow_storage::read_epochs(disk, &fixture.chain.network).unwrap();
+    let epochs = records
+        .iter()
+        .map(|it| it.get_handover().unwrap().get_epoch());
+    assert_eq!(Vec::from_iter(epochs), [2]);
+}
+
+#[test]
+fn export_skips_a_leading_gap_and_fill_refuses_a_pruned_one() {
+    let mut fixture = Fixture::new();
+    let records = fixture.chain.add_blocks(2, 1, 1_000);
+    let store_records = |fixture: &Fixture, records: &[DataRecord], retention_ms| {
+        let disk = FileDisk::open(fixture.root.path().join("copy")).unwrap();
+        let options = Options {
+            retention_ms,
+            ..Options::default()
+        };
+        let opened = morrow_storage::open(disk, &fixture.chain.network, VALIDATOR, options);
+        write_records(&mut opened.unwrap(), records);
+    };
+    store_records(&fixture, &records, None);
+    let export = format!("{} --output a", EXPORT.replace(" data ", " copy "));
+    assert_eq!(fixture.run_json(&export)["first_height"], 6);
+
+    fixture.chain.dealing = None;
+    let records = fixture.chain.add_blocks(400, 1, 1_000);
+    store_records(&fixture, &records, Some(0));
+    let error = fixture.run_observer("copy", "--fill-validator 2 --to-height 5", 1);
+    assert!(error.contains("has pruned the heights below"), "{error}");
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{ClockState, DataRecord, DurableBlock, Height, ValidatorIndex};
+use morrow_types::{ClockState, DataRecord, DurableBlock, Height, ValidatorIndex, View};
 
 use super::downloads::Downloads;
 use super::history::History;
@@ -37,6 +37,8 @@ pub(crate) struct BlockSync {
     /// The height and retention time of a block that bounds the age of the missing ones below it.
     oldest_known: Option<(Height, u64)>,
     pub history: History,
+    /// See [`morrow_types::Restored::batch_loss_view`].
+    pub batch_loss_view: Option<View>,
     /// The data log counts of fetched blocks that are not yet synced.
     pub(super) unsynced: VecDeque<u64>,
     pub(super) recent_block_bytes: u64,
@@ -68,6 +70,7 @@ impl BlockSync {
             window_timestamp_ms: u64::MAX,
             oldest_known: None,
             history,
+            batch_loss_view: None,
             unsynced: VecDeque::new(),
             recent_block_bytes: 0,
             retention_ms,

@@ -301,3 +301,28 @@ fn stopped_or_lying_peer_does_not_keep_a_wiped_validator_out_of_service() {
         assert!((0..2).all(|index| cluster.get_status(index).is_in_service(MemberId(0))));
     }
 }
+
+#[test]
+fn validator_that_keeps_only_its_vote_log_is_not_whole_for_a_lease() {
+    let mut cluster = start_with_long_history(4);
+    cluster.cut_power(3);
+    let (loss_view, disk) = (cluster.get_status(0).view, &cluster.nodes[3].disk);
+    for name in morrow_storage::Disk::list_files(disk).unwrap() {
+        if name != "votes.log" {
+            morrow_storage::Disk::remove_file(disk, &name).unwrap();
+        }
+    }
+    cluster.start(3);
+    cluster.cut_power(3);
+    cluster.start(3);
+    let lease_views = cluster.network.get_lease_views();
+    while cluster.get_status(0).view <= loss_view.plus(lease_views) {
+        assert!(!cluster.get_status(3).is_whole);
+        cluster.run_for(500);
+    }
+    assert_eq!(
+        cluster.get_status(3).voting,
+        morrow_core::VotingState::Voting
+    );
+    cluster.run_until(|cluster| cluster.get_status(3).is_whole);
+}

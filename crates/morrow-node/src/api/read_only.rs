@@ -23,7 +23,6 @@ use super::service::{BlockStream, RpcResult, find_receipt, open_block_stream};
 use crate::Limits;
 use crate::descriptors::get_max_client_connections;
 use crate::replica::ReplicaState;
-use crate::storage::get_first_stored_height;
 use crate::threads::Supervisor;
 
 const SUBMISSION_ERROR: &str = "an observer accepts no submissions; submit to a validator";
@@ -119,7 +118,7 @@ impl Validator for ReadOnlyService {
             is_ready: log.is_ready,
             missing_block_count: gap_block_count.max((!log.is_ready).into()),
             is_whole: log.is_ready && gaps.is_empty(),
-            first_height: get_first_stored_height(blocks).0,
+            first_height: blocks.get_first_stored_height().0,
             epoch: configuration.change.epoch,
             members: members.map(|member| member.id.0.into()).collect(),
             ..Default::default()

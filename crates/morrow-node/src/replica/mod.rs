@@ -24,7 +24,7 @@ use crate::driver::InputSender;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::node::create_api_runtime;
-use crate::storage::{Reader, log_damage};
+use crate::storage::{Reader, log_damage, recover_records};
 use crate::threads::{Supervisor, ThreadClass};
 use crate::{ApiConfig, Limits};
 
@@ -62,7 +62,7 @@ impl Replica {
             FileDisk::open(directory)?,
             validator.unwrap_or(OBSERVER_OWNER),
         );
-        let opened = morrow_storage::open(disk, &network, owner, Options::default())
+        let mut opened = morrow_storage::open(disk, &network, owner, Options::default())
             .map_err(|error| match error {
                 StorageError::WrongValidator {
                     actual: OBSERVER_OWNER,
@@ -75,6 +75,7 @@ impl Replica {
             })
             .with_context(|| format!("cannot open data directory {}", directory.display()))?;
         log_damage(&opened.report);
+        recover_records(&mut opened, genesis)?;
         let reader = Reader {
             blocks: opened.reader.clone(),
             inputs: InputSender::disconnected(),
@@ -155,6 +156,12 @@ impl Replica {
     pub fn get_network(&self) -> Network {
         let (network, membership) = (self.state.network, self.state.membership.lock());
         (membership.handovers.last()).map_or(network, |handover| handover.to_network(&network))
+    }
+
+    /// Returns whether the handover that starts `epoch` is synced.
+    pub fn has_handover(&self, epoch: u64) -> bool {
+        let handovers = &self.state.membership.lock().handovers;
+        (handovers.binary_search_by_key(&epoch, |handover| handover.get_epoch())).is_ok()
     }
 
     /// Records that no source has the blocks that are missing now. Lookups that depend on them

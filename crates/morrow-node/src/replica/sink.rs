@@ -53,15 +53,16 @@ impl BlockSink {
             .await;
     }
 
-    /// Syncs `handover`, which the caller has verified and which starts a later epoch than the
-    /// previous one.
+    /// Syncs `handover`, which the caller has verified and which is not stored yet.
     pub async fn store_handover(&self, handover: Arc<Handover>) {
         let record = DataRecord::Epoch(EpochRecord::Handover(handover.clone()));
         self.push_record(record, BLOCK_OVERHEAD_BYTES).await;
         self.flush().await;
         let mut membership = self.state.membership.lock();
-        membership.configuration = handover.configuration.clone();
-        membership.handovers.push(handover);
+        if handover.get_epoch() > membership.configuration.change.epoch {
+            membership.configuration = handover.configuration.clone();
+        }
+        membership.insert_handover(handover);
     }
 
     async fn push_record(&self, record: DataRecord, byte_count: u64) {

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
 use morrow_core::Input;
-use morrow_storage::{BlockReader, DataLog, StorageError, VoteLog};
+use morrow_storage::{DataLog, StorageError, VoteLog};
 use morrow_types::{DataRecord, Height, LogRecord};
 use prometheus::Histogram;
 use tokio::sync::watch;
@@ -83,7 +83,7 @@ pub fn spawn_data_log(
     let (writer, records) = LogWriter::new();
     let sync_seconds = metrics.sync_seconds.with_label_values(&["data"]);
     let first_height = metrics.first_height.clone();
-    first_height.set(get_first_stored_height(&blocks).0 as i64);
+    first_height.set(blocks.get_first_stored_height().0 as i64);
     inputs.send(Input::Inventory(blocks.get_inventory().into()));
     let thread = supervisor.spawn("data-log", ThreadClass::Data, move || {
         let commit = |log: &mut DataLog, group: &[DataRecord]| {
@@ -93,7 +93,7 @@ pub fn spawn_data_log(
         let report = |_: &mut DataLog, count| {
             inputs.send(Input::Inventory(blocks.get_inventory().into()));
             inputs.send(Input::DataSynced { count });
-            first_height.set(get_first_stored_height(&blocks).0 as i64);
+            first_height.set(blocks.get_first_stored_height().0 as i64);
             let height = blocks.get_height();
             stored_height.send_if_modified(|value| std::mem::replace(value, height) != height);
             Ok(())
@@ -102,15 +102,6 @@ pub fn spawn_data_log(
             .context("cannot write the data log")
     })?;
     Ok((writer, thread))
-}
-
-/// After a loss of the disk, the oldest retained blocks are absent until they are fetched.
-pub fn get_first_stored_height(blocks: &BlockReader) -> Height {
-    let first_height = blocks.get_first_height();
-    match blocks.get_missing().first() {
-        Some(gap) if *gap.start() == first_height => gap.end().plus(1),
-        _ => first_height,
-    }
 }
 
 /// Calls `report` with the number of synced records after each commit. Stops at the first error.

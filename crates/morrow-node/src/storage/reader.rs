@@ -1,5 +1,6 @@
 //! Reads of stored blocks that report damage to the machine, and the periodic checks of the disk.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,6 +11,7 @@ use morrow_core::Input;
 use morrow_storage::{BlockReader, ScrubCursor, SenderIndexer, SpaceLevel, StorageError};
 use morrow_types::Height;
 
+use super::log_lost_file;
 use super::read_monitor::ReadMonitor;
 use crate::MIB;
 use crate::driver::InputSender;
@@ -18,6 +20,9 @@ use crate::metrics::Metrics;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each update indexes up to 262,144 older transfers, so this limits their reads to about 90 MB/s.
 const INDEX_INTERVAL: Duration = Duration::from_millis(500);
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A check opens every segment, so the pause after it is this multiple of its duration.
+const FILE_CHECK_PAUSE_FACTOR: u32 = 50;
 const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Without this pause, a short history would be scrubbed continuously.
@@ -80,12 +85,47 @@ impl Reader {
     }
 
     /// Keeps the sender index current. A failure only makes listings slower, so it is not fatal.
+    ///
+    /// It also looks for lost files, periodically and after damage, because one damaged block can be
+    /// the first sign of many.
     pub fn index_senders(&self) -> ! {
         let mut indexer = SenderIndexer::new(&self.blocks);
+        let mut logged_names = BTreeSet::new();
+        let (mut checked_at, mut min_pause, mut checked_damage) =
+            (Instant::now(), Duration::ZERO, 0);
         loop {
             // A merge can take seconds on a healthy disk, so the monitor of reads does not time it.
             self.report_failure(indexer.update_index());
+            let names = indexer.list_suspended_files();
+            for file in names.difference(&logged_names) {
+                tracing::warn!(
+                    file,
+                    "a sender index file is unreliable; keeping it until its heights are indexed again"
+                );
+            }
+            logged_names = names;
+            let (damage, pause) = (
+                self.logged_damage.load(Ordering::Relaxed),
+                checked_at.elapsed(),
+            );
+            if pause >= min_pause && (damage != checked_damage || pause >= FILE_CHECK_INTERVAL) {
+                let started_at = Instant::now();
+                self.check_files();
+                min_pause = started_at.elapsed() * FILE_CHECK_PAUSE_FACTOR;
+                (checked_at, checked_damage) = (Instant::now(), damage);
+            }
             std::thread::sleep(INDEX_INTERVAL);
+        }
+    }
+
+    fn check_files(&self) {
+        let lost = self
+            .report_failure(self.blocks.check_files())
+            .unwrap_or_default();
+        lost.file_names.iter().for_each(|name| log_lost_file(name));
+        for height in lost.iter_heights() {
+            self.metrics.damaged_reads.inc();
+            self.inputs.send(Input::BlockDamaged(height));
         }
     }
 

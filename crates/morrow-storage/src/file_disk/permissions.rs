@@ -6,13 +6,21 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The names of the files that storage writes, without their numbers.
-const STORAGE_NAMES: [&str; 5] = [
+const STORAGE_NAMES: [&str; 11] = [
+    "batch-loss",
     "data-.log",
+    "epochs.log",
+    "epochs.log.damaged-",
     "evidence.log",
+    "evidence.log.damaged-",
     "index-.bin",
     "manifest",
+    "senders--.bin",
+    "senders--.bin.unconfirmed",
     "votes.log",
 ];
+/// The root directory of an ext4 volume has this entry, whatever its purpose.
+const LOST_AND_FOUND_NAME: &str = "lost+found";
 /// Marks a directory that users share, such as `/tmp`.
 const STICKY_BIT: u32 = 0o1000;
 
@@ -25,7 +33,7 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         if !is_storage_name(&name) || !entry.file_type()?.is_file() {
-            is_shared = true;
+            is_shared |= name != LOST_AND_FOUND_NAME;
         } else if !restrict_to_owner(&entry.path(), &entry.metadata()?)? {
             exposed_name = Some(name);
         }
@@ -43,7 +51,7 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
     }
 }
 
-fn is_storage_name(name: &str) -> bool {
+pub fn is_storage_name(name: &str) -> bool {
     let name = name.replace(|character: char| character.is_ascii_digit(), "");
     STORAGE_NAMES.contains(&name.trim_end_matches(".tmp"))
 }
@@ -65,19 +73,39 @@ fn restrict_to_owner(path: &Path, metadata: &Metadata) -> io::Result<bool> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn foreign_file_and_its_directory_keep_their_modes() {
+    /// Returns the modes of the files `names`, and then of their directory, which all start as 0755.
+    fn restrict_files(names: &[&str]) -> Vec<u32> {
         let directory = tempfile::tempdir().unwrap();
-        let paths =
-            ["data-0000000001.log", "notes.txt", ""].map(|name| directory.path().join(name));
-        for path in &paths {
+        let paths = names
+            .iter()
+            .chain(&[""])
+            .map(|name| directory.path().join(name));
+        for path in paths.clone() {
             if !path.exists() {
-                std::fs::write(path, "").unwrap();
+                std::fs::write(&path, "").unwrap();
             }
             std::fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
         }
         restrict_directory(directory.path()).unwrap();
-        let modes = paths.map(|path| path.metadata().unwrap().mode() & 0o777);
+        Vec::from_iter(paths.map(|path| path.metadata().unwrap().mode() & 0o777))
+    }
+
+    #[test]
+    fn foreign_file_and_its_directory_keep_their_modes() {
+        let modes = restrict_files(&["data-0000000001.log", "notes.txt"]);
         assert_eq!(modes, [0o700, 0o755, 0o755]);
+    }
+
+    #[test]
+    fn every_kind_of_storage_file_and_its_directory_become_private() {
+        let names = [
+            "senders-0000000001-0000000256.bin",
+            "epochs.log",
+            "epochs.log.damaged-0",
+            "evidence.log.damaged-12",
+            "batch-loss",
+        ];
+        assert_eq!(restrict_files(&names), [0o700; 6]);
+        assert_eq!(restrict_files(&["lost+found"]), [0o755, 0o700]);
     }
 }

@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
+use rustix::io::Errno;
 
-use state::{State, Volume};
+use state::{ReadFault, State, Volume};
 
 /// An injected failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +105,18 @@ impl MemoryDisk {
         self.lock().sync_fault = Some(fault);
     }
 
+    /// Fails the next `count` reads of the byte at `offset` in the file `name` with `errno`. Replaces
+    /// the previous such fault.
+    pub fn fail_reads(&self, name: &str, offset: u64, errno: Errno, count: u64) {
+        let mut state = self.lock();
+        state.read_fault = state.volume.names.get(name).map(|&inode| ReadFault {
+            inode,
+            offset,
+            errno,
+            remaining_count: count,
+        });
+    }
+
     /// Limits the total length of the files. A write past the limit fails with `ENOSPC`.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.lock().capacity_bytes = capacity_bytes;
@@ -131,6 +144,7 @@ impl MemoryDisk {
         state.generation += 1;
         state.operation_fault = None;
         state.sync_fault = None;
+        state.read_fault = None;
         state.is_powered_off = false;
     }
 

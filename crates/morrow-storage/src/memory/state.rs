@@ -79,7 +79,16 @@ pub(super) struct State {
     /// The number of the operation that fails.
     pub operation_fault: Option<(u64, DiskFault)>,
     pub sync_fault: Option<DiskFault>,
+    pub read_fault: Option<ReadFault>,
     pub is_powered_off: bool,
+}
+
+/// The next `remaining_count` reads that include one byte of a file fail with `errno`.
+pub(super) struct ReadFault {
+    pub inode: u64,
+    pub offset: u64,
+    pub errno: Errno,
+    pub remaining_count: u64,
 }
 
 impl State {
@@ -198,6 +207,14 @@ impl MemoryFile {
 impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.lock();
+        if let Some(fault) = &mut state.read_fault
+            && fault.inode == self.inode
+            && (offset..offset + buffer.len() as u64).contains(&fault.offset)
+            && fault.remaining_count > 0
+        {
+            fault.remaining_count -= 1;
+            return Err(fault.errno.into());
+        }
         let image = self.get_image(&mut state)?;
         if offset + buffer.len() as u64 > image.length as u64 {
             return Err(ErrorKind::UnexpectedEof.into());

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rangemap::RangeInclusiveSet;
 
 use super::entry::{ENTRY_BYTES, Entry, read_block_entries};
 use super::run::{RUN_NAME_PREFIX, Run};
@@ -17,8 +18,10 @@ const MERGED_RUN_COUNT: usize = 16;
 /// A merge must multiply the size of its largest run by this, so that an entry is written at most
 /// three times.
 const MIN_GROWTH_FACTOR: usize = 8;
-/// The limit on a merged run, in units of `sender_run_entries`. By default it is 940 MB.
+/// The limit on a merged run of retained blocks, in units of `sender_run_entries`. By default it is 940 MB.
 const MAX_RUN_FACTOR: usize = 256;
+/// The limit on the tombstones of pruned blocks, in the same units. By default it is 1.9 GB.
+const MAX_TOMBSTONE_FACTOR: usize = 2 * MAX_RUN_FACTOR;
 /// The most older blocks that one update reads.
 const MAX_BACKFILL_BLOCKS: usize = 16_384;
 
@@ -38,41 +41,116 @@ impl SenderIndexer {
         }
     }
 
+    /// Marks the runs that reach above the stored blocks, before a start stores any. If the whole
+    /// network has lost those blocks, others will take their heights, and such a run would hide them.
+    pub(crate) fn mark_unconfirmed_runs(store: &Store) -> Result<()> {
+        let catalog = store.get_catalog();
+        let known_height = catalog.height.max(catalog.first_height - 1);
+        drop(catalog);
+        let names = store.directory.list_files()?;
+        for run in names.iter().filter_map(|name| Run::from_name(name)) {
+            if run.last_height > known_height && !names.contains(&run.get_marker_name()) {
+                store.directory.create_file(&run.get_marker_name())?;
+                store.directory.sync()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Indexes the new blocks and one run of older ones, and merges runs. A driver calls this
     /// periodically. Listings are correct without it, but read whole blocks.
     pub fn update_index(&mut self) -> Result<()> {
         if self.file_names.is_none() {
-            self.file_names = Some(self.load_runs()?);
+            self.load_runs()?;
         }
+        self.resume_runs()?;
         self.flush_tail()?;
         self.index_older_blocks()?;
         let runs: Vec<Run> = self.store.senders.lock_runs().values().copied().collect();
-        if let Some(runs) = self.choose_merge(&runs)
-            && self.has_space_for(runs)?
-        {
-            ignore_damage(self.merge_runs(runs))?;
+        let pruned = &runs[..self.count_pruned_runs(&runs)];
+        let is_too_large = |run: &&Run| run.entry_count as usize > self.get_max_tombstone_count();
+        if let Some(run) = pruned.iter().find(is_too_large) {
+            // Only tombstones fill such a run, so a flood of new senders cannot defeat retention.
+            let dropped_count = (run.last_height - run.first_height).div_ceil(4);
+            self.merge_runs(&[*run], run.first_height + dropped_count)?;
+        } else if let Some(runs) = self.choose_merge(&runs) {
+            self.merge_runs(runs, runs[0].first_height)?;
+        } else if self.store.senders.lock_suspended_runs().is_empty() {
+            self.remove_isolated_runs(pruned);
         }
         self.remove_unused_files()
     }
 
-    fn load_runs(&self) -> Result<BTreeSet<String>> {
+    /// A file of another owner or version stays unused, and gives an error after the others are loaded.
+    fn load_runs(&mut self) -> Result<()> {
         let (directory, index) = (&self.store.directory, &self.store.senders);
-        let mut names = directory.list_files()?;
+        let mut names: BTreeSet<String> = directory.list_files()?.into_iter().collect();
         names.retain(|name| name.starts_with(RUN_NAME_PREFIX));
-        let runs = names.iter().map(|name| Run::load(directory, name));
-        let mut runs: Vec<Run> = runs.flatten_ok().try_collect()?;
+        let (mut runs, mut result) = (Vec::new(), Ok(()));
+        for run in Vec::from_iter(names.iter().filter_map(|name| Run::from_name(name))) {
+            match ignore_damage(run.load(directory)) {
+                Ok(loaded) => runs.push((loaded.unwrap_or(run), loaded.is_some())),
+                Err(error @ StorageError::Io { .. }) => return Err(error),
+                Err(error) => {
+                    names.remove(&run.get_name());
+                    result = Err(error);
+                }
+            }
+        }
         // A crash after a merge leaves its inputs beside the merged run.
-        runs.sort_unstable_by_key(|run| (run.first_height, Reverse(run.last_height)));
+        runs.sort_unstable_by_key(|(run, _)| (run.first_height, Reverse(run.last_height)));
         let mut next_height = 0;
-        for run in runs {
-            if run.first_height >= next_height {
+        for (run, is_valid) in runs {
+            if is_valid
+                && run.first_height >= next_height
+                && !names.contains(&run.get_marker_name())
+            {
                 next_height = run.last_height + 1;
                 index.lock_runs().insert(run.first_height, run);
+            } else {
+                index.lock_suspended_runs().insert(run, 0);
             }
         }
         // A listing may have started the tail inside one of these runs.
         *index.lock_tail() = Default::default();
-        Ok(names.into_iter().collect())
+        self.file_names = Some(names);
+        result
+    }
+
+    /// Uses each suspended run again whose failed read now succeeds, unless it partly overlaps another.
+    /// A marked run replaces none, and waits until its heights are pruned.
+    fn resume_runs(&self) -> Result<()> {
+        let (directory, index) = (&self.store.directory, &self.store.senders);
+        let suspended_runs = index.lock_suspended_runs().clone();
+        for (suspended, offset) in suspended_runs {
+            let heights = suspended.get_heights();
+            let is_marked = (self.file_names.as_ref())
+                .is_some_and(|names| names.contains(&suspended.get_marker_name()));
+            if is_marked
+                && (self.count_pruned_runs(&[suspended]) == 0
+                    || index.lock_runs().range(heights.clone()).next().is_some())
+            {
+                continue;
+            }
+            let is_inside = |other: Run| {
+                heights.contains(&other.first_height) && heights.contains(&other.last_height)
+            };
+            let can_replace = |height| index.find_run(height).is_none_or(is_inside);
+            if can_replace(suspended.first_height)
+                && can_replace(suspended.last_height)
+                && let Some(run) = ignore_damage(suspended.load(directory))?
+                && ignore_damage(run.verify_page(directory, offset))?.is_some()
+            {
+                let mut tail = index.lock_tail();
+                if tail.heights.start <= run.last_height {
+                    *tail = Default::default();
+                }
+                let mut suspended_runs = index.lock_suspended_runs();
+                suspended_runs.remove(&suspended);
+                index.insert_run(run);
+            }
+        }
+        Ok(())
     }
 
     fn flush_tail(&mut self) -> Result<()> {
@@ -124,23 +202,26 @@ impl SenderIndexer {
         let min_size = self.store.options.sender_run_entries;
         let get_size = |run: &Run| min_size.max(run.entry_count as usize);
         let sum_sizes = |runs: &[Run]| runs.iter().map(get_size).sum::<usize>();
+        let is_adjacent = |left: &Run, right: &Run| left.last_height + 1 == right.first_height;
         let can_merge = |runs: &[Run]| {
-            sum_sizes(runs) <= MAX_RUN_FACTOR * min_size
-                && runs.is_sorted_by(|left, right| left.last_height + 1 == right.first_height)
+            sum_sizes(runs) <= MAX_RUN_FACTOR * min_size && runs.is_sorted_by(is_adjacent)
         };
         let is_balanced = |runs: &[Run]| {
             let total_size = sum_sizes(runs);
             (runs.iter()).all(|run| MIN_GROWTH_FACTOR * get_size(run) <= total_size)
         };
         // The first of these runs holds the tombstones of earlier merges. It is written again only
-        // once as many further entries are pruned.
+        // once as many further entries are pruned, or once they exceed the limit by an eighth. Only
+        // the merge shows how few senders the runs have, so their size cannot prevent it.
         let pruned = &runs[..self.count_pruned_runs(runs)];
-        let mut prefixes = (pruned.chunk_by(|left, right| can_merge(&[*left, *right])))
+        let mut prefixes = (pruned.chunk_by(is_adjacent))
             .flat_map(|runs| (2..=runs.len().min(MERGED_RUN_COUNT)).map(|count| &runs[..count]));
+        let max_size = self.get_max_tombstone_count() / 8 * 9;
         let is_due = |runs: &[Run]| {
-            runs.len() == MERGED_RUN_COUNT || sum_sizes(runs) >= 2 * get_size(&runs[0])
+            runs.len() == MERGED_RUN_COUNT
+                || sum_sizes(runs) >= max_size.min(2 * get_size(&runs[0]))
         };
-        (prefixes.find(|runs| can_merge(runs) && is_due(runs))).or_else(|| {
+        (prefixes.find(|runs| is_due(runs))).or_else(|| {
             (runs.windows(MERGED_RUN_COUNT)).find(|runs| can_merge(runs) && is_balanced(runs))
         })
     }
@@ -153,6 +234,10 @@ impl SenderIndexer {
         Ok(self.store.options.get_space_level(space) != SpaceLevel::Exhausted)
     }
 
+    fn get_max_tombstone_count(&self) -> usize {
+        MAX_TOMBSTONE_FACTOR * self.store.options.sender_run_entries
+    }
+
     fn count_pruned_runs(&self, runs: &[Run]) -> usize {
         let first_height = self.store.get_catalog().first_height;
         runs.partition_point(|run| run.last_height < first_height)
@@ -160,21 +245,27 @@ impl SenderIndexer {
 
     /// Keeps one tombstone for each sender's pruned entries. It shows that the sender has no
     /// transfer in later pruned blocks, so a new or idle key needs none of them.
-    fn merge_runs(&mut self, runs: &[Run]) -> Result<()> {
+    /// The result covers the heights from `start_height` on.
+    fn merge_runs(&mut self, runs: &[Run], start_height: u64) -> Result<()> {
+        if self.has_space_for(runs)? {
+            ignore_damage(self.write_merged_run(runs, start_height))?;
+        }
+        Ok(())
+    }
+
+    fn write_merged_run(&mut self, runs: &[Run], start_height: u64) -> Result<()> {
         let store = self.store.clone();
         let (index, first_height) = (&store.senders, store.get_catalog().first_height);
         let mut inputs = Vec::new();
         for &run in runs {
-            let forget_damaged_run = move |error: &StorageError| {
-                if matches!(error, StorageError::DamagedFile { .. }) {
-                    index.remove_run(run);
-                }
+            let suspend_run = move |error: &StorageError| {
+                index.suspend_damaged_run(run, error);
             };
             let entries = run.iter_entries(&store.directory, None);
-            let entries = entries.inspect_err(forget_damaged_run)?;
+            let entries = entries.inspect_err(suspend_run)?;
             // The heap moves its elements, so each is only an entry and a pointer.
             let box_error =
-                move |entry: Result<Entry>| entry.inspect_err(forget_damaged_run).map_err(Box::new);
+                move |entry: Result<Entry>| entry.inspect_err(suspend_run).map_err(Box::new);
             inputs.push(Box::new(entries.map(box_error)));
         }
         let is_pruned = |entry: Entry| entry.get_height() < first_height;
@@ -191,8 +282,9 @@ impl SenderIndexer {
             .map(|entry| match entry {
                 Ok(entry) if is_pruned(entry) => Ok(entry.to_tombstone()),
                 entry => entry.map_err(|error| *error),
-            });
-        let heights = runs[0].first_height..=runs[runs.len() - 1].last_height;
+            })
+            .filter_ok(|entry| entry.get_height() >= start_height);
+        let heights = start_height..=runs[runs.len() - 1].last_height;
         self.write_run(heights, entries)
     }
 
@@ -216,30 +308,57 @@ impl SenderIndexer {
         Ok(())
     }
 
-    /// Deletes merged and damaged runs. It also deletes the oldest pruned runs beyond the size of
-    /// two full ones, so that a flood of new senders cannot defeat retention.
+    /// Runs that a gap separates cannot merge. Forgets the oldest of them that exceed the limit on
+    /// tombstones, but none after the last gap.
+    fn remove_isolated_runs(&self, pruned: &[Run]) {
+        let (mut entry_count, mut is_isolated) = (0, false);
+        for (later, run) in pruned.iter().rev().tuple_windows() {
+            entry_count += later.entry_count as usize;
+            is_isolated |= run.last_height + 1 < later.first_height;
+            if is_isolated
+                && entry_count + run.entry_count as usize > self.get_max_tombstone_count()
+            {
+                self.store.senders.remove_run(*run);
+            }
+        }
+    }
+
+    /// Deletes the files of forgotten runs, and of suspended ones whose heights other runs cover.
     fn remove_unused_files(&mut self) -> Result<()> {
         let index = &self.store.senders;
-        let runs: Vec<Run> = index.lock_runs().values().copied().collect();
-        let mut entry_count = 0;
-        for run in runs[..self.count_pruned_runs(&runs)].iter().rev() {
-            entry_count += run.entry_count as usize;
-            if entry_count > 2 * MAX_RUN_FACTOR * self.store.options.sender_run_entries {
-                index.remove_run(*run);
-            }
-        }
+        // With this lock, a listing cannot move a run between the two sets.
+        let mut suspended_runs = index.lock_suspended_runs();
+        let mut runs: Vec<Run> = index.lock_runs().values().copied().collect();
+        let covered: RangeInclusiveSet<u64> = runs.iter().map(|run| run.get_heights()).collect();
+        suspended_runs.retain(|run, _| covered.gaps(&run.get_heights()).next().is_some());
+        runs.extend(suspended_runs.keys());
+        let marker_names: Vec<_> = suspended_runs
+            .keys()
+            .map(|run| run.get_marker_name())
+            .collect();
+        drop(suspended_runs);
         let names = self.file_names.get_or_insert_default();
-        if names.len() > index.lock_runs().len() {
-            let used_names = index
-                .lock_runs()
-                .values()
+        if names.len() > runs.len() {
+            let used_names = runs
+                .iter()
                 .map(|run| run.get_name())
+                .chain(marker_names)
                 .collect();
             for name in names.difference(&used_names) {
+                // A marker sorts after its run, and must outlive it.
+                if Run::from_name(name).is_none() {
+                    self.store.directory.sync()?;
+                }
                 self.store.directory.remove_file(name)?;
             }
-            *names = used_names;
+            names.retain(|name| used_names.contains(name));
         }
         Ok(())
+    }
+
+    /// Returns the names of the index files that are kept although the index cannot rely on them.
+    pub fn list_suspended_files(&self) -> BTreeSet<String> {
+        let runs = self.store.senders.lock_suspended_runs();
+        runs.keys().map(|run| run.get_name()).collect()
     }
 }

@@ -7,13 +7,13 @@ use morrow_types::{Height, LogPosition, Receipt, TransferPage, count_shared_sibl
 
 use super::entry::Entry;
 use super::run::Run;
+use crate::BlockReader;
 use crate::error::Result;
 use crate::frame::Location;
 use crate::index::IndexEntry;
 use crate::layout::{GROUP_TRANSFERS, PAGE_TRANSFERS, TreePage};
 use crate::receipt::read_receipt;
 use crate::store::{Store, to_damage_error};
-use crate::{BlockReader, StorageError};
 
 /// A page ends once it has read this much, so that one call takes milliseconds.
 const MAX_READ_BYTES: usize = 16 << 20;
@@ -110,12 +110,8 @@ impl Search<'_> {
         let (index, height) = (&self.store.senders, self.next.height.0);
         let first = Entry::new(&self.query.sender, height, self.next.position);
         if let Some(run) = index.find_run(height) {
-            return match self.search_run(run, first) {
-                // The run is damaged, or a merge has just replaced it.
-                Err(StorageError::DamagedFile { .. }) => {
-                    index.remove_run(run);
-                    Ok(())
-                }
+            return match self.search_run(run, first, run.last_height + 1) {
+                Err(error) if index.suspend_damaged_run(run, &error) => Ok(()),
                 result => result,
             };
         }
@@ -123,19 +119,49 @@ impl Search<'_> {
         tail.add_new_blocks(self.store)?;
         if !tail.heights.contains(&height) {
             drop(tail);
-            return self.search_block(height);
+            return match self.search_suspended_runs(first)? {
+                true => Ok(()),
+                false => self.search_block(height),
+            };
         }
         let (entries, end_height) = (tail.find_entries(first), tail.heights.end);
         drop(tail);
         self.search_entries(entries.into_iter().map(Ok), end_height)
     }
 
-    fn search_run(&mut self, run: Run, first: Entry) -> Result<()> {
+    /// Returns whether the intact pages of a suspended run have advanced or ended the search.
+    /// Such a run answers only for pruned blocks that no other run covers.
+    fn search_suspended_runs(&mut self, first: Entry) -> Result<bool> {
+        let (runs, start) = (self.store.senders.lock_suspended_runs().clone(), self.next);
+        let next_run = self
+            .store
+            .senders
+            .lock_runs()
+            .range(start.height.0..)
+            .next()
+            .map(|it| *it.0);
+        let end_height = (self.store.get_catalog().first_height).min(next_run.unwrap_or(u64::MAX));
+        for run in runs.into_keys().filter(|_| start.height.0 < end_height) {
+            if self.next == start && run.get_heights().contains(&start.height.0) {
+                match self.search_run(run, first, end_height.min(run.last_height + 1)) {
+                    Err(error) if error.get_damage_offset().is_some() => {}
+                    result => return result.map(|()| true),
+                }
+            }
+        }
+        Ok(self.next > start)
+    }
+
+    fn search_run(&mut self, run: Run, first: Entry, end_height: u64) -> Result<()> {
         self.read_bytes += run.count_search_reads() * MIN_READ_BYTES;
         let entries = run.iter_entries(&self.store.directory, Some(first))?;
         let is_other_sender = |entry: &Entry| !entry.has_same_sender(first);
         let entries = entries.take_while(|entry| !entry.as_ref().is_ok_and(is_other_sender));
-        self.search_entries(entries, run.last_height + 1)
+        // A later tombstone stands for earlier transfers too.
+        let is_later =
+            |entry: &Entry| entry.get_height() >= end_height && entry.get_group().is_some();
+        let entries = entries.take_while(|entry| !entry.as_ref().is_ok_and(is_later));
+        self.search_entries(entries, end_height)
     }
 
     /// `entries` are all of the sender's from `next` up to the block at `end_height`.

@@ -21,7 +21,7 @@ const FIRST_PAYLOAD_OFFSET: u32 = FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES as u32
 const PAGES_PER_SYNC: u32 = 512;
 pub(super) const RUN_NAME_PREFIX: &str = "senders-";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Run {
     pub first_height: u64,
     pub last_height: u64,
@@ -64,29 +64,66 @@ impl Run {
         Ok(run)
     }
 
-    /// Returns `None` if `name`, the file's header or its length is not that of a run.
-    pub fn load(directory: &Directory, name: &str) -> Result<Option<Self>> {
-        let (Some((first_height, last_height)), Some(file)) =
-            (parse_run_name(name), directory.open_file(name)?)
-        else {
-            return Ok(None);
-        };
-        let length = u32::try_from(file.get_length()?).ok();
-        let Some(length) = length.and_then(|bytes| bytes.checked_sub(FIRST_PAYLOAD_OFFSET)) else {
-            return Ok(None);
-        };
-        let last_page_count = length % PAGE_FRAME_BYTES / ENTRY_BYTES as u32;
-        let is_valid = last_page_count < PAGE_ENTRIES && directory.check_header(&file)?;
-        Ok(is_valid.then_some(Self {
+    /// Returns a run without entries, or `None` if `name` is not that of a run.
+    pub fn from_name(name: &str) -> Option<Self> {
+        let (first_height, last_height) = parse_run_name(name)?;
+        let run = Self {
             first_height,
             last_height,
-            entry_count: length / PAGE_FRAME_BYTES * PAGE_ENTRIES + last_page_count,
-        }))
+            entry_count: 0,
+        };
+        (run.get_name() == name).then_some(run)
+    }
+
+    /// Verifies the file's header, and returns the run with the entry count of the file's length.
+    pub fn load(self, directory: &Directory) -> Result<Self> {
+        let (run, file) = self.open_file(directory)?;
+        match directory.check_header(&file)? {
+            true => Ok(run),
+            false => Err(file.to_damage_error(0)),
+        }
+    }
+
+    /// Verifies the page that includes the file offset `offset`.
+    pub fn verify_page(self, directory: &Directory, offset: u64) -> Result<()> {
+        let (run, file) = self.open_file(directory)?;
+        let index = (offset as u32).saturating_sub(FIRST_FRAME_OFFSET) / PAGE_FRAME_BYTES;
+        (run.read_page(&file, index.min(run.count_pages() - 1))).map(drop)
+    }
+
+    fn open_file(self, directory: &Directory) -> Result<(Self, File)> {
+        let name = self.get_name();
+        let file = directory.open_file(&name)?;
+        let file = file.ok_or(StorageError::DamagedFile {
+            file: name,
+            offset: 0,
+        })?;
+        let length = u32::try_from(file.get_length()?).unwrap_or(u32::MAX);
+        let length = length.saturating_sub(FIRST_PAYLOAD_OFFSET);
+        let last_page_count =
+            (length % PAGE_FRAME_BYTES / ENTRY_BYTES as u32).min(PAGE_ENTRIES - 1);
+        let entry_count = length / PAGE_FRAME_BYTES * PAGE_ENTRIES + last_page_count;
+        Ok((
+            Self {
+                entry_count,
+                ..self
+            },
+            file,
+        ))
+    }
+
+    pub fn get_heights(self) -> RangeInclusive<u64> {
+        self.first_height..=self.last_height
     }
 
     pub fn get_name(self) -> String {
         let (first, last) = (self.first_height, self.last_height);
         format!("{RUN_NAME_PREFIX}{first:010}-{last:010}.bin")
+    }
+
+    /// Returns the name of the empty file that marks the run as derived from blocks that were lost.
+    pub fn get_marker_name(self) -> String {
+        format!("{}.unconfirmed", self.get_name())
     }
 
     /// Returns the number of pages that a binary search reads.
@@ -100,21 +137,16 @@ impl Run {
         directory: &Directory,
         first: Option<Entry>,
     ) -> Result<impl Iterator<Item = Result<Entry>> + use<>> {
-        let name = self.get_name();
-        let file = directory.open_file(&name)?;
-        let file = file.ok_or(StorageError::DamagedFile {
-            file: name,
-            offset: 0,
-        })?;
-        let (mut low, mut high) = (0, first.map_or(0, |_| self.count_pages() - 1));
+        let (run, file) = self.open_file(directory)?;
+        let (mut low, mut high) = (0, first.map_or(0, |_| run.count_pages() - 1));
         while low < high {
             let middle = u32::midpoint(low, high);
-            match self.read_page(&file, middle)?.pop() < first {
+            match run.read_page(&file, middle)?.pop() < first {
                 true => low = middle + 1,
                 false => high = middle,
             }
         }
-        let pages = (low..self.count_pages()).map(move |index| self.read_page(&file, index));
+        let pages = (low..run.count_pages()).map(move |index| run.read_page(&file, index));
         Ok((pages.flatten_ok()).filter_ok(move |entry| Some(*entry) >= first))
     }
 

@@ -10,10 +10,11 @@ use morrow_storage::{
     BlockReader, Disk, Lookup, MemoryDisk, Opened, Options, ScrubCursor, StorageError,
 };
 use morrow_types::{
-    Batch, BatchId, BlockBody, BlockPart, Certificate, CertifiedHeader, ClockState, DataRecord,
-    DurableBlock, Evidence, Finality, HashedBatch, Height, LogHeader, MerkleTree, Network,
-    Parameters, Proposal, ProposalVersion, Subject, Transfer, TransferFields, TransferId,
-    TransferList, TransferRef, ValidatorIndex, View, Vote, hash_lane_indexes, hash_leaf,
+    Batch, BatchId, BlockBody, BlockPart, Certificate, CertifiedHeader, ClockState, Configuration,
+    DataRecord, DurableBlock, EpochRecord, Evidence, Finality, Handover, HashedBatch, Height,
+    LogHeader, MerkleTree, Network, Parameters, Proposal, ProposalVersion, Subject, Transfer,
+    TransferFields, TransferId, TransferList, TransferRef, ValidatorIndex, View, Vote,
+    get_base_index, hash_lane_indexes, hash_leaf,
 };
 
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -194,6 +195,32 @@ impl Chain {
 
     /// Orders the unordered batches. It drops the third transfer of each, as if a duplicate.
     pub fn add_block(&mut self, interval_ms: u64) -> DataRecord {
+        self.add_block_with_proposal(interval_ms, None)
+    }
+
+    /// Returns the block that starts the epoch of `configuration`, and its handover.
+    #[allow(dead_code, reason = "only the tests of the commands call it")]
+    pub fn add_handover(&mut self, configuration: Configuration) -> [DataRecord; 2] {
+        self.lane_indexes
+            .fill(get_base_index(configuration.change.epoch));
+        let record = self.add_block_with_proposal(1_000, Some(configuration.compute_digest()));
+        let block = self.blocks.last().unwrap();
+        let handover = Handover {
+            certified: block.certified,
+            lane_indexes: block.lane_indexes.clone(),
+            configuration: Arc::new(configuration),
+        };
+        [
+            record,
+            DataRecord::Epoch(EpochRecord::Handover(Arc::new(handover))),
+        ]
+    }
+
+    fn add_block_with_proposal(
+        &mut self,
+        interval_ms: u64,
+        proposal: Option<Digest>,
+    ) -> DataRecord {
         self.now_ms += interval_ms;
         let body = build_body(&std::mem::take(&mut self.unordered));
         let previous = self.blocks.last().map(|block| block.certified.header);
@@ -214,7 +241,7 @@ impl Chain {
             height: Height(height),
             view: View(height),
             timestamp_ms: self.now_ms,
-            proposal: finality.proposal.compute_digest(),
+            proposal: proposal.unwrap_or_else(|| finality.proposal.compute_digest()),
             previous: previous.map_or(self.network.id, |header| header.compute_digest()),
             first_sequence: previous.map_or(1, |header| header.get_next_sequence()),
             transfer_count: body.keys.len() as u32,

@@ -295,3 +295,86 @@ fn recurring_outages_do_not_stop_retention() {
     // The last 100 of the 240 blocks fill the period.
     assert_eq!(opened.reader.get_first_height(), Height(139));
 }
+
+#[test]
+fn start_with_a_retention_period_frees_a_volume_without_a_free_byte() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    for _ in 0..42 {
+        write_records(&mut opened, &chain.add_blocks(1, 10, 10_000));
+    }
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    let opened = open_disk(&disk, create_options(0)).unwrap();
+    assert_eq!(opened.report, Default::default());
+    assert_eq!(opened.reader.get_first_height(), Height(36));
+    for block in &chain.blocks[35..] {
+        check_block(&opened.reader, block).unwrap();
+    }
+}
+
+/// Returns what a wiped validator writes: a new block, then three of the `height` older ones, and so on.
+fn create_recovery_records(chain: &mut Chain, height: u64) -> Vec<Vec<DataRecord>> {
+    chain.add_blocks(height as usize, 10, 10_000);
+    let mut missing = (1..=height).rev();
+    let create_group = |_| {
+        let mut records = chain.add_blocks(1, 10, 10_000);
+        records.extend(missing.by_ref().take(3).map(|it| chain.fetch_block(it)));
+        records
+    };
+    (0..height + 10).map(create_group).collect()
+}
+
+#[test]
+fn recovery_needs_no_more_space_than_the_retention_period() {
+    let measure_peak_bytes = |groups: Vec<Vec<DataRecord>>| {
+        let (disk, mut peak_bytes) = (create_disk(), 0);
+        for groups in groups.chunks(25) {
+            let mut opened = open_disk(&disk, create_options(2_000_000)).unwrap();
+            assert_eq!(opened.report, Default::default());
+            for records in groups {
+                write_records(&mut opened, records);
+                peak_bytes = peak_bytes.max(disk.get_used_bytes());
+            }
+            assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [0; 0]);
+        }
+        peak_bytes
+    };
+    let mut chain = Chain::new(create_network());
+    let steady_bytes =
+        measure_peak_bytes((0..300).map(|_| chain.add_blocks(1, 10, 10_000)).collect());
+    let peak_bytes = measure_peak_bytes(create_recovery_records(
+        &mut Chain::new(create_network()),
+        200,
+    ));
+    assert!(
+        peak_bytes < steady_bytes * 11 / 10,
+        "{peak_bytes} against {steady_bytes}"
+    );
+}
+
+#[test]
+fn power_cut_during_a_recovery_loses_no_synced_block() {
+    let (mut chain, options) = (Chain::new(create_network()), create_options(300_000));
+    let groups = create_recovery_records(&mut chain, 30);
+    for skipped_count in 0.. {
+        let disk = create_disk();
+        let mut log = open_disk(&disk, options).unwrap().data_log;
+        disk.fail_operation(skipped_count, morrow_storage::DiskFault::PowerCut);
+        let Some(synced_count) = groups.iter().position(|records| {
+            let result = records.iter().try_for_each(|record| log.append(record));
+            result.and_then(|()| log.sync()).is_err()
+        }) else {
+            return;
+        };
+        disk.lose_power(skipped_count);
+        let opened = open_disk(&disk, options).unwrap();
+        assert_eq!(opened.report.lost_files, [""; 0]);
+        for record in groups[..synced_count].iter().flatten() {
+            if let DataRecord::Block(block) = record
+                && block.certified.header.height >= opened.reader.get_first_height()
+            {
+                check_chunks(&opened.reader, block).unwrap();
+            }
+        }
+    }
+}

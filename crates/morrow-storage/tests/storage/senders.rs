@@ -7,6 +7,7 @@ use morrow_storage::{
     BlockReader, Disk, Listing, ListingQuery, MemoryDisk, Opened, Options, SenderIndexer,
 };
 use morrow_types::{DataRecord, Height, LogPosition, Receipt, TransferFields, TransferId};
+use rustix::io::Errno;
 
 use crate::chain::*;
 
@@ -254,4 +255,117 @@ fn flood_of_new_senders_does_not_defeat_retention() {
         .sum();
     assert!(byte_count < 40_000, "{byte_count}");
     assert_eq!(list_receipts(&opened.reader, UNUSED, 1), Err(1));
+}
+
+/// Returns a directory whose first run covers only pruned blocks, and that run's name.
+fn write_pruned_history() -> (MemoryDisk, Chain, String) {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_options(Some(0))).unwrap();
+    write_indexed_blocks(&mut opened, &mut chain, 100);
+    complete_index(&opened.reader);
+    let name = list_runs(&disk).remove(0);
+    (disk, chain, name)
+}
+
+#[test]
+fn run_of_pruned_blocks_survives_read_errors() {
+    let (disk, chain, name) = write_pruned_history();
+    let length = read_file(&disk, &name).len() as u64;
+    for offset in (0..length).step_by(1499) {
+        disk.fail_reads(&name, offset, Errno::IO, u64::MAX);
+        let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+        let mut indexer = SenderIndexer::new(&reader);
+        for _ in 0..3 {
+            indexer.update_index().unwrap();
+            assert_eq!(list_receipts(&reader, RARE, 1), Err(1));
+            count_from(&reader, UNUSED, 1);
+        }
+        disk.fail_reads(&name, offset, Errno::IO, 0);
+        indexer.update_index().unwrap();
+        check_listing(&reader, &chain, UNUSED, 1);
+        assert!(indexer.list_suspended_files().is_empty());
+    }
+}
+
+#[test]
+fn run_of_another_validator_is_reported_once_and_stops_nothing() {
+    let (disk, chain, _) = write_pruned_history();
+    let other = MemoryDisk::new();
+    let owner = morrow_types::ValidatorIndex(0);
+    morrow_storage::initialize(other.clone(), &create_network(), owner).unwrap();
+    let name = "senders-0000000002-0000000003.bin";
+    write_file(&disk, name, &read_file(&other, "votes.log"));
+    let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+    let mut indexer = SenderIndexer::new(&reader);
+    assert!(
+        indexer
+            .update_index()
+            .unwrap_err()
+            .to_string()
+            .contains(name)
+    );
+    indexer.update_index().unwrap();
+    check_listing(&reader, &chain, UNUSED, 1);
+}
+
+#[test]
+fn pruned_runs_of_the_largest_size_become_tombstones() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let open_with_retention = |retention_ms| {
+        let options = Options {
+            sender_run_entries: 1,
+            ..create_options(retention_ms)
+        };
+        open_disk(&disk, options).unwrap()
+    };
+    // Each block's run has more than half of the 256 entries that limit a merged run.
+    let senders: Vec<_> = (100..250).map(|byte| PublicKey([byte; 32])).collect();
+    let mut opened = open_with_retention(None);
+    let mut indexer = SenderIndexer::new(&opened.reader);
+    for _ in 0..20 {
+        write_records(&mut opened, &add_block(&mut chain, &senders));
+        indexer.update_index().unwrap();
+    }
+    let reader = open_with_retention(Some(0)).reader;
+    complete_index(&reader);
+    assert!(reader.get_first_height() > Height(10));
+    check_listing(&reader, &chain, UNUSED, 1);
+    assert!(list_receipts(&reader, senders[0], 1).is_err());
+}
+
+#[test]
+fn run_of_lost_blocks_hides_no_transfer_of_their_replacements() {
+    let (disk, options) = (create_disk(), create_options(None));
+    let mut lost_chain = Chain::new(create_network());
+    write_indexed_blocks(&mut open_disk(&disk, options).unwrap(), &mut lost_chain, 12);
+    for name in disk.list_files().unwrap() {
+        if !name.starts_with("senders-") {
+            disk.remove_file(&name).unwrap();
+        }
+    }
+    let mut chain = Chain::new(create_network());
+    let mut opened = open_disk(&disk, options).unwrap();
+    (0..14).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[UNUSED])));
+    let reader = open_disk(&disk, options).unwrap().reader;
+    let mut indexer = SenderIndexer::new(&reader);
+    for _ in 0..10 {
+        indexer.update_index().unwrap();
+        check_listing(&reader, &chain, UNUSED, 1);
+    }
+    assert!(list_runs(&disk).iter().all(|name| name.ends_with(".bin")));
+}
+
+#[test]
+fn runs_that_outlive_a_wipe_answer_for_pruned_blocks() {
+    let (original, chain, _) = write_pruned_history();
+    let disk = create_disk();
+    for name in list_runs(&original) {
+        write_file(&disk, &name, &read_file(&original, &name));
+    }
+    let mut opened = open_disk(&disk, create_options(Some(0))).unwrap();
+    let blocks: Vec<_> = (90..=100).map(|height| chain.fetch_block(height)).collect();
+    write_records(&mut opened, &blocks);
+    complete_index(&opened.reader);
+    check_listing(&opened.reader, &chain, UNUSED, 1);
+    assert!(list_receipts(&opened.reader, RARE, 1).is_err());
 }

@@ -47,9 +47,17 @@ impl ArchiveFile {
         self.reader.get_heights()
     }
 
-    pub fn verify_handovers(&self) -> Result<()> {
+    /// Returns the number of handovers.
+    pub fn verify_handovers(&self) -> Result<usize> {
         let result = self.reader.verify_handovers(&self.network, &*self.verifier);
-        result.map(drop).with_context(|| self.error_context.clone())
+        result
+            .map(<[_]>::len)
+            .with_context(|| self.error_context.clone())
+    }
+
+    /// Returns the epochs of the blocks read so far whose handovers the archive lacks.
+    pub fn list_missing_handovers(&self) -> Vec<u64> {
+        self.reader.list_missing_handovers()
     }
 
     /// Makes the block at `height` the next one.

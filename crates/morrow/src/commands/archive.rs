@@ -54,21 +54,27 @@ struct ExportArguments {
     /// The archive to create
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// The first block [default: the first retained one]
+    /// The first block [default: the lowest stored one]
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     from_height: Option<u64>,
     /// The last block [default: the highest stored one]
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     to_height: Option<u64>,
+    /// Accept blocks of an epoch whose handover is missing
+    #[arg(long)]
+    allow_missing_handovers: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
 
-/// Check every certificate, transfer and link of an archive, offline
+/// Check every certificate, transfer, link and handover of an archive, offline
 #[derive(clap::Args)]
 struct VerifyArguments {
     /// A file from `morrow archive export`
     archive: PathBuf,
+    /// Accept blocks of an epoch whose handover is missing
+    #[arg(long)]
+    allow_missing_handovers: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -119,15 +125,17 @@ struct Summary {
     transfer_count: u64,
     previous_digest: Digest,
     last_digest: Digest,
+    /// The epochs of the blocks whose handovers the archive lacks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    missing_handovers: Vec<u64>,
+    #[serde(skip)]
+    handover_count: usize,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Export(arguments) => export_blocks(arguments),
-        Command::Verify(VerifyArguments { archive, common }) => {
-            let (network, verifier) = load_network(&common.genesis)?;
-            print_summary(&verify_archive(&archive, network, verifier)?, common.json)
-        }
+        Command::Verify(arguments) => verify_file(arguments),
         Command::Receipt(arguments) => find_receipt(arguments),
         Command::Stream(arguments) => stream_blocks(arguments),
     }
@@ -151,7 +159,7 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
         FileDisk::open_read_only(&arguments.data_directory)?,
         &network,
     )?;
-    let (lowest, highest) = (reader.get_first_height(), reader.get_height());
+    let (lowest, highest) = (reader.get_first_written_height(), reader.get_height());
     let source = arguments.data_directory.display();
     ensure!(lowest <= highest, "{source} holds no block");
     let first = arguments.from_height.map_or(lowest, Height);
@@ -167,15 +175,34 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
     ensure!(!output.exists(), "{} already exists", output.display());
     let summary = create_file_atomically(output, 0o600, |file| {
         export_archive(&reader, first..=last, BufWriter::new(&mut *file))?;
-        verify_archive(file.path(), network, verifier)
+        let summary = verify_archive(file.path(), network, verifier)?;
+        let epochs = &summary.missing_handovers;
+        ensure!(
+            epochs.is_empty() || arguments.allow_missing_handovers,
+            "{source} lacks the handovers of epochs {epochs:?}; run its node until it has fetched them, or pass --allow-missing-handovers if no node has them"
+        );
+        Ok(summary)
     })?;
+    print_summary(&summary, arguments.common.json)
+}
+
+fn verify_file(arguments: VerifyArguments) -> Result<()> {
+    let (network, verifier) = load_network(&arguments.common.genesis)?;
+    let summary = verify_archive(&arguments.archive, network, verifier)?;
+    let epochs = &summary.missing_handovers;
+    // The formats of releases 0.1.0 and 0.2.0 have no handovers at all, and remain valid.
+    ensure!(
+        epochs.is_empty() || summary.handover_count == 0 || arguments.allow_missing_handovers,
+        "{} has valid blocks, but lacks the handovers of epochs {epochs:?}; export it again, or pass --allow-missing-handovers",
+        arguments.archive.display()
+    );
     print_summary(&summary, arguments.common.json)
 }
 
 fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -> Result<Summary> {
     let mut summary = Summary::default();
     let mut archive = ArchiveFile::open(path, network, verifier)?;
-    archive.verify_handovers()?;
+    summary.handover_count = archive.verify_handovers()?;
     while let Some(block) = archive.read_block()? {
         let header = block.get_header();
         if summary.first_height == Height(0) {
@@ -184,6 +211,7 @@ fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -
         (summary.last_height, summary.last_digest) = (header.height, header.compute_digest());
         summary.transfer_count += u64::from(header.transfer_count);
     }
+    summary.missing_handovers = archive.list_missing_handovers();
     Ok(summary)
 }
 
@@ -276,5 +304,9 @@ fn print_summary(summary: &Summary, is_json: bool) -> Result<()> {
         summary.transfer_count,
         summary.previous_digest,
         summary.last_digest
-    ))
+    ))?;
+    match &summary.missing_handovers[..] {
+        [] => Ok(()),
+        epochs => print_line(format_args!("no handover      epochs {epochs:?}")),
+    }
 }

@@ -93,6 +93,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn store_blocks(observer: &Observer, arguments: &Arguments) -> Result<()> {
+    if arguments.to_height.is_some() {
+        observer.check_retained(Height(arguments.from_height))?;
+    }
     observer.salvage_blocks().await?;
     for path in &arguments.import {
         observer.import_archive(path).await?;
@@ -104,6 +107,8 @@ async fn store_blocks(observer: &Observer, arguments: &Arguments) -> Result<()> 
     observer
         .fill_range(Height(first_height)..=Height(last_height))
         .await?;
+    observer.fetch_earlier_handovers().await;
+    observer.check_stored(Height(first_height)..=Height(last_height))?;
     print_line(format_args!(
         "Heights {first_height} to {last_height} are stored"
     ))

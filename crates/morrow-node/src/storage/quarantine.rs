@@ -1,0 +1,55 @@
+//! Recovers the records that damage to `epochs.log` or `evidence.log` has hidden.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use morrow_crypto::{Bls, GroupVerifier, KeySet};
+use morrow_storage::Opened;
+use morrow_types::{Configuration, DataRecord, EpochRecord, Genesis};
+
+/// Stores and restores each record of the quarantined files that verifies against `genesis`.
+pub fn recover_records(opened: &mut Opened, genesis: &Genesis) -> Result<()> {
+    let mut epochs = std::mem::take(&mut opened.unverified_epochs);
+    let mut unverified_evidence = std::mem::take(&mut opened.unverified_evidence);
+    let network = genesis.to_network();
+    let first = Arc::new(Configuration::from_genesis(genesis));
+    let verifier = GroupVerifier::new(&first.threshold.get_group_key())?;
+    epochs.retain(|record| {
+        (record.get_handover()).is_none_or(|handover| handover.verify(&network, &verifier).is_ok())
+    });
+    let configurations: Vec<_> = (opened.restored.epochs.iter().chain(&epochs))
+        .filter_map(|record| Some(record.get_handover()?.configuration.clone()))
+        .chain([first])
+        .collect();
+    epochs.retain(|record| match record {
+        EpochRecord::Package(package) => configurations.iter().any(|it| package.verify(it).is_ok()),
+        EpochRecord::Handover(_) => true,
+    });
+    let mut evidence = Vec::new();
+    for configuration in &configurations {
+        if unverified_evidence.is_empty() {
+            break;
+        }
+        let Configuration { change, threshold } = &**configuration;
+        let keys =
+            KeySet::<Bls>::new(threshold, &change.get_identities())?.with_epoch(change.epoch);
+        evidence
+            .extend(unverified_evidence.extract_if(.., |it| it.verify(&network, &keys).is_ok()));
+    }
+    let record_count = epochs.len() + evidence.len();
+    if record_count == 0 {
+        return Ok(());
+    }
+    opened.restored.epochs.extend_from_slice(&epochs);
+    opened.restored.evidence.extend_from_slice(&evidence);
+    let records = epochs.into_iter().map(DataRecord::Epoch);
+    for record in records.chain(evidence.into_iter().map(DataRecord::Evidence)) {
+        opened.data_log.append(&record)?;
+    }
+    opened.data_log.sync()?;
+    tracing::warn!(
+        record_count,
+        "recovered records from a damaged permanent log"
+    );
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! Finds the blocks that a missing, truncated, outdated or foreign file has cost, without reading
+//! their transfers. The scrub finds damage inside a file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use morrow_types::Height;
+use rangemap::RangeInclusiveSet;
+
+use crate::error::{Result, ignore_damage};
+use crate::frame::Location;
+use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
+use crate::log_file::read_watermark;
+use crate::manifest::{Manifest, get_segment_name};
+use crate::retention::read_segment_start;
+use crate::store::{Store, to_damage_error};
+use crate::{BlockReader, StorageError};
+
+/// The result of [`BlockReader::check_files`].
+#[derive(Debug, Default)]
+pub struct LostBlocks {
+    /// The files that lack the blocks.
+    pub file_names: BTreeSet<String>,
+    heights: RangeInclusiveSet<u64>,
+}
+
+impl LostBlocks {
+    /// Iterates over the heights that the check has marked as damaged.
+    pub fn iter_heights(&self) -> impl Iterator<Item = Height> {
+        self.heights.iter().cloned().flatten().map(Height)
+    }
+}
+
+impl BlockReader {
+    /// Compares the files with the manifest, as a start does, and marks the blocks that they lack.
+    pub fn check_files(&self) -> Result<LostBlocks> {
+        let Some(manifest) = Manifest::read(&self.store.directory)? else {
+            return Ok(LostBlocks::default());
+        };
+        self.store.close_files();
+        FileCheck::new(&self.store, &manifest, Some(manifest.segment))?.mark_lost_blocks()
+    }
+}
+
+pub(crate) struct FileCheck<'a> {
+    store: &'a Store,
+    /// The heights whose entries were in the index files when the manifest was written.
+    indexed: Vec<(u64, u64)>,
+    /// The length of each segment that may have been longer. A missing one has length 0.
+    short_segments: BTreeMap<u32, u64>,
+    /// These hold no batches.
+    history_segments: BTreeSet<u32>,
+    /// By segment, whether its blocks can refer to batches in one of `short_segments`.
+    has_short_reference: BTreeMap<u32, bool>,
+    lost: LostBlocks,
+}
+
+impl<'a> FileCheck<'a> {
+    /// Measures the segments up to `last_segment`. A segment of another owner is an error.
+    pub fn new(store: &'a Store, manifest: &Manifest, last_segment: Option<u32>) -> Result<Self> {
+        let mut short_segments = BTreeMap::new();
+        let numbers = last_segment.map(|last| manifest.first_files.segment..=last);
+        for number in numbers.into_iter().flatten() {
+            // A history segment ends the segment before it early.
+            let history = &manifest.history.highest_heights;
+            let mut adjacent = history.range(number..=number.saturating_add(1));
+            let mut min_length = match Some(number) < last_segment && adjacent.next().is_none() {
+                true => store.options.segment_bytes,
+                false => 1,
+            };
+            if number == manifest.segment {
+                min_length = min_length.max(manifest.offset);
+            }
+            if let Some((length, watermark)) = ignore_damage(measure_segment(store, number))?
+                && length < u64::from(min_length.max(watermark))
+            {
+                short_segments.insert(number, length);
+            }
+        }
+        Ok(Self {
+            store,
+            indexed: manifest.held.clone(),
+            short_segments,
+            history_segments: manifest.history.highest_heights.keys().copied().collect(),
+            has_short_reference: BTreeMap::new(),
+            lost: LostBlocks::default(),
+        })
+    }
+
+    pub fn mark_lost_blocks(mut self) -> Result<LostBlocks> {
+        for (mut first, last) in std::mem::take(&mut self.indexed) {
+            while first <= last {
+                let last_in_file = last.min(first | (HEIGHTS_PER_INDEX_FILE - 1));
+                self.check_index(first..=last_in_file)?;
+                first = last_in_file + 1;
+            }
+        }
+        let store = self.store;
+        let find_run = |height| store.get_catalog().find_next_run(height);
+        let mut next_height = 0;
+        while let Some(run) = find_run(next_height).filter(|_| !self.short_segments.is_empty()) {
+            next_height = run.end() + 1;
+            for (height, entry) in run.clone().zip(store.peek_entries(run)?) {
+                if let Some(entry) = entry
+                    && self.may_lack_bytes(entry)?
+                    && let Some(name) = self.mark_if_lost(height, Self::check_locations)?
+                {
+                    self.lost.file_names.insert(name);
+                }
+            }
+        }
+        Ok(self.lost)
+    }
+
+    /// Checks `heights`, which are in one index file. A file that is too short, too old or foreign
+    /// has a wrong entry at one end of the range, so the other entries are read only then.
+    fn check_index(&mut self, heights: RangeInclusive<u64>) -> Result<()> {
+        let store = self.store;
+        let is_valid = |height| -> Result<bool> {
+            let entry = store.read_index_entry(height);
+            Ok(ignore_damage(entry.and_then(|entry| store.read_head(height, entry)))?.is_some())
+        };
+        if is_valid(*heights.start())? && is_valid(*heights.end())? {
+            return Ok(());
+        }
+        let index_name = get_index_name(heights.start() / HEIGHTS_PER_INDEX_FILE);
+        // A head beyond the end of its segment is no fault of the index.
+        let check_entry = |check: &Self, height, entry: IndexEntry| match check.is_cut(entry.head) {
+            true => Ok(()),
+            false => store.read_head(height, entry).map(drop),
+        };
+        for height in heights {
+            if self.mark_if_lost(height, check_entry)?.is_some() {
+                self.lost.file_names.insert(index_name.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn is_cut(&self, location: Location) -> bool {
+        (self.short_segments.get(&location.segment)).is_some_and(|end| location.get_end() > *end)
+    }
+
+    /// A block's own frames precede its head in one segment, and its batches can be in earlier ones.
+    fn may_lack_bytes(&mut self, entry: IndexEntry) -> Result<bool> {
+        let segment = entry.head.segment;
+        if !self.has_short_reference.contains_key(&segment) {
+            let start = read_segment_start(self.store, segment)?;
+            let oldest = start.map_or(0, |start| start.oldest_referenced_segment);
+            let mut referenced = self.short_segments.range(oldest.min(segment)..segment);
+            let has_batches = referenced.any(|(number, _)| !self.history_segments.contains(number));
+            self.has_short_reference.insert(segment, has_batches);
+        }
+        Ok(self.is_cut(entry.head) || self.has_short_reference[&segment])
+    }
+
+    fn check_locations(&self, height: u64, entry: IndexEntry) -> Result<()> {
+        for page in &self.store.read_head(height, entry)?.pages {
+            let extents = self.store.read_tree_page(page)?.extents;
+            if let Some(extent) = extents.iter().find(|extent| self.is_cut(extent.location)) {
+                return Err(to_damage_error(extent.location));
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks the block at `height` if `check` finds damage, and then returns the file's name. A read
+    /// error marks nothing, because a short outage of the volume would cost the whole history.
+    fn mark_if_lost(
+        &mut self,
+        height: u64,
+        check: impl FnOnce(&Self, u64, IndexEntry) -> Result<()>,
+    ) -> Result<Option<String>> {
+        let store = self.store;
+        let Some((entry, replacement_count)) = ignore_damage(store.find_entry(height))?.flatten()
+        else {
+            return Ok(None);
+        };
+        match entry.and_then(|entry| check(self, height, entry)) {
+            Err(StorageError::DamagedFile { file, .. }) => {
+                let is_retained = store.mark_damaged::<()>(height, replacement_count).is_err();
+                if is_retained {
+                    self.lost.heights.insert(height..=height);
+                }
+                Ok(is_retained.then_some(file))
+            }
+            result => ignore_damage(result).map(|_| None),
+        }
+    }
+}
+
+/// Returns the segment's length and watermark, which are 0 if it is missing.
+fn measure_segment(store: &Store, number: u32) -> Result<(u64, u32)> {
+    let Some(file) = store.directory.open_file(&get_segment_name(number))? else {
+        return Ok((0, 0));
+    };
+    store.directory.check_header(&file)?;
+    // A running validator raises the length before the watermark.
+    let watermark = read_watermark(&file)?.unwrap_or(0);
+    Ok((file.get_length()?, watermark))
+}

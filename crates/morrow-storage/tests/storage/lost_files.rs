@@ -1,0 +1,114 @@
+//! Whole files that are missing, truncated, outdated or foreign.
+
+use morrow_storage::{BlockReader, Disk, Lookup, MemoryDisk, Opened, Options};
+use morrow_types::{Height, View};
+
+use crate::chain::*;
+use crate::votes::create_view_records;
+
+const INDEX_NAME: &str = "index-0000000000.bin";
+
+/// Returns 30 blocks, far more than the duplicate window that a start reads.
+fn write_history(start_ms: u64) -> (MemoryDisk, Chain) {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    chain.now_ms = start_ms;
+    let mut opened = reopen_disk(&disk);
+    for _ in 0..30 {
+        write_records(&mut opened, &chain.add_blocks(1, 9, 10_000));
+    }
+    (disk, chain)
+}
+
+fn reopen_disk(disk: &MemoryDisk) -> Opened {
+    open_disk(disk, create_small_options()).unwrap()
+}
+
+fn count_missing(reader: &BlockReader) -> usize {
+    let held = reader.list_held().into_iter();
+    30 - held.flat_map(|it| it.start().0..=it.end().0).count()
+}
+
+/// Deletes or halves each old file in turn, through the function that `find_loss` is given.
+fn check_each_loss(find_loss: impl Fn(&MemoryDisk, &dyn Fn()) -> BlockReader) {
+    let original = write_history(START_MS).0;
+    for name in [INDEX_NAME, "data-0000000000.log", "data-0000000002.log"] {
+        for is_deleted in [true, false] {
+            let (disk, bytes) = (original.take_snapshot(), read_file(&original, name));
+            let reader = find_loss(&disk, &|| match is_deleted {
+                true => disk.remove_file(name).unwrap(),
+                false => write_file(&disk, name, &bytes[..bytes.len() / 2]),
+            });
+            let max_count = if name == INDEX_NAME { 30 } else { 5 };
+            assert!((1..=max_count).contains(&count_missing(&reader)), "{name}");
+            assert_eq!(scrub_blocks(&reader, usize::MAX), [0; 0], "{name}");
+        }
+    }
+}
+
+#[test]
+fn start_finds_every_block_of_a_lost_file() {
+    check_each_loss(|disk, lose_file| {
+        lose_file();
+        let opened = reopen_disk(disk);
+        assert_eq!(opened.report.lost_files.len(), 1);
+        opened.reader
+    });
+}
+
+#[test]
+fn file_check_finds_every_block_of_a_file_that_is_lost_during_a_run() {
+    check_each_loss(|disk, lose_file| {
+        let reader = morrow_storage::open_reader(disk.clone(), &create_network()).unwrap();
+        assert_eq!(reader.check_files().unwrap().iter_heights().count(), 0);
+        lose_file();
+        let lost = reader.check_files().unwrap();
+        assert_eq!(lost.iter_heights().count(), count_missing(&reader));
+        reader
+    });
+}
+
+#[test]
+fn foreign_index_denies_no_transfer() {
+    let foreign_index = read_file(&write_history(START_MS + 1_000_000).0, INDEX_NAME);
+    for is_running in [false, true] {
+        let (disk, chain) = write_history(START_MS);
+        let running = is_running.then(|| reopen_disk(&disk));
+        let file = disk.open_file(INDEX_NAME).unwrap().unwrap();
+        file.write_at(0, &foreign_index[..20 * 32]).unwrap();
+        let reader = running.unwrap_or_else(|| reopen_disk(&disk)).reader;
+        let lookup = find_transfer(&reader, chain.get_block(3).body.get(0).unwrap());
+        assert!(!matches!(lookup, Ok(Lookup::Expired)));
+        reader.check_files().unwrap();
+        assert_eq!(reader.get_missing(), [Height(1)..=Height(19)]);
+    }
+}
+
+#[test]
+fn loss_of_a_batch_is_remembered_across_restarts() {
+    let (original, mut chain) = (create_disk(), Chain::new(create_network()));
+    let options = Options {
+        manifest_interval_bytes: 4 << 10,
+        ..create_small_options()
+    };
+    let mut opened = open_disk(&original, options).unwrap();
+    for record in create_view_records(7) {
+        opened.vote_log.append(&record).unwrap();
+    }
+    opened.vote_log.sync().unwrap();
+    write_records(&mut opened, &chain.add_blocks(1, 60, 1_000));
+    write_records(&mut opened, &[chain.add_batch(0, 1, 0)]);
+    let get_loss_view =
+        |disk: &MemoryDisk| open_disk(disk, options).unwrap().restored.batch_loss_view;
+    assert_eq!(get_loss_view(&original.take_durable_snapshot()), None);
+    let names = ["data-0000000001.log", "manifest", "data-0000000000.log"];
+    for count in 0..=names.len() {
+        let disk = original.take_snapshot();
+        damage_bytes(&disk, chain.unordered[0].transfers.as_bytes());
+        for name in &names[..count] {
+            disk.remove_file(name).unwrap();
+        }
+        for _ in 0..2 {
+            assert_eq!(get_loss_view(&disk), Some(View(7)), "{count} files");
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Reads of intact data that fail once, for a while, or always.
+
+use morrow_storage::{MemoryDisk, Options, StorageError, read_evidence};
+use morrow_types::{DataRecord, Evidence, Height, LogRecord, View};
+use rustix::io::Errno;
+
+use crate::chain::*;
+
+const FIRST_FRAME_OFFSET: u64 = 58;
+
+fn write_evidence() -> (MemoryDisk, [Evidence; 3]) {
+    let (disk, evidence) = (create_disk(), [0, 1, 3].map(create_evidence));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &evidence.clone().map(DataRecord::Evidence));
+    (disk, evidence)
+}
+
+#[test]
+fn one_failed_read_at_any_offset_loses_no_evidence() {
+    let (disk, evidence) = write_evidence();
+    for offset in 0..read_file(&disk, "evidence.log").len() as u64 {
+        disk.fail_reads("evidence.log", offset, Errno::IO, 1);
+        let opened = open_disk(&disk, Options::default()).unwrap();
+        assert_eq!(opened.restored.evidence, evidence, "offset {offset}");
+        assert_eq!(opened.report, Default::default());
+    }
+}
+
+#[test]
+fn evidence_that_was_unreadable_during_one_start_is_found_by_the_next() {
+    let (disk, evidence) = write_evidence();
+    let bytes = read_file(&disk, "evidence.log");
+    disk.fail_reads("evidence.log", FIRST_FRAME_OFFSET, Errno::IO, u64::MAX);
+    assert!(read_evidence(disk.clone(), &create_network()).is_err());
+    let report = open_disk(&disk, Options::default()).unwrap().report;
+    let disk = disk.take_snapshot();
+    assert_eq!(read_file(&disk, &report.damaged_log_copies[0]), bytes);
+    let opened = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(opened.unverified_evidence, evidence);
+}
+
+#[test]
+fn corrupt_extent_is_damage_and_does_not_prevent_a_start() {
+    for errno in [Errno::UCLEAN, Errno::BADMSG] {
+        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+        let mut opened = open_disk(&disk, Options::default()).unwrap();
+        write_records(&mut opened, &chain.add_blocks(2, 2, 1_000));
+        disk.fail_reads("data-0000000000.log", 200, errno, u64::MAX);
+        let result = opened.reader.read_chunk(Height(1), 0);
+        assert!(matches!(result, Err(StorageError::Damaged(Height(1)))));
+        let restored = open_disk(&disk, Options::default()).unwrap().restored;
+        assert_eq!(restored.missing, [Height(1)..=Height(1)]);
+    }
+}
+
+#[test]
+fn unreadable_vote_above_the_watermark_is_no_torn_tail() {
+    let disk = create_disk();
+    let mut log = open_disk(&disk, Options::default()).unwrap().vote_log;
+    let subject = morrow_types::Subject::Nullify { view: View(1) };
+    log.append(&LogRecord::Vote(subject)).unwrap();
+    log.sync().unwrap();
+    let disk = disk.take_durable_snapshot();
+    let bytes = read_file(&disk, "votes.log");
+    let offset = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    disk.fail_reads("votes.log", offset as u64, Errno::IO, u64::MAX);
+    let restored = open_disk(&disk, Options::default()).unwrap().restored;
+    assert_eq!(restored.log, [], "a vote floor would allow a second vote");
+}
