@@ -14,7 +14,7 @@ With at most f wrong or hostile validators, nothing changes.
 
 Letting a voter ignore a backward step of its own clock would have kept block time right. It was rejected because a correction looks the same, so hostile leaders could have kept a wrong block time ahead for ever.
 
-The cost is two peer messages, sent only after a refused time. The turns of leaders with correct clocks fail until the correction, and block time lags meanwhile.
+The cost is two peer messages, sent only after a refused time. Block time lags until the correction.
 
 ## Tests
 

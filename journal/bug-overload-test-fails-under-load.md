@@ -16,8 +16,8 @@ not been blocked for half an attempt timeout reset the count.
 ## Fix
 
 - `bench load` signs the first 10 s of its schedule, up to about 33,000 transfers, before it starts. The start waits for at most an eighth of an id's lifetime, and not at all with `--start-at`.
-- In both clients, a period without growth lowers the count by one instead of resetting it, and growth in the previous period offsets one large block. A late
-  block resets the count only if none of the previous four periods had one, so a single outage still keeps its backlog.
+- Both clients count new peaks of the backlog, and allow two periods between them. A late block resets the count only if none of the previous four periods had one,
+  so a single outage still keeps its backlog. The results below are of a first rule, which [also shed bursts](bug-recurring-bursts-are-shed.md).
 
 A longer default for `--presign` was rejected, because 10 s at 200,000 transfers/s take 600 MB.
 

@@ -32,11 +32,11 @@ _RECEIPT_SPREAD = 3
 _MAX_TOKENS = 128.0
 _TOKENS_PER_S = 5
 _SUBMISSIONS_PER_TOKEN = 200
-# An overload lasts once the backlog has grown in this many more periods than it has shrunk. A
-# period takes at least half an attempt timeout.
+# An overload lasts once the backlog has reached a new peak in this many periods, each of at least
+# half an attempt timeout.
 _MIN_GROWTH_PERIODS = 4
-# The count stops here, so that it soon falls after a long overload.
-_MAX_GROWTH_PERIODS = 6
+# Large blocks can keep the backlog of an overload below its peak for this many periods in a row.
+_MAX_DIP_PERIODS = 2
 # In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 _MAX_OVERLOAD_WAIT = 2
 
@@ -83,8 +83,8 @@ class Router:
         # outcome, or shedding would end the overload.
         self._backlog_growth = 0
         self._growth_period_count = 0
-        # A large block can shrink the backlog of an overload, so two periods count together.
-        self._previous_growth = 0
+        # How far the backlog was below its peak at the period's start, and for how many periods.
+        self._dip_size = self._dip_period_count = 0
         # For this many more periods, a late block shows a slow network instead of a new stall.
         self._slow_period_count = 0
 
@@ -225,14 +225,15 @@ class Router:
             return
         was_saturated = self._saturated_at > self._period_started_at
         is_stalled = self._is_stalled(now)
-        previous_growth, self._previous_growth = self._previous_growth, 0
-        if is_stalled and self._slow_period_count == 0:
-            self._growth_period_count = 0
-        elif was_saturated and self._backlog_growth + previous_growth > 0:
-            self._growth_period_count = min(self._growth_period_count + 1, _MAX_GROWTH_PERIODS)
-            self._previous_growth = max(self._backlog_growth, 0)
+        may_be_overload = was_saturated and (not is_stalled or self._slow_period_count > 0)
+        if may_be_overload and self._backlog_growth > self._dip_size:
+            self._growth_period_count += 1
+            self._dip_size = self._dip_period_count = 0
+        elif may_be_overload and self._dip_period_count < _MAX_DIP_PERIODS:
+            self._dip_size -= self._backlog_growth
+            self._dip_period_count += 1
         else:
-            self._growth_period_count = max(self._growth_period_count - 1, 0)
+            self._growth_period_count = self._dip_size = self._dip_period_count = 0
         self._slow_period_count = (
             _MIN_GROWTH_PERIODS if is_stalled else max(self._slow_period_count - 1, 0)
         )

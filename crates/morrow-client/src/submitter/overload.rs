@@ -13,11 +13,11 @@ use super::Submitter;
 
 /// The backlog is compared with its previous size at most this many times per attempt timeout.
 const PERIODS_PER_TIMEOUT: u32 = 2;
-/// An overload lasts once the backlog has grown in this many more periods than it has shrunk. A step
-/// of the load can cause two while the lane's window grows, and so can the last blocks before a stall.
+/// An overload lasts once the backlog has reached a new peak in this many periods. A step of the load
+/// can cause two while the lane's window grows, and so can the last blocks before a stall.
 const MIN_GROWTH_PERIODS: u32 = 4;
-/// The count stops here, so that it soon falls after a long overload.
-const MAX_GROWTH_PERIODS: u32 = 6;
+/// Large blocks can keep the backlog of an overload below its peak for this many periods in a row.
+const MAX_DIP_PERIODS: u32 = 2;
 /// In attempt timeouts, how long after a backlog the client still sends no copies.
 const SATURATION_MEMORY: u32 = 2;
 /// In units of Δ, how long a transfer may wait for capacity in a lasting overload.
@@ -33,8 +33,9 @@ pub struct Backlog {
     /// The transfers given up since then. They count as growth, or shedding would end the overload.
     pub shed_count: usize,
     growth_period_count: u32,
-    /// The growth in the previous period. A large block can shrink the backlog of an overload.
-    previous_growth: isize,
+    /// How far the backlog was below its peak at that time, and for how many periods.
+    dip_size: usize,
+    dip_period_count: u32,
     /// For this many more periods, a late block shows a slow network instead of a new stall.
     slow_period_count: u32,
 }
@@ -74,16 +75,19 @@ impl<C> Submitter<C> {
         if now < backlog.period_started_at + period {
             return;
         }
-        let growth = (self.pending.len() + backlog.shed_count).cast_signed()
-            - backlog.initial_count.cast_signed();
-        let is_stalled = self.is_stalled(now);
-        let count = backlog.growth_period_count;
-        let has_grown = growth + backlog.previous_growth.max(0) > 0
-            && backlog.blocked_at >= Some(backlog.period_started_at);
-        let (growth_period_count, previous_growth) = match has_grown {
-            _ if is_stalled && backlog.slow_period_count == 0 => (0, 0),
-            true => (MAX_GROWTH_PERIODS.min(count + 1), growth),
-            false => (count.saturating_sub(1), 0),
+        let (size, peak_size) = (
+            self.pending.len() + backlog.shed_count,
+            backlog.initial_count + backlog.dip_size,
+        );
+        let (is_stalled, count) = (self.is_stalled(now), backlog.growth_period_count);
+        let may_be_overload = backlog.blocked_at >= Some(backlog.period_started_at)
+            && (!is_stalled || backlog.slow_period_count > 0);
+        let (growth_period_count, dip_size, dip_period_count) = match may_be_overload {
+            true if size > peak_size => (count.saturating_add(1), 0, 0),
+            true if backlog.dip_period_count < MAX_DIP_PERIODS => {
+                (count, peak_size - size, backlog.dip_period_count + 1)
+            }
+            _ => (0, 0, 0),
         };
         self.backlog = Backlog {
             blocked_at: backlog.blocked_at,
@@ -91,7 +95,8 @@ impl<C> Submitter<C> {
             initial_count: self.pending.len(),
             shed_count: 0,
             growth_period_count,
-            previous_growth,
+            dip_size,
+            dip_period_count,
             slow_period_count: match is_stalled {
                 true => MIN_GROWTH_PERIODS,
                 false => backlog.slow_period_count.saturating_sub(1),

@@ -129,6 +129,20 @@ fn single_burst_drains_however_long_that_takes() {
 }
 
 #[test]
+fn recurring_bursts_that_drain_are_not_shed() {
+    for (burst_seconds, pause_seconds, rate) in [(1, 3, 600), (2, 4, 500), (3, 3, 300)] {
+        let mut model = create_model(4);
+        model.lane_rate = 50;
+        for _ in 0..10 {
+            model.run_load(burst_seconds, rate, |_| 0);
+            model.run_load(pause_seconds, 0, |_| 0);
+        }
+        model.finish();
+        assert!(model.refusals_ms.is_empty(), "rate={rate}");
+    }
+}
+
+#[test]
 fn overload_of_many_lanes_is_shed_despite_late_refusals() {
     for refusal_delay_ms in [250, 1000] {
         let mut model = create_model(150);

@@ -51,6 +51,16 @@ impl PeerClocks {
         previous.is_none_or(|(_, previous_sent_at)| previous_sent_at != sent_at)
     }
 
+    /// Returns the latest time that can get a quorum, if more than f peers' clocks are far behind.
+    pub fn get_max_proposal_ms(&self, io: &Io) -> u64 {
+        let tolerated_ms =
+            (io.clock.witnessed_ms).saturating_sub(io.network.get_clock_tolerance_ms());
+        match self.get_peer_times(io) {
+            Some(times) if times.low_ms < tolerated_ms => times.low_ms,
+            _ => u64::MAX,
+        }
+    }
+
     fn get_peer_times(&self, io: &Io) -> Option<PeerTimes> {
         // A peer read its clock at some time since the query, however long its answer took.
         let (mut minimums, mut maximums): (Vec<_>, Vec<_>) = (self.answers.values())

@@ -46,10 +46,13 @@ impl Log {
     fn add_blocks(&mut self, block_count: usize, error_ms: i64) -> i64 {
         let leads_ms = (0..block_count).map(|_| {
             self.now_ms += 1000;
-            let witnessed_ms = self.read_clocks(error_ms).witnessed_ms;
-            let unix_ms = self.now_ms.strict_add_signed(error_ms);
-            let proposal =
-                create_proposal(&self.network, ProposalVersion::V4, unix_ms, witnessed_ms);
+            let reading = self.read_clocks(error_ms);
+            let proposal = create_proposal(
+                &self.network,
+                ProposalVersion::V4,
+                reading.timestamp_ms,
+                reading.witnessed_ms,
+            );
             let previous_ms = self.block_ms;
             self.block_ms =
                 (self.clock).advance(&self.network, previous_ms, &proposal, |_| usize::MAX);
@@ -129,6 +132,16 @@ fn correction_of_slow_clocks_is_no_step() {
         log.add_blocks(if start_error_ms == 0 { 5000 } else { 200 }, -DAY_MS);
         assert_eq!(log.add_blocks(1, 0), 0, "start_error_ms={start_error_ms}");
     }
+}
+
+#[test]
+fn gradual_correction_of_slow_clocks_gives_no_lead() {
+    let mut log = Log::start(0);
+    log.add_blocks(40, -HOUR_MS);
+    for error_ms in (-HOUR_MS..=0).step_by(2000) {
+        assert!(log.add_blocks(1, error_ms) <= 0, "error_ms={error_ms}");
+    }
+    assert_eq!(log.get_lead_ms(), 0);
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# Recurring bursts were shed
+
+Found by a model that tested the new shedding rule on real processes.
+Bursts at 75% of the capacity lost 8 to 19% of their transfers, all of which 0.3.0 acknowledged. No release had this bug.
+
+## Cause
+
+The first fix of [the overload test](bug-overload-test-fails-under-load.md) added one for a growing period and for the first shrinking one, and subtracted one for others. It ignored sizes, so the count rose from burst to burst.
+
+## Fix
+
+Only a new peak of the backlog counts. Three periods without one, or one in which the client never had to wait, reset the count.
+
+## Tests
+
+`recurring_bursts_that_drain_are_not_shed` in `morrow-client`.
