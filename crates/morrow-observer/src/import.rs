@@ -29,6 +29,7 @@ impl Observer {
         if let Err(error) = self.check_retained(*archive.get_heights().start()) {
             tracing::warn!(?path, %error, "skipping the pruned blocks of the archive");
         }
+        self.scrub_range(archive.get_heights()).await?;
         let mut block_count = 0;
         for gap in self.list_gaps(archive.get_heights()) {
             archive.seek_to_height(*gap.start())?;

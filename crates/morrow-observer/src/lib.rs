@@ -71,6 +71,19 @@ impl Observer {
         Ok(())
     }
 
+    /// Reads the stored blocks at `heights`, so that the damaged ones count as missing.
+    pub async fn scrub_range(&self, heights: RangeInclusive<Height>) -> Result<()> {
+        let blocks = &self.replica.blocks;
+        for held in blocks.list_held() {
+            for height in held.start().max(heights.start()).0..=held.end().min(heights.end()).0 {
+                blocks.scrub_block(Height(height))?;
+                // A stop signal must not wait for the whole range.
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless every block at `heights` is synced.
     pub fn check_stored(&self, heights: RangeInclusive<Height>) -> Result<()> {
         self.check_retained(*heights.start())?;

@@ -17,6 +17,7 @@ use morrow_types::{
     hash_lane_indexes,
 };
 
+use crate::manifest::Manifest;
 use crate::permanent_log::read_records;
 use crate::{BlockReader, StorageError};
 
@@ -42,6 +43,8 @@ pub enum ArchiveError {
     InvalidRange { first: Height, last: Height },
     #[error("the block at height {0} is missing or pruned")]
     Unavailable(Height),
+    #[error("retention has pruned the block at height {0} during the export")]
+    Pruned(Height),
     #[error("the file is not a Morrow archive")]
     NotAnArchive,
     #[error(
@@ -89,8 +92,15 @@ pub fn export_archive(
         index.extend(offset.to_le_bytes());
         let mut position = 0;
         loop {
-            let chunk = reader.read_chunk(height, position)?;
-            let chunk = chunk.ok_or(ArchiveError::Unavailable(height))?;
+            let chunk = reader.read_chunk(height, position);
+            // The reader's catalog does not follow a validator that runs in another process.
+            if chunk.is_err()
+                && Manifest::read(&reader.store.directory)?
+                    .is_some_and(|it| it.first_height > height.0)
+            {
+                return Err(ArchiveError::Pruned(height));
+            }
+            let chunk = chunk?.ok_or(ArchiveError::Unavailable(height))?;
             offset += write_entry(&mut output, &chunk)?;
             position += chunk.transfers.len() as u32;
             if position >= chunk.certified.header.transfer_count {

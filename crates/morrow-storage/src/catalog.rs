@@ -29,6 +29,8 @@ pub(crate) struct Catalog {
     pub entries: BTreeMap<u64, IndexEntry>,
     /// Counts replaced blocks, so that a slow reader of an old copy does not mark the new one.
     pub replacement_count: u64,
+    /// Whether a reader has changed `held` since the last manifest.
+    pub is_manifest_outdated: bool,
     /// The latest epoch after the first. Retention counts heights at its block interval.
     pub epoch_network: Option<Network>,
 }
@@ -43,6 +45,7 @@ impl Catalog {
             damaged: RangeInclusiveSet::new(),
             entries: BTreeMap::new(),
             replacement_count: 0,
+            is_manifest_outdated: false,
             epoch_network: None,
         }
     }

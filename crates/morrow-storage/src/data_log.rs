@@ -16,7 +16,7 @@ use crate::log_file::LogFile;
 use crate::manifest::{HistorySegments, Manifest, get_segment_name};
 use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
-use crate::retention::{Pruner, find_first_retained, has_prunable_gap};
+use crate::retention::{Pruner, find_pruning_height, has_prunable_gap};
 use crate::store::Store;
 
 /// Leaves room for a block of 3 GiB within 32-bit offsets.
@@ -263,6 +263,7 @@ impl Writer {
         let options = &self.store.options;
         if self.bytes_since_manifest >= options.manifest_interval_bytes
             || self.unindexed_blocks.len() >= options.manifest_interval_blocks
+            || self.store.get_catalog().is_manifest_outdated
             || (has_new_block && has_prunable_gap(&self.store, &self.lane_indexes)?)
         {
             self.write_manifest()?;
@@ -276,11 +277,12 @@ impl Writer {
         write_index(&store.directory, &self.unindexed_blocks)?;
         self.unindexed_blocks.clear();
         self.bytes_since_manifest = 0;
-        let first_height = find_first_retained(store, &self.lane_indexes)?.unwrap_or(1);
+        let first_height = find_pruning_height(store, &self.lane_indexes)?.unwrap_or(1);
         let mut catalog = store.get_catalog_mut();
         catalog.pin_blocks(&store.network, &self.lane_indexes);
         catalog.prune_blocks(first_height);
         catalog.trim_entries();
+        catalog.is_manifest_outdated = false;
         let highest_heights = self.pruner.history_heights.clone();
         (self.history_segment).take_if(|(file, _)| {
             highest_heights.get(&file.get_segment()) < Some(&catalog.first_height)

@@ -33,11 +33,13 @@ impl LostBlocks {
 
 impl BlockReader {
     /// Compares the files with the manifest, as a start does, and marks the blocks that they lack.
+    /// It first takes back the blocks that have become readable again.
     pub fn check_files(&self) -> Result<LostBlocks> {
         let Some(manifest) = Manifest::read(&self.store.directory)? else {
             return Ok(LostBlocks::default());
         };
         self.store.close_files();
+        self.restore_intact_blocks()?;
         FileCheck::new(&self.store, &manifest, Some(manifest.segment))?.mark_lost_blocks()
     }
 }

@@ -16,7 +16,7 @@ use crate::permanent_log::{Contents, read_records};
 use crate::recovery::{
     ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
 };
-use crate::retention::{Pruner, find_first_retained};
+use crate::retention::{Pruner, find_pruning_height};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
 use crate::{
@@ -155,7 +155,7 @@ fn free_space(
     epochs
         .iter()
         .for_each(|record| follow_epoch(&store, record));
-    let Some(first_height) = find_first_retained(&store, &lane_indexes)? else {
+    let Some(first_height) = find_pruning_height(&store, &lane_indexes)? else {
         return Ok(());
     };
     store.get_catalog_mut().pin_blocks(network, &lane_indexes);

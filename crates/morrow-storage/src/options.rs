@@ -25,6 +25,8 @@ pub struct Options {
     pub vote_log_bytes: u32,
     /// The limit on the block heads and transfers that readers cache.
     pub cache_bytes: usize,
+    /// Whether the driver runs a [`crate::SenderIndexer`]. Retention then prunes only indexed blocks.
+    pub has_sender_indexer: bool,
     /// The entries of the sender index that are kept in memory before they are written as a run.
     pub sender_run_entries: usize,
     /// The blocks after which a run is written anyway, which bound what a start indexes again.
@@ -42,6 +44,7 @@ impl Default for Options {
             manifest_interval_blocks: 256,
             vote_log_bytes: 1 << 20,
             cache_bytes: 16 << 20,
+            has_sender_indexer: false,
             sender_run_entries: 1 << 18,
             sender_run_blocks: 256,
         }

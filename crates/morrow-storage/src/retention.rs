@@ -49,6 +49,17 @@ pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result
     })
 }
 
+/// Like [`find_first_retained`], but keeps the blocks that the sender index has yet to read. Only that
+/// index can show that a key never paid in pruned blocks.
+pub(crate) fn find_pruning_height(store: &Store, lane_indexes: &[u64]) -> Result<Option<u64>> {
+    match find_first_retained(store, lane_indexes)? {
+        Some(height) if store.options.has_sender_indexer => Ok(Some(
+            height.min(store.find_first_unindexed()?.unwrap_or(height)),
+        )),
+        height => Ok(height),
+    }
+}
+
 /// Returns whether retention would prune a missing block. The validator stops fetching such blocks,
 /// so until they are pruned, lookups in their range could only say that they are incomplete.
 pub(crate) fn has_prunable_gap(store: &Store, lane_indexes: &[u64]) -> Result<bool> {
@@ -59,7 +70,7 @@ pub(crate) fn has_prunable_gap(store: &Store, lane_indexes: &[u64]) -> Result<bo
         return Ok(false);
     };
     drop(catalog);
-    Ok(find_first_retained(store, lane_indexes)? > Some(*gap.end()))
+    Ok(find_pruning_height(store, lane_indexes)? > Some(*gap.end()))
 }
 
 /// Deletes the files that no retained block needs.

@@ -3,8 +3,9 @@
 use morrow_types::{Finality, Height};
 
 use crate::BlockReader;
-use crate::error::Result;
+use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
+use crate::index::IndexEntry;
 use crate::store::Store;
 
 /// The progress of a scrub, which runs from the highest block downward and then starts again.
@@ -34,6 +35,48 @@ impl ScrubCursor {
 }
 
 impl BlockReader {
+    /// Reads the whole block at `height` if it is stored, and marks it if it is damaged.
+    pub fn scrub_block(&self, height: Height) -> Result<()> {
+        ignore_damage(verify_block(&self.store, height.0, 0, &mut { usize::MAX })).map(drop)
+    }
+
+    /// Takes back the missing blocks whose bytes are intact again, as after an outage of the volume.
+    /// They may be the last copies. Each gap is tried from its top, down to the first failure.
+    pub(crate) fn restore_intact_blocks(&self) -> Result<()> {
+        for gap in self.get_missing() {
+            for height in (gap.start().0..=gap.end().0).rev() {
+                if ignore_damage(self.is_block_intact(height))? != Some(true) {
+                    break;
+                }
+                let mut catalog = self.store.get_catalog_mut();
+                if catalog.is_retained(height) {
+                    catalog.damaged.remove(height..=height);
+                    catalog.held.insert(height..=height);
+                    catalog.is_manifest_outdated = true;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The block must link to its successor, because a network that loses blocks reuses their heights.
+    fn is_block_intact(&self, height: u64) -> Result<bool> {
+        let store = &self.store;
+        let Some(entry) = store.peek_entries(height..=height)?.pop().flatten() else {
+            return Ok(false);
+        };
+        verify_pages(store, (height, entry), 0, &mut { usize::MAX })?;
+        let digest = store
+            .read_head(height, entry)?
+            .certified
+            .header
+            .compute_digest();
+        Ok(match self.read_header(Height(height + 1))? {
+            Some(next) => next.header.previous == digest,
+            None => height == self.get_height().0,
+        })
+    }
+
     /// Verifies about `max_bytes` of stored blocks, and stops early at the end of a pass.
     ///
     /// After [`crate::StorageError::Damaged`], the next call continues below that block.
@@ -71,26 +114,34 @@ pub(crate) fn verify_block(
     first_page: usize,
     remaining_bytes: &mut usize,
 ) -> Result<Option<usize>> {
-    let next_page = store.read_block(height, |entry| {
-        let head = store.read_head(height, entry)?;
-        let mut read_bytes = entry.head.length as usize;
-        if let (0, Some(location)) = (first_page, head.finality) {
-            store.read_value::<Finality>(FrameKind::Finality, location)?;
-            read_bytes += location.length as usize;
+    let verify = |entry| verify_pages(store, (height, entry), first_page, remaining_bytes);
+    Ok(store.read_block(height, verify)?.flatten())
+}
+
+/// Like [`verify_block`], but for any index entry, and marks no damage.
+fn verify_pages(
+    store: &Store,
+    (height, entry): (u64, IndexEntry),
+    first_page: usize,
+    remaining_bytes: &mut usize,
+) -> Result<Option<usize>> {
+    let head = store.read_head(height, entry)?;
+    let mut read_bytes = entry.head.length as usize;
+    if let (0, Some(location)) = (first_page, head.finality) {
+        store.read_value::<Finality>(FrameKind::Finality, location)?;
+        read_bytes += location.length as usize;
+    }
+    let mut pages = head.pages.iter().enumerate().skip(first_page);
+    for (_, page) in pages.by_ref() {
+        store.read_key_page(page, |_| ())?;
+        read_bytes += page.key_page.length as usize + page.tree_page.length as usize;
+        read_bytes += store
+            .read_extents(&store.read_tree_page(page)?.extents)?
+            .len();
+        if read_bytes >= *remaining_bytes {
+            break;
         }
-        let mut pages = head.pages.iter().enumerate().skip(first_page);
-        for (_, page) in pages.by_ref() {
-            store.read_key_page(page, |_| ())?;
-            read_bytes += page.key_page.length as usize + page.tree_page.length as usize;
-            read_bytes += store
-                .read_extents(&store.read_tree_page(page)?.extents)?
-                .len();
-            if read_bytes >= *remaining_bytes {
-                break;
-            }
-        }
-        *remaining_bytes = remaining_bytes.saturating_sub(read_bytes);
-        Ok(pages.next().map(|(index, _)| index))
-    })?;
-    Ok(next_page.flatten())
+    }
+    *remaining_bytes = remaining_bytes.saturating_sub(read_bytes);
+    Ok(pages.next().map(|(index, _)| index))
 }

@@ -335,3 +335,25 @@ fn export_skips_a_leading_gap_and_fill_refuses_a_pruned_one() {
     let error = fixture.run_observer("copy", "--fill-validator 2 --to-height 5", 1);
     assert!(error.contains("has pruned the heights below"), "{error}");
 }
+
+#[test]
+fn import_replaces_a_block_whose_damage_is_not_yet_known() {
+    let mut fixture = Fixture::new();
+    write_records(&mut fixture.opened, &fixture.chain.add_blocks(20, 1, 1_000));
+    fixture.run(&format!("{EXPORT} --output a"), 0);
+    let import = || fixture.run_observer("copy", "--import a --to-height 25", 0);
+    // The second start writes a manifest, so the third replays no block.
+    import();
+    import();
+    let path = fixture.root.path().join("copy/data-0000000000.log");
+    let mut bytes = fs::read(&path).unwrap();
+    let transfer = fixture.chain.get_block(25).body.get(0).unwrap().as_bytes();
+    let offset = bytes.windows(transfer.len()).position(|it| it == transfer);
+    bytes[offset.unwrap()] ^= 1;
+    fs::write(path, bytes).unwrap();
+    import();
+    fixture.run(
+        &format!("{} --output b", EXPORT.replace(" data ", " copy ")),
+        0,
+    );
+}

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::entry::{Entry, read_block_entries};
+use super::run::Run;
 use crate::error::Result;
 use crate::store::Store;
 
@@ -48,6 +49,38 @@ impl Tail {
         self.entries.retain(|entry| entry.get_height() >= height);
         self.entries.shrink_to_fit();
         self.heights.start = height;
+    }
+}
+
+impl Store {
+    /// Returns the lowest retained block that is stored, and is neither in a run nor in the tail.
+    pub fn find_first_unindexed(&self) -> Result<Option<u64>> {
+        // The data log must not wait for a reader of blocks, so a busy tail counts as empty.
+        let tail_heights = self
+            .senders
+            .tail
+            .try_lock()
+            .map_or(0..0, |tail| tail.heights.clone());
+        let mut indexed = self.senders.list_run_heights();
+        // A start applies retention before the indexer has loaded the runs.
+        if indexed.is_empty() {
+            let names = self.directory.list_files()?;
+            let runs = names.iter().filter_map(|name| Run::from_name(name));
+            indexed.extend(
+                runs.filter(|run| !names.contains(&run.get_marker_name()))
+                    .map(Run::get_heights),
+            );
+        }
+        if !tail_heights.is_empty() {
+            indexed.push(tail_heights.start..=tail_heights.end - 1);
+        }
+        let catalog = self.get_catalog();
+        let mut unindexed = catalog.held.clone();
+        unindexed.remove(0..=catalog.first_height - 1);
+        indexed
+            .into_iter()
+            .for_each(|heights| unindexed.remove(heights));
+        Ok(unindexed.first().map(|heights| *heights.start()))
     }
 }
 

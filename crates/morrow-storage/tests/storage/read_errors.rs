@@ -67,3 +67,23 @@ fn unreadable_vote_above_the_watermark_is_no_torn_tail() {
     let restored = open_disk(&disk, Options::default()).unwrap().restored;
     assert_eq!(restored.log, [], "a vote floor would allow a second vote");
 }
+
+#[test]
+fn block_returns_once_it_is_readable_again() {
+    for is_restarted in [false, true] {
+        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+        let mut opened = open_disk(&disk, Options::default()).unwrap();
+        write_records(&mut opened, &chain.add_blocks(2, 2, 1_000));
+        disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
+        assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [1]);
+        opened.reader.check_files().unwrap();
+        write_records(&mut opened, &[]);
+        disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
+        if is_restarted {
+            opened = open_disk(&disk, Options::default()).unwrap();
+        }
+        assert_eq!(opened.reader.get_missing(), [Height(1)..=Height(1)]);
+        opened.reader.check_files().unwrap();
+        check_block(&opened.reader, chain.get_block(1)).unwrap();
+    }
+}

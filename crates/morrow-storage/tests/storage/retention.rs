@@ -378,3 +378,59 @@ fn power_cut_during_a_recovery_loses_no_synced_block() {
         }
     }
 }
+
+#[test]
+fn retention_waits_for_the_sender_index() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let options = Options {
+        has_sender_indexer: true,
+        sender_run_blocks: 4,
+        ..create_options(0)
+    };
+    write_records(
+        &mut open_disk(&disk, options).unwrap(),
+        &chain.add_blocks(30, 5, 10_000),
+    );
+    let reader = open_disk(&disk, options).unwrap().reader;
+    assert_eq!(reader.get_first_height(), Height(1));
+    morrow_storage::SenderIndexer::new(&reader)
+        .update_index()
+        .unwrap();
+    let reader = open_disk(&disk, options).unwrap().reader;
+    assert_eq!(reader.get_first_height(), Height(24));
+}
+
+#[test]
+fn export_names_retention_if_that_deletes_its_blocks() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let records = chain.add_blocks(30, 5, 10_000);
+    write_records(
+        &mut open_disk(&disk, create_small_options()).unwrap(),
+        &records,
+    );
+    let reader = morrow_storage::open_reader(disk.clone(), &chain.network).unwrap();
+    open_disk(&disk, create_options(0)).unwrap();
+    let error = crate::archive::export(&reader, 1, 30).unwrap_err();
+    assert!(
+        error.to_string().contains("retention has pruned"),
+        "{error}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_flood_of_one_lane_fills_the_disk_without_retention() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    disk.set_capacity(Some(8 << 20));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    for _ in 0..400 {
+        let batch = chain.add_batch(3, 10, morrow_types::MAX_MEMO_BYTES);
+        write_records(&mut opened, &[batch, chain.add_block(1_000)]);
+        let level = opened.reader.check_space().unwrap().0;
+        assert_ne!(
+            level,
+            SpaceLevel::Exhausted,
+            "known issue: one lane stops the validator"
+        );
+    }
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use morrow_client::{ChainError, VerifiedBlock};
+use morrow_core::MAX_SYNC_WAIT;
 use morrow_crypto::{Digest, GroupVerifier, PublicKey};
 use morrow_node::create_file_atomically;
 use morrow_storage::{FileDisk, export_archive, open_reader};
@@ -152,12 +153,36 @@ fn check_heights(from_height: Option<u64>, to_height: Option<u64>) -> Result<()>
     Ok(())
 }
 
+/// Repeats `open` until its result has `height`, or for [`MAX_SYNC_WAIT`]. A height is durable once a
+/// quorum has stored it, which can be before this validator has.
+fn wait_for_height<R>(
+    height: Option<u64>,
+    mut open: impl FnMut() -> Result<R>,
+    get_height: impl Fn(&R) -> u64,
+) -> Result<R> {
+    const RETRY_COUNT: u32 = 10;
+    for _ in 0..RETRY_COUNT {
+        let reader = open()?;
+        if Some(get_height(&reader)) >= height {
+            return Ok(reader);
+        }
+        std::thread::sleep(MAX_SYNC_WAIT / RETRY_COUNT);
+    }
+    open()
+}
+
 fn export_blocks(arguments: ExportArguments) -> Result<()> {
     check_heights(arguments.from_height, arguments.to_height)?;
     let (network, verifier) = load_network(&arguments.common.genesis)?;
-    let reader = open_reader(
-        FileDisk::open_read_only(&arguments.data_directory)?,
-        &network,
+    let reader = wait_for_height(
+        arguments.to_height.or(arguments.from_height),
+        || {
+            Ok(open_reader(
+                FileDisk::open_read_only(&arguments.data_directory)?,
+                &network,
+            )?)
+        },
+        |reader| reader.get_height().0,
     )?;
     let (lowest, highest) = (reader.get_first_written_height(), reader.get_height());
     let source = arguments.data_directory.display();
@@ -308,5 +333,17 @@ fn print_summary(summary: &Summary, is_json: bool) -> Result<()> {
     match &summary.missing_handovers[..] {
         [] => Ok(()),
         epochs => print_line(format_args!("no handover      epochs {epochs:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn export_waits_for_a_block_that_is_not_yet_written() {
+        let mut heights = 3..;
+        let open = || Ok(heights.next().unwrap());
+        assert_eq!(wait_for_height(Some(4), open, |height| *height).unwrap(), 4);
     }
 }

@@ -104,11 +104,11 @@ async fn store_blocks(observer: &Observer, arguments: &Arguments) -> Result<()> 
         return observer.replicate_log().await;
     };
     let first_height = arguments.from_height;
-    observer
-        .fill_range(Height(first_height)..=Height(last_height))
-        .await?;
+    let heights = Height(first_height)..=Height(last_height);
+    observer.scrub_range(heights.clone()).await?;
+    observer.fill_range(heights.clone()).await?;
     observer.fetch_earlier_handovers().await;
-    observer.check_stored(Height(first_height)..=Height(last_height))?;
+    observer.check_stored(heights)?;
     print_line(format_args!(
         "Heights {first_height} to {last_height} are stored"
     ))
