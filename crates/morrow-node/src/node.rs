@@ -49,9 +49,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn run_node(
     setup: &Arc<Setup>,
     manager_setup: ManagerSetup,
+    reload_signal: ReloadSignal,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<()> {
-    let reload_signal = ReloadSignal::install_handler()?;
     let mut stop_signal = pin!(stop_signal);
     reserve_descriptors(setup.keyring.roster.count_validators())?;
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;

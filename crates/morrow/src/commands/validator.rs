@@ -43,8 +43,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.recover && !arguments.check {
         arguments.node.mark_votes_lost()?;
     }
-    let setup = arguments.node.load_setup()?;
     if arguments.check {
+        let setup = arguments.node.load_setup()?;
         morrow_node::check_setup(&setup)?;
         return print_line(format_args!(
             "The configuration of validator {} is valid",
@@ -53,19 +53,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let accepts_lost_votes = arguments.accept_lost_votes;
     let discard_height = arguments.discard_above_height.map(Height);
-    let manager_setup = ManagerSetup {
-        recover: arguments.recover,
-        min_epoch: arguments.min_epoch,
-        ..setup.create_manager_setup(Box::new(move |start| {
-            let mut validator = Validator::new(start);
-            if accepts_lost_votes {
-                validator.accept_lost_votes();
-            }
-            if let Some(height) = discard_height {
-                validator.discard_blocks_above(height);
-            }
-            Box::new(validator)
-        }))
-    };
-    arguments.node.run_machine(&setup, manager_setup)
+    arguments.node.run_machine(|setup| {
+        Ok(ManagerSetup {
+            recover: arguments.recover,
+            min_epoch: arguments.min_epoch,
+            ..setup.create_manager_setup(Box::new(move |start| {
+                let mut validator = Validator::new(start);
+                if accepts_lost_votes {
+                    validator.accept_lost_votes();
+                }
+                if let Some(height) = discard_height {
+                    validator.discard_blocks_above(height);
+                }
+                Box::new(validator)
+            }))
+        })
+    })
 }

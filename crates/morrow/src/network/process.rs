@@ -1,17 +1,19 @@
 //! The lifetime of a long-running process.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_core::ManagerSetup;
 use morrow_node::{Config, Setup, run_node};
 use morrow_service::logging::run_with_log_queue;
-use morrow_service::signals::{listen_for_stop_signal, wait_for_closed_input};
+use morrow_service::signals::{ReloadSignal, listen_for_stop_signal, wait_for_closed_input};
 use morrow_storage::{FileDisk, VoteLog};
+use tokio::task::spawn_blocking;
 
 /// The flags of a process that runs one validator, honest or hostile.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct NodeArguments {
     /// The validator's config.toml
     #[arg(long, value_name = "FILE")]
@@ -44,18 +46,28 @@ impl NodeArguments {
         Setup::load(&self.config).map(Arc::new)
     }
 
-    /// Runs the member that `manager_setup` describes, until a signal or a failure.
-    pub fn run_machine(&self, setup: &Arc<Setup>, manager_setup: ManagerSetup) -> Result<()> {
+    /// Loads the setup, and runs the member that `create_manager` describes until a signal or a failure.
+    pub fn run_machine(
+        &self,
+        create_manager: impl FnOnce(&Arc<Setup>) -> Result<ManagerSetup>,
+    ) -> Result<()> {
         crate::allocator::shorten_purge_delay();
         let node = async {
+            let reload_signal = ReloadSignal::install_handler()?;
             let signal = listen_for_stop_signal()?;
-            let stop = async {
+            let mut stop = pin!(async {
                 tokio::select! {
                     () = signal => {}
                     () = wait_for_closed_input(), if self.stop_on_closed_input => {}
                 }
+            });
+            // Unsealing the keys can be slow, so the signals are handled first.
+            let arguments = self.clone();
+            let setup = tokio::select! {
+                result = spawn_blocking(move || arguments.load_setup()) => result??,
+                () = &mut stop => return Ok(()),
             };
-            run_node(setup, manager_setup, stop).await
+            run_node(&setup, create_manager(&setup)?, reload_signal, stop).await
         };
         run_with_log_queue(|| run_on_main_thread(node))
     }

@@ -216,3 +216,15 @@ fn finish_and_seal_replace_the_label_that_release_0_2_gave_to_rival_shares() {
         assert_eq!(read_labels(), expected);
     }
 }
+
+#[test]
+fn signals_are_handled_while_keys_are_unsealed() {
+    let mut network = start_sealed_network("if [ -e signal ]; then kill -$(cat signal) $PPID; fi");
+    network.stop_validator(0, Signal::TERM);
+    network.write_file("signal", "TERM");
+    network.spawn(0, network.create_validator_command(0));
+    assert!(network.wait_for_exit(0).success());
+    network.write_file("signal", "HUP");
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "configuration reloaded");
+}
