@@ -84,15 +84,19 @@ impl Packages {
             .push_back((write_count, package.compute_digest(), package));
     }
 
+    /// Makes `configuration` pending. This validator does not report it before it has a package.
+    pub fn insert_change(&mut self, configuration: &Arc<Configuration>) -> &mut PendingChange {
+        let digest = configuration.compute_digest();
+        (self.pending.entry(digest)).or_insert_with(|| PendingChange::new(digest, configuration))
+    }
+
     /// Returns whether a package has become synced.
     pub fn record_sync(&mut self, synced_count: u64) -> bool {
         let unsynced_count = self.unsynced.len();
         while let Some((_, package_digest, package)) =
             self.unsynced.pop_front_if(|entry| entry.0 <= synced_count)
         {
-            let digest = package.configuration.compute_digest();
-            let pending = (self.pending.entry(digest))
-                .or_insert_with(|| PendingChange::new(digest, &package.configuration));
+            let pending = self.insert_change(&package.configuration);
             pending.status.package_digests.push(package_digest);
             pending.packages.push(package);
         }
@@ -119,12 +123,16 @@ impl Packages {
         })
     }
 
-    pub fn iter_next_members(&self) -> impl Iterator<Item = Sender> {
-        let changes = self
-            .pending
-            .values()
-            .map(|pending| &pending.configuration.change);
-        changes.flat_map(|change| &change.members).map(Sender::from)
+    /// Of rival joiners with one id, the last has priority for the connection. So the changes that
+    /// are due at `unix_ms` come last, by their activation time, which by default is that of the proposal.
+    pub fn iter_next_members(&self, unix_ms: u64) -> impl Iterator<Item = Sender> {
+        let mut changes = Vec::from_iter(
+            self.pending
+                .values()
+                .map(|pending| &pending.configuration.change),
+        );
+        changes.sort_by_key(|change| (change.activation_ms <= unix_ms, change.activation_ms));
+        (changes.into_iter().flat_map(|change| &change.members)).map(Sender::from)
     }
 
     pub fn record_status(&mut self, sender: Sender, status: Arc<EpochStatus>, now: Duration) {

@@ -111,6 +111,23 @@ impl State {
         grants.filter(|grant| Arc::weak_count(grant) > 0).count() + 1 < threshold.get_quorum()
     }
 
+    /// Returns whether `member` is a joiner, and a later guest than `identity` is connected under that id.
+    fn has_preferred_rival(&self, member: MemberId, identity: &PublicKey) -> bool {
+        let guests = self.table.guests.iter().rev();
+        let mut rivals = guests
+            .take_while(|guest| guest.1 != *identity)
+            .filter(|guest| guest.0 == member);
+        self.table
+            .configuration
+            .change
+            .find_member(member)
+            .is_none()
+            && rivals.any(|(_, rival)| {
+                (self.grants.get(rival))
+                    .is_some_and(|grant| grant.member == member && Arc::weak_count(grant) > 0)
+            })
+    }
+
     /// Returns the position of the identity of `member` in the current epoch, or else of its newest.
     fn find_own_identity(&self, member: MemberId) -> usize {
         let listed =
@@ -252,6 +269,9 @@ impl Roster {
     pub fn admit_identity(&self, identity: &PublicKey) -> Option<Admission> {
         let state = self.state.borrow();
         let grant = state.grants.get(identity)?;
+        if state.has_preferred_rival(grant.member, identity) {
+            return None;
+        }
         let is_contested = grant.is_contested.load(Ordering::Relaxed);
         (!is_contested || state.is_isolated()).then(|| Admission {
             sender: Sender {
@@ -332,6 +352,22 @@ mod tests {
         assert!(roster.admit_identity(&contested).is_none());
         drop(first);
         assert!(!roster.admit_identity(&contested).unwrap().is_revoked());
+    }
+
+    #[test]
+    fn joiner_does_not_displace_a_preferred_rival() {
+        let (roster, ..) = create_roster();
+        let [abandoned, preferred] =
+            [4, 5].map(|seed| SigningKey::from_seed([seed; 32]).public_key());
+        roster.set_table(Arc::new(PeerTable {
+            configuration: roster.get_configuration(),
+            guests: vec![(MemberId(4), abandoned), (MemberId(4), preferred)],
+        }));
+        let [_first, second] =
+            [abandoned, preferred].map(|key| roster.admit_identity(&key).unwrap());
+        assert!(roster.admit_identity(&abandoned).is_none());
+        drop(second);
+        assert!(roster.admit_identity(&abandoned).is_some());
     }
 
     #[test]
