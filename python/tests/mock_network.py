@@ -84,6 +84,7 @@ class MockValidator:
         self.streamer: Streamer = create_streamer([])
         self.call_count = 0
         self.chunk_count = 0
+        self.status_count = 0
         self.server = grpc.server(ThreadPoolExecutor(16))
         handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
             "Submit": grpc.unary_unary_rpc_method_handler(self._answer_submission),
@@ -106,6 +107,7 @@ class MockValidator:
         )
 
     def _get_status(self, request: bytes, _: grpc.ServicerContext) -> bytes:
+        self.status_count += 1
         claim = encode_status_claim(proto.GetStatusRequest.FromString(request).nonce, self.status)
         status = proto.GetStatusResponse(signature=self._sign_claim(claim))
         status.MergeFrom(self.status)

@@ -22,8 +22,17 @@ from devnet import (
     start_devnet,
     wait_until,
 )
-from mock_network import MockNetwork, Streamer
-from morrow_client import Acknowledged, Client, Receipt
+from mock_network import MockNetwork, Streamer, create_streamer
+from morrow_client import (
+    Acknowledged,
+    Client,
+    Network,
+    Node,
+    Receipt,
+    TlsCredentials,
+    Unknown,
+    UnknownCause,
+)
 from morrow_client._proto import morrow_pb2 as proto
 from test_ledger import compute_balances, generate_transfers, read_balances, run_ledger
 
@@ -189,3 +198,82 @@ def test_false_claim_of_pruning_skips_no_block(
         wait_until("the claim was probed", lambda: 2**64 - 1 in requested_heights)
         source.streamer = create_forger(get_address(devnet, 0), lambda _: None)
         check_new_ledger(tmp_path / "observer", receipts)
+
+
+def test_gap_inside_the_history_is_reported_and_skipped(
+    devnet: Devnet, mock: MockNetwork, tmp_path: Path
+) -> None:
+    first = tmp_path / "first"
+    first.mkdir()
+    command = ["observe", f"--directory={devnet.directory}", f"--data-directory={first / 'data'}"]
+    run_morrow(*command, "--to-height=2")
+    run_morrow(*command, "--from-height=6", "--to-height=8")
+    source = mock.validators[0]
+    source.streamer = lambda _, context: context.abort(grpc.StatusCode.OUT_OF_RANGE, "pruned")
+    with (
+        start_observer(devnet, first, f"--node={source.node.url}") as first_address,
+        start_observer(devnet, tmp_path / "second", f"--node=http://{first_address}") as address,
+    ):
+        wait_until(
+            "the second observer has passed the gap",
+            lambda: get_status(address).durable_height == 8,
+        )
+        assert "the next height is 6" in run_ledger(first / "ledger.db", first, 0, 8)
+
+
+def test_one_claim_of_pruning_does_not_end_the_wait_for_other_sources(
+    devnet: Devnet, mock: MockNetwork, tmp_path: Path
+) -> None:
+    relay = create_forger(get_address(devnet, 0), lambda _: None)
+    liar, stall = mock.validators[0], create_streamer([])
+    mock.set_streamers(
+        lambda request, context: (relay if request.from_height > 1 else stall)(request, context),
+        stall,
+    )
+    liar.status.first_height = 3
+    flags = [f"--node={source.node.url}" for source in mock.validators]
+    with start_observer(devnet, tmp_path / "observer", *flags) as address:
+        # One status is for the survey of the sources.
+        wait_until("the claim was read twice", lambda: liar.status_count >= 3)
+        time.sleep(1)
+        assert get_status(address).durable_height == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="grpcio offers no Ed25519 signatures in TLS"
+)
+def test_known_issue_server_key_of_type_ed25519_is_usable(devnet: Devnet, tmp_path: Path) -> None:
+    for name, key_type in ("server", "ed25519"), ("client", "rsa:2048"):
+        command = f"openssl req -x509 -nodes -newkey {key_type} -subj /CN={name} -out {name}.pem "
+        command += f"-keyout {name}.key -addext subjectAltName=IP:127.0.0.1 "
+        command += "-addext basicConstraints=CA:FALSE"
+        subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    with (devnet.directory / "validator-0/config.toml").open("a") as config:
+        config.write(f'[api.tls]\ncertificate = "{tmp_path}/server.pem"\n')
+        config.write(
+            f'private_key = "{tmp_path}/server.key"\nclients = ["{tmp_path}/client.pem"]\n'
+        )
+    devnet.kill_validator(0)
+    devnet.start_validator(0)
+    url, paths = (
+        f"https://{get_address(devnet, 0)}",
+        [tmp_path / it for it in ("server.pem", "client.pem", "client.key")],
+    )
+    flags = [
+        f"--tls-{name}={path}"
+        for name, path in zip(("ca-certificate", "certificate", "private-key"), paths, strict=True)
+    ]
+    run_morrow(
+        "follow",
+        f"--node={url}",
+        "--genesis",
+        devnet.directory / "genesis.json",
+        "--to-height=1",
+        *flags,
+    )
+    with Client(
+        Network.load(devnet.directory / "genesis.json"),
+        [Node(0, url, TlsCredentials(paths[0], paths[1], paths[2]))],
+    ) as client:
+        lookup = client.get_receipt(bytes(32), client.generate_id(), timeout_s=3)
+    assert not isinstance(lookup, Unknown) or lookup.cause == UnknownCause.BUSY

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_api::{Claim, proto};
+use morrow_api::{Claim, MAX_LISTING_WAIT, proto};
 use morrow_crypto::PublicKey;
 use morrow_types::{LogHeader, LogPosition, TransferPage, ValidatorIndex, ValidatorSet};
 use tokio::time::{Instant, timeout};
@@ -269,11 +269,14 @@ async fn count_transfers(
     deadline: Instant,
 ) -> Option<(Option<u64>, CountOrigin)> {
     let (mut transfer_count, mut joined_origin) = (0u64, None);
+    let started_at = Instant::now();
     while !range.is_empty() && Instant::now() < deadline {
         let request = proto::ListTransfersRequest::new(&sender, range.clone(), true);
         let (page, origin) = request_page(epochs, target, request).await.ok()?;
         CountOrigin::merge_page(&mut joined_origin, origin);
-        if page.end <= range.start {
+        let is_behind =
+            page.is_last && page.end < range.end && started_at.elapsed() > MAX_LISTING_WAIT;
+        if page.end <= range.start || is_behind {
             return page.is_last.then_some((None, origin));
         }
         transfer_count = transfer_count.checked_add(page.transfer_count)?;

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use morrow_api::proto;
+use morrow_api::{NEXT_HEIGHT_KEY, proto};
 use morrow_storage::{BlockReader, StorageError};
 use morrow_types::{BlockChunk, Height};
 use prometheus::IntCounter;
@@ -16,6 +16,7 @@ use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
+use super::backend::Health;
 use super::client::Client;
 use crate::lock::Mutex;
 use crate::rate::RateLimiter;
@@ -57,6 +58,7 @@ impl Cursor {
 
 pub struct BlockSource {
     reader: Reader,
+    health: Arc<dyn Health>,
     stored_height: watch::Receiver<Height>,
     /// The most recently used entry is first.
     cache: Mutex<VecDeque<(ChunkKey, CacheEntry)>>,
@@ -66,11 +68,17 @@ pub struct BlockSource {
 }
 
 impl BlockSource {
-    pub fn new(reader: Reader, stored_height: watch::Receiver<Height>, limits: &Limits) -> Self {
+    pub fn new(
+        reader: Reader,
+        health: Arc<dyn Health>,
+        stored_height: watch::Receiver<Height>,
+        limits: &Limits,
+    ) -> Self {
         let bytes_per_second = limits.client_block_mib_per_second.get() as usize * MIB;
         Self {
             read_bytes: (reader.metrics.block_read_bytes).with_label_values(&["client"]),
             reader,
+            health,
             stored_height,
             cache: Mutex::default(),
             reads: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
@@ -206,8 +214,24 @@ impl BlockSource {
             let message = format!("block {height} was pruned; the first height is {first_height}");
             return Status::out_of_range(message);
         }
-        Status::unavailable(format!(
-            "block {height} is not yet fetched or is being repaired"
-        ))
+        let gaps = self.reader.blocks.get_missing();
+        let next_height =
+            (gaps.iter().find(|gap| gap.contains(&height))).map(|gap| gap.end().plus(1));
+        let mut status = match next_height {
+            Some(next_height) if self.health.get_log_state().is_gap_pruned => {
+                Status::out_of_range(format!(
+                    "block {height} was pruned by every source of this node; the next height is {next_height}"
+                ))
+            }
+            _ => Status::unavailable(format!(
+                "block {height} is not yet fetched or is being repaired"
+            )),
+        };
+        if let Some(next_height) = next_height {
+            status
+                .metadata_mut()
+                .insert(NEXT_HEIGHT_KEY, next_height.0.into());
+        }
+        status
     }
 }

@@ -127,7 +127,13 @@ pub fn spawn_api(
         },
         inputs: reader.inputs.clone(),
         lookups: Lookups::spawn(supervisor, &reader, Arc::new(parts.snapshot.clone()))?,
-        blocks: BlockSource::new(reader, parts.stored_height, limits).into(),
+        blocks: BlockSource::new(
+            reader,
+            Arc::new(parts.snapshot.clone()),
+            parts.stored_height,
+            limits,
+        )
+        .into(),
         clients,
         snapshot: parts.snapshot,
         authenticator: parts.authenticator.clone(),

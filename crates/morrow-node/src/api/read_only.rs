@@ -54,7 +54,13 @@ pub fn spawn_read_only_api(
     };
     let service = ReadOnlyService {
         lookups: Lookups::spawn(supervisor, reader, state.clone())?,
-        blocks: BlockSource::new(reader.clone(), state.stored_height.subscribe(), &limits).into(),
+        blocks: BlockSource::new(
+            reader.clone(),
+            state.clone(),
+            state.stored_height.subscribe(),
+            &limits,
+        )
+        .into(),
         state: state.clone(),
     };
     let membership =
