@@ -2,6 +2,13 @@
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
+#[track_caller]
+fn assert_retry_is_refused(network: &TestNetwork, id: usize, expected: &str) {
+    let digest = network.read_digest("retry");
+    let line = format!("approve --directory . --channel retry --digest {digest}");
+    network.assert_member_failure(id, &line, expected);
+}
+
 #[test]
 fn used_card_is_refused_by_approve_and_by_step() {
     let network = TestNetwork::start(&[]);
@@ -45,11 +52,7 @@ fn card_secrets_of_stalled_and_unproposed_attempts_are_erased() {
     network.read_output(
         "reconfigure propose --directory . --channel retry 0.json 1.json 2.json 3.json",
     );
-    let line = format!(
-        "approve --directory . --channel retry --digest {}",
-        network.read_digest("retry")
-    );
-    network.assert_member_failure(0, &line, "no longer has the secret of its card");
+    assert_retry_is_refused(&network, 0, "no longer has the secret of its card");
 
     network.read_output("reconfigure rehearse --directory . --timeout 90");
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
@@ -172,11 +175,7 @@ fn restored_copy_of_a_used_card_serves_no_other_change_and_is_erased() {
     network.read_output(
         "reconfigure propose --directory . --channel retry --lane-weight 1=2 0.json 1.json 2.json 3.json",
     );
-    let line = format!(
-        "approve --directory . --channel retry --digest {}",
-        network.read_digest("retry")
-    );
-    network.assert_member_failure(3, &line, "has already served another change");
+    assert_retry_is_refused(&network, 3, "has already served another change");
     network.change_parameters("cancellation");
     wait_until("both copies are erased", || {
         network.count_card_secrets(3) == 0

@@ -13,6 +13,19 @@ async fn assert_last_member_votes(network: &mut TestNetwork) {
     network.submit_transfers(1, 0).await;
 }
 
+/// Completes the proposed resharing, and activates it with member 3 stopped before its `finish`.
+fn activate_without_last_member(network: &mut TestNetwork, channel: &str) {
+    network.approve_change(0..4, channel);
+    network.complete_resharing(0..4, channel);
+    network.stop_validator(3, Signal::KILL);
+    for command in ["finish", "ready", "skip --members 3"] {
+        network.run_members(0..3, &format!("{command} --channel {channel}"));
+    }
+    network.read_output(&format!(
+        "reconfigure submit --directory . --channel {channel} --skip 3 --wait 90"
+    ));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn member_that_lost_its_disk_gets_a_new_identity_and_share() {
     let mut network = TestNetwork::start(&[]);
@@ -127,13 +140,7 @@ async fn late_member_needs_no_restart_after_every_identity_has_changed() {
     network.run_members(0..4, "card --directory . --output {id}.json --new-identity");
     network
         .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
-    network.approve_change(0..4, "c");
-    network.complete_resharing(0..4, "c");
-    network.stop_validator(3, Signal::KILL);
-    for command in ["finish", "ready", "skip --members 3"] {
-        network.run_members(0..3, &format!("{command} --channel c"));
-    }
-    network.read_output("reconfigure submit --directory . --channel c --skip 3 --wait 90");
+    activate_without_last_member(&mut network, "c");
 
     network.spawn(3, network.create_validator_command(3));
     network.wait_for_metric(3, "morrow_epoch", 0.0);
@@ -150,13 +157,7 @@ fn skipped_member_keeps_its_new_identity_and_gets_its_share_beside_a_pending_one
     network.read_output(
         "reconfigure propose --directory . --channel first 0.json 1.json 2.json 3.json",
     );
-    network.approve_change(0..4, "first");
-    network.complete_resharing(0..4, "first");
-    network.stop_validator(3, Signal::KILL);
-    for command in ["finish", "ready", "skip --members 3"] {
-        network.run_members(0..3, &format!("{command} --channel first"));
-    }
-    network.read_output("reconfigure submit --directory . --channel first --skip 3 --wait 90");
+    activate_without_last_member(&mut network, "first");
     network.spawn(3, network.create_validator_command(3));
     wait_until("validator 3 erases its retired share", || {
         network.count_sharings(3) == 0
