@@ -12,6 +12,8 @@ The start required 32 descriptors for clients, however many were listed.
 The start, `--check` and a reload that adds clients require 4 for each, which guarantees 2. The shares are divided again when
 members join. Rounding up would promise descriptors that storage and peers need.
 
+An observer does not have this check yet.
+
 ## Cost
 
 A validator with many clients and a low limit refuses to start, and names the limit that it needs.
