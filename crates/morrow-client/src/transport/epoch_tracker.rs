@@ -154,7 +154,11 @@ impl EpochTracker {
         let (calls, mut reports) = (FuturesUnordered::new(), Vec::new());
         for (position, target) in self.get_targets().iter().cloned().enumerate() {
             let tracker = self.clone();
-            reports.push((target.connector.listed_member, StatusReport::Missing));
+            let report = match target.get_silence() >= STATUS_TIMEOUT {
+                true => StatusReport::Unreachable,
+                false => StatusReport::Missing,
+            };
+            reports.push((target.connector.listed_member, report));
             calls.push(tokio::spawn(async move {
                 Some((position, tracker.request_report(&target).await?))
             }));

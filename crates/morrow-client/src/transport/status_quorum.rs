@@ -16,6 +16,8 @@ use morrow_types::{Change, Height, MemberId, get_fault_count, get_quorum};
 pub enum StatusReport {
     /// No answer so far, or none that counts.
     Missing,
+    /// No answer so far, and earlier requests have already used up its timeout.
+    Unreachable,
     Observer,
     Ready {
         claimant: Claimant,
@@ -36,6 +38,7 @@ impl StatusQuorum {
     pub fn find_quorum_height(&self, change: &Change) -> Result<Height, String> {
         let identities = BTreeSet::from_iter(change.get_identities());
         let (mut heights, mut node_count) = (BTreeMap::new(), 0);
+        let mut unreachable_count = 0;
         for &(listed_member, report) in &self.reports {
             match report {
                 StatusReport::Ready {
@@ -49,12 +52,14 @@ impl StatusQuorum {
                 }
                 StatusReport::Observer => {}
                 _ if listed_member.is_some_and(|member| change.has_departed(member)) => {}
+                StatusReport::Unreachable => unreachable_count += 1,
                 _ => node_count += 1,
             }
         }
+        let honest_threshold = get_fault_count(node_count + unreachable_count) + 1;
         let list_threshold = match self.is_complete {
-            true => get_fault_count(node_count) + 1,
-            false => get_quorum(node_count),
+            true => honest_threshold,
+            false => honest_threshold.max(get_quorum(node_count)),
         };
         let quorum = get_quorum(identities.len());
         let (ready_count, required_count) = (heights.len(), quorum.max(list_threshold));

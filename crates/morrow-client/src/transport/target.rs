@@ -7,7 +7,7 @@ use morrow_api::proto::{self, validator_client::ValidatorClient};
 use morrow_crypto::Digest;
 use morrow_types::ValidatorIndex;
 
-use super::{Connector, FilteredChannel, await_response, check_identity};
+use super::{CALL_TIMEOUT, Connector, FilteredChannel, await_response, check_identity};
 
 const LATENESS_MEMORY: Duration = Duration::from_secs(30);
 
@@ -19,6 +19,8 @@ pub(super) struct Target {
     channel: Mutex<(ValidatorClient<FilteredChannel>, u64)>,
     /// Until when lookups ask this validator after the others.
     late_until: Mutex<Instant>,
+    /// The times of the first and of the latest status request since the last answer.
+    unanswered: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl Target {
@@ -27,9 +29,27 @@ impl Target {
             index,
             network_id,
             channel: Mutex::new((connector.open_channel(), 0)),
+            unanswered: Mutex::default(),
             late_until: Mutex::new(Instant::now()),
             connector,
         }
+    }
+
+    /// Returns for how long status requests have had no answer, unless none was sent recently.
+    pub fn get_silence(&self) -> Duration {
+        let unanswered = *self
+            .unanswered
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        (unanswered.filter(|(_, latest)| latest.elapsed() < CALL_TIMEOUT))
+            .map_or(Duration::ZERO, |(first, _)| first.elapsed())
+    }
+
+    fn set_unanswered(&self, times: Option<(Instant, Instant)>) {
+        *self
+            .unanswered
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner) = times;
     }
 
     pub fn is_late(&self) -> bool {
@@ -74,11 +94,13 @@ impl Target {
         &self,
         nonce: &[u8],
     ) -> Result<proto::GetStatusResponse, String> {
+        self.set_unanswered(Some((Instant::now() - self.get_silence(), Instant::now())));
         self.send_request(|mut channel| async move {
             let nonce = nonce.to_vec().into();
             channel.get_status(proto::GetStatusRequest { nonce }).await
         })
         .await
+        .inspect(|_| self.set_unanswered(None))
     }
 
     pub fn check_identity(&self, network_id: &[u8], validator_index: u32) -> Result<(), String> {

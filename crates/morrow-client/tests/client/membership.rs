@@ -207,3 +207,19 @@ async fn submitter_adopts_the_timing_of_a_later_epoch() {
         .await;
     assert_eq!(client.get_snapshot().await.statistics.resend_count, 0);
 }
+
+/// A timeout of 5 s in each proof would exceed the test's.
+#[tokio::test]
+async fn silent_addresses_delay_only_the_first_proofs() {
+    let mut mock = MockNetwork::start(&[Honest; 4]).await;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    mock.nodes.nodes[3].url = format!("http://{}", listener.local_addr().unwrap());
+    mock.nodes.nodes.push(mock.nodes.nodes[3].clone());
+    let client = create_unindexed_client(&mock, ClientConfig::default());
+    let run_proofs = async {
+        for _ in 0..20 {
+            assert!(!client.has_epoch_started(1).await.unwrap());
+        }
+    };
+    timeout(Duration::from_secs(60), run_proofs).await.unwrap();
+}
