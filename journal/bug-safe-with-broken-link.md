@@ -16,7 +16,7 @@ so after any one stop each remaining member of the set still has a quorum. The m
 | The largest fully linked set | It is expensive to find, and consensus does not need it. |
 
 A sender also leaves out the peers that it can prove to be faulty. That closes a second gap: a validator that had lost its evidence in a wipe counted the offender again.
-The proofs themselves are still not fetched from peers, so the operator exports them before a wipe.
+It now also [fetches the proofs](bug-wipe-forgets-offender.md).
 
 **Cost.** A claim grows by 28 bytes at 150 validators. A changed list is sent at most once per heartbeat period, so hostile peers can raise the rate of health queries fivefold.
 

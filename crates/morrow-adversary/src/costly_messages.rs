@@ -55,6 +55,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |factory| Message::BlockUnavailable {
         height: factory.draw_height(),
         held_height: factory.draw_height(),
+        last_height: Height(u64::MAX),
     },
     |factory| Message::RestartQuery {
         nonce: factory.draw_id(),
@@ -83,6 +84,19 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |factory| Message::Handover(factory.forge_handover()),
     |factory| Message::Accusations(factory.create_accusations()),
     |_| Message::GetEarlierHandover(1),
+    |factory| {
+        Message::GetTombstones(Arc::new(TombstoneQuery {
+            heights: 1..factory.draw_height().0,
+            first_prefix: 0,
+        }))
+    },
+    |_| Message::Tombstones(Arc::default()),
+    |factory| {
+        Message::Evidence(Arc::new(Evidence::InvalidShare {
+            signer: ValidatorIndex(0),
+            vote: factory.create_vote(),
+        }))
+    },
     |factory| Message::ClockQuery {
         nonce: factory.draw_id(),
     },

@@ -83,6 +83,7 @@ impl FalseAnswers {
         let refusal = Message::BlockUnavailable {
             height,
             held_height: height.minus(1),
+            last_height: Height(u64::MAX),
         };
         let Some(mut chunk) = self.chunk.clone() else {
             return refusal;

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use morrow_types::{
     Inventory, MemberId, RangeList, RetainedHistory, ValidatorIndex, ValidatorSet, get_fault_count,
+    get_quorum,
 };
 
 use crate::restart::VotingState;
@@ -69,7 +70,31 @@ impl Status {
     ///
     /// Proposals and votes are not relayed, so k must be at least a quorum. A false claim can
     /// remove only the links of its sender.
+    ///
+    /// Members whose votes rely on their peers' clocks all stop voting once too few of those peers
+    /// remain. They raise the count only up to a quorum plus the spare ones.
     pub fn count_linked_validators(&self, is_in_service: impl Fn(MemberId) -> bool) -> usize {
+        let get_spare_count = |member: MemberId| {
+            self.peers[member.as_usize()]
+                .claim
+                .as_ref()?
+                .spare_clock_count
+        };
+        let linked_count = self.count_mutual_links(&is_in_service);
+        let members = self
+            .members
+            .iter()
+            .copied()
+            .filter(|member| is_in_service(*member));
+        let Some(spare_count) = members.filter_map(get_spare_count).min() else {
+            return linked_count;
+        };
+        let is_independent = |member| is_in_service(member) && get_spare_count(member).is_none();
+        let supported_count = get_quorum(self.members.len()) + usize::from(spare_count);
+        linked_count.min(supported_count.max(self.count_mutual_links(is_independent)))
+    }
+
+    fn count_mutual_links(&self, is_in_service: impl Fn(MemberId) -> bool) -> usize {
         let timely_voters = Vec::from_iter(self.members.iter().map(|member| {
             let claim = self.peers[member.as_usize()].claim.as_ref();
             claim.map_or_else(ValidatorSet::default, |claim| claim.timely_voters)

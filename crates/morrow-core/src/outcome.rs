@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{Handover, Package};
+use morrow_types::{Evidence, Handover, Package, ValidatorIndex};
 
 use crate::health::TwinOutcome;
 use crate::io::{HasOutcome, Job};
@@ -21,8 +21,12 @@ pub(crate) enum Outcome {
     Log(LogOutcome),
     OwnVote(OwnVoteOutcome),
     Twin(TwinOutcome),
+    Evidence(EvidenceOutcome),
     Change(ChangeOutcome),
 }
+
+/// A peer and its proof of misbehavior, if that has verified.
+pub(crate) struct EvidenceOutcome(pub Option<(ValidatorIndex, Arc<Evidence>)>);
 
 /// The result of a job of the epoch manager. `None` is a document that did not verify.
 pub(crate) enum ChangeOutcome {

@@ -163,7 +163,7 @@ impl Snapshot {
                 let absent: Vec<u16> = absent.collect();
                 let reason = format!("{count} of {required_count} required validators are in service; out of service: {absent:?}");
                 let reason = match count + absent.len() < self.status.members.len() {
-                    true => format!("{reason}; some of the others get no timely votes from each other"),
+                    true => format!("{reason}; some of the others get no timely votes from each other, or their clocks disagree"),
                     false => reason,
                 };
                 let mut faulty = absent;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use morrow_types::{Message, PeerTimes, Proposal, ValidatorIndex};
+use morrow_types::{Message, PeerTimes, Proposal, ValidatorIndex, View};
 
 use crate::io::{DeltaPercent, Io};
 
@@ -14,12 +14,17 @@ const QUERY_INTERVAL: DeltaPercent = DeltaPercent(2000);
 /// An answer counts for this long after its query, so a corrected clock is soon forgotten.
 const ANSWER_LIFETIME: DeltaPercent = DeltaPercent(5000);
 
+/// For this many views after a vote that needed answers, the validator counts as relying on them.
+const RELIANCE_VIEWS: u64 = 16;
+
 #[derive(Default)]
 pub(crate) struct PeerClocks {
     /// The nonce and the send time of the latest query.
     query: Option<([u8; 16], Duration)>,
     /// Each peer's latest witnessed time, with the send time of the query that it answered.
     answers: BTreeMap<ValidatorIndex, (u64, Duration)>,
+    /// The latest view whose proposal needed answers, and how many more than f + 1 supported it.
+    reliance: Option<(View, usize)>,
 }
 
 impl PeerClocks {
@@ -34,7 +39,20 @@ impl PeerClocks {
             self.query = Some((nonce, io.now));
             io.broadcast(Message::ClockQuery { nonce });
         }
-        (io.clock).accepts_proposal(&io.network, proposal, self.get_peer_times(io))
+        let is_supported = |answer_count: &usize| {
+            let peer_times = self.get_peer_times(io, *answer_count);
+            (io.clock).accepts_proposal(&io.network, proposal, peer_times)
+        };
+        let answer_counts = Vec::from_iter(io.network.get_honest_threshold()..=self.answers.len());
+        let spare_count = answer_counts.partition_point(is_supported).checked_sub(1);
+        self.reliance = (spare_count.map(|count| (proposal.view, count))).or(self.reliance);
+        spare_count.is_some()
+    }
+
+    /// See [`morrow_types::HealthClaim::spare_clock_count`].
+    pub fn get_spare_count(&self, current_view: View) -> Option<u16> {
+        let (view, count) = self.reliance?;
+        (current_view <= view.plus(RELIANCE_VIEWS)).then_some(count as u16)
     }
 
     /// Returns whether the answer is the first of its sender to the latest query.
@@ -55,13 +73,14 @@ impl PeerClocks {
     pub fn get_max_proposal_ms(&self, io: &Io) -> u64 {
         let tolerated_ms =
             (io.clock.witnessed_ms).saturating_sub(io.network.get_clock_tolerance_ms());
-        match self.get_peer_times(io) {
+        match self.get_peer_times(io, io.network.get_honest_threshold()) {
             Some(times) if times.low_ms < tolerated_ms => times.low_ms,
             _ => u64::MAX,
         }
     }
 
-    fn get_peer_times(&self, io: &Io) -> Option<PeerTimes> {
+    /// Returns the bounds that `answer_count` answers support.
+    fn get_peer_times(&self, io: &Io, answer_count: usize) -> Option<PeerTimes> {
         // A peer read its clock at some time since the query, however long its answer took.
         let (mut minimums, mut maximums): (Vec<_>, Vec<_>) = (self.answers.values())
             .map(|(time_ms, sent_at)| (*time_ms, io.now - *sent_at))
@@ -70,10 +89,9 @@ impl PeerClocks {
             .unzip();
         minimums.sort_unstable();
         maximums.sort_unstable();
-        let hostile_count = io.network.get_honest_threshold() - 1;
         Some(PeerTimes {
-            low_ms: *maximums.get(hostile_count)?,
-            high_ms: *minimums.iter().nth_back(hostile_count)?,
+            low_ms: *maximums.get(answer_count - 1)?,
+            high_ms: *minimums.iter().nth_back(answer_count - 1)?,
         })
     }
 }

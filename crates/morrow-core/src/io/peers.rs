@@ -1,9 +1,10 @@
 //! Local knowledge about each peer: activity, offenses and penalties.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Offense, ValidatorIndex, ValidatorSet};
+use morrow_types::{Evidence, Offense, ValidatorIndex, ValidatorSet};
 
 use super::token_bucket::to_nanoseconds;
 
@@ -25,6 +26,8 @@ pub(crate) struct Peers {
     last_received_ns: Vec<u64>,
     /// The peers that have any offense.
     offenders: ValidatorSet,
+    /// The stored proofs of this epoch.
+    pub evidence: Vec<Arc<Evidence>>,
 }
 
 impl Peers {
@@ -34,6 +37,7 @@ impl Peers {
             senders: ValidatorSet::default(),
             last_received_ns: vec![to_nanoseconds(started_at); validator_count],
             offenders: ValidatorSet::default(),
+            evidence: Vec::new(),
         }
     }
 
@@ -72,7 +76,9 @@ impl Peers {
             .is_none()
     }
 
-    pub fn restore_offense(&mut self, peer: ValidatorIndex, offense: Offense) {
+    pub fn restore_offense(&mut self, evidence: &Evidence) {
+        let (peer, offense) = (evidence.get_signer(), evidence.get_offense());
+        self.evidence.push(Arc::new(evidence.clone()));
         if let Some(state) = self.peers.get_mut(peer.as_usize()) {
             self.offenders.insert(peer);
             state.offenses.insert(offense, None);

@@ -1,6 +1,6 @@
 //! What a validator that is catching up still lacks: recent blocks, the window, and history.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub(crate) struct BlockSync {
     /// The height and retention time of a block that bounds the age of the missing ones below it.
     oldest_known: Option<(Height, u64)>,
     pub history: History,
+    /// The highest block of each peer, according to its latest refusal.
+    pub(super) peer_heights: BTreeMap<ValidatorIndex, Height>,
     /// See [`morrow_types::Restored::batch_loss_view`].
     pub batch_loss_view: Option<View>,
     /// The data log counts of fetched blocks that are not yet synced.
@@ -70,6 +72,7 @@ impl BlockSync {
             window_timestamp_ms: u64::MAX,
             oldest_known: None,
             history,
+            peer_heights: BTreeMap::new(),
             batch_loss_view: None,
             unsynced: VecDeque::new(),
             recent_block_bytes: 0,
@@ -121,12 +124,24 @@ impl BlockSync {
         from: ValidatorIndex,
         height: Height,
         held_height: Height,
+        last_height: Height,
     ) -> bool {
         let is_requested = self.downloads.receive_unavailable(from, height);
         if is_requested {
+            self.peer_heights.insert(from, last_height);
             self.history.record_held_height(from, height, held_height);
         }
         is_requested
+    }
+
+    /// Returns a certified height that an honest peer has reached, so that every lower block is durable.
+    pub(super) fn get_honest_peer_height(&self, io: &Io) -> Height {
+        let mut heights = Vec::from_iter(self.peer_heights.values().copied());
+        heights.sort_unstable();
+        let height = heights
+            .iter()
+            .nth_back(io.network.get_honest_threshold() - 1);
+        height.map_or(Height(0), |height| self.network_height.min(*height))
     }
 
     /// Writes an older block if storage lacks it.

@@ -62,13 +62,17 @@ impl Log {
         let (parameters, next_height) = (io.network.parameters, self.get_durable_height().plus(1));
         let window_length =
             (parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS) / parameters.block_interval_ms;
-        let target = self.sync.network_height.minus(MAX_PENDING_BLOCKS);
+        let mut target = self.sync.network_height.minus(MAX_PENDING_BLOCKS);
         let awaited = self.get_jump_height();
         let is_refused = self
             .sync
             .downloads
             .get_failure_count(awaited.unwrap_or(next_height))
             >= MAX_FORWARD_ATTEMPTS;
+        if is_refused {
+            // Peers with a short retention period may hold fewer than `MAX_PENDING_BLOCKS`.
+            target = target.max(self.sync.get_honest_peer_height(io));
+        }
         let is_far = awaited.is_none() && target > next_height.plus(window_length);
         self.link_height = (is_far && self.tip.height > Height(0))
             .then(|| self.link_height.unwrap_or(next_height));

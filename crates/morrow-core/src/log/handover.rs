@@ -42,6 +42,7 @@ impl Log {
         let previous = std::mem::replace(&mut self.sync.downloads, Downloads::new(&io.network));
         self.sync.downloads.filter = previous.filter;
         self.sync.history.clear_refusals();
+        self.sync.peer_heights.clear();
         self.sync.set_block_period(io.get_block_interval());
         if let Some(window) = &mut self.window {
             window.expire(

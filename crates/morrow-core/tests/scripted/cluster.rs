@@ -499,8 +499,12 @@ impl Cluster {
             } => {
                 let reader = &process.storage.reader;
                 let chunk = reader.read_chunk(height, position).unwrap();
-                let answer =
-                    Envelope::from_stored_chunk(height, chunk, reader.find_held_height(height));
+                let answer = Envelope::from_stored_chunk(
+                    height,
+                    chunk,
+                    reader.find_held_height(height),
+                    reader.get_height(),
+                );
                 self.send(index, Some(to.as_usize()), answer.message);
             }
             Output::Durable { block, receipts } => {

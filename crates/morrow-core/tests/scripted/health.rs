@@ -211,6 +211,7 @@ fn run_with_refusals(
         Some(Message::BlockUnavailable {
             height,
             held_height,
+            last_height: height,
         })
     };
     cluster.set_filter(move |from, _, message| to_refusal(from, message).is_none());

@@ -81,6 +81,22 @@ fn broken_link_between_needed_peers_forbids_a_stop() {
 }
 
 #[test]
+fn split_clocks_forbid_a_stop() {
+    let mut cluster = Cluster::start_all(4);
+    wait_until_safe(&mut cluster);
+    (2..4).for_each(|index| cluster.nodes[index].clock_error_ms = -60_000);
+    cluster.run_for(25_000);
+    let height = cluster.get_status(0).durable_height;
+    for second in 0..20 {
+        cluster.run_for(1000);
+        assert_eq!(count_safe_validators(&cluster), 0, "second {second}");
+    }
+    assert!(cluster.get_status(0).durable_height > height.plus(10));
+    (2..4).for_each(|index| cluster.nodes[index].clock_error_ms = 0);
+    wait_until_safe(&mut cluster);
+}
+
+#[test]
 fn broken_link_costs_one_validator_of_the_margin() {
     let mut cluster = Cluster::start_all(7);
     wait_until_safe(&mut cluster);
@@ -104,10 +120,34 @@ fn offender_does_not_count_at_a_validator_that_has_lost_its_evidence() {
         (0..3).for_each(|to| cluster.inject(3, to, Message::Vote(vote.clone())));
     }
     cluster.run_until(|cluster| cluster.get_status(1).offenders == [to_member(3)]);
-    wipe_and_start(&mut cluster, 0);
-    cluster.run_until(|cluster| cluster.get_status(0).is_whole);
-    cluster.run_for(10_000);
-    assert!(!cluster.get_status(0).is_safe_to_stop(3));
+    for index in 0..3 {
+        wipe_and_start(&mut cluster, index);
+        cluster.run_until(|cluster| cluster.get_status(index).is_whole);
+        cluster.run_for(10_000);
+        assert!(!cluster.get_status(index).is_safe_to_stop(3));
+        assert_eq!(
+            get_reader(&cluster, index).read_evidence().unwrap().len(),
+            1
+        );
+    }
+}
+
+#[test]
+fn proof_counts_only_if_an_honest_peer_calls_its_signer_faulty() {
+    let mut cluster = Cluster::start_all(4);
+    wait_until_safe(&mut cluster);
+    let [first, second] = [1, 2].map(|byte| {
+        let (view, proposal) = (View(1), morrow_crypto::Digest([byte; 32]));
+        cluster.sign_vote(2, Subject::Notarize { view, proposal })
+    });
+    let evidence = Evidence::ConflictingVotes {
+        signer: ValidatorIndex(2),
+        first,
+        second,
+    };
+    cluster.inject(3, 0, Message::Evidence(evidence.into()));
+    cluster.run_for(1000);
+    assert_eq!(cluster.get_status(0).offenders, []);
 }
 
 fn get_reader(cluster: &Cluster, index: usize) -> &BlockReader {
@@ -188,4 +228,22 @@ fn wipe_needs_a_quorum_of_peers_with_the_index_of_pruned_blocks() {
         }
         assert_eq!(list_shortages(&cluster)[0], expected);
     }
+}
+
+#[test]
+fn wiped_validator_catches_up_with_peers_that_retain_few_blocks() {
+    let parameters = Parameters {
+        block_interval_ms: 2000,
+        transfer_lifetime_ms: 5000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    cluster.storage_options.retention_ms = Some(1);
+    cluster.storage_options.manifest_interval_blocks = 2;
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(100_000);
+    let reader = get_reader(&cluster, 1);
+    assert!(reader.get_height() < reader.get_first_height().plus(32));
+    wipe_and_start(&mut cluster, 0);
+    cluster.run_until(|cluster| cluster.get_status(0).has_history);
 }

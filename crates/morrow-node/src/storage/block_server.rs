@@ -54,7 +54,12 @@ impl BlockServer {
                 let byte_count = chunk.as_ref().map_or(0, |c| c.transfers.as_bytes().len());
                 let sender = if chunk.is_some() { &bulk } else { &control };
                 let held_height = reader.blocks.find_held_height(height);
-                let message = Envelope::from_stored_chunk(height, chunk, held_height);
+                let message = Envelope::from_stored_chunk(
+                    height,
+                    chunk,
+                    held_height,
+                    reader.blocks.get_height(),
+                );
                 sender.send(Destination::Peer(to), message);
                 sender.flush();
                 reader.inputs.send(Input::BlockServed { to, byte_count });

@@ -2,14 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use itertools::Itertools;
+use morrow_types::MAX_ID_LEAD_MS;
 use rangemap::RangeInclusiveSet;
 
 use super::entry::{ENTRY_BYTES, Entry, read_block_entries};
 use super::run::{RUN_NAME_PREFIX, Run};
+use super::transfer::FetchedRun;
 use crate::error::{Result, ignore_damage};
 use crate::store::Store;
 use crate::{BlockReader, SpaceLevel, StorageError};
@@ -153,6 +155,41 @@ impl SenderIndexer {
         Ok(())
     }
 
+    /// Returns the heights below the stored blocks that the index neither covers nor can derive.
+    pub fn list_gaps(&self) -> Vec<Range<u64>> {
+        let (index, mut covered) = (&self.store.senders, self.store.get_catalog().held.clone());
+        let Some(height) = covered
+            .last()
+            .filter(|_| self.file_names.is_some())
+            .map(|it| *it.end())
+        else {
+            return Vec::new();
+        };
+        let tail = index.lock_tail().heights.clone();
+        covered.extend((!tail.is_empty()).then(|| tail.start..=tail.end - 1));
+        covered.extend(index.list_run_heights());
+        Vec::from_iter((covered.gaps(&(1..=height))).map(|gap| *gap.start()..gap.end() + 1))
+    }
+
+    /// Adds a run for a part of one of [`Self::list_gaps`]. If the index has grown into that part
+    /// since, the next update deletes the file.
+    pub fn adopt_run(&mut self, FetchedRun(run): FetchedRun) {
+        let covered = RangeInclusiveSet::from_iter(self.store.senders.list_run_heights());
+        if !covered.overlaps(&run.get_heights()) {
+            self.store.senders.insert_run(run);
+        }
+        (self.file_names.get_or_insert_default()).insert(run.get_name());
+    }
+
+    /// A restart loses the tail, so it is written well before retention can prune its first block.
+    fn get_max_tail_blocks(&self) -> u64 {
+        let (store, epoch_network) = (&self.store, self.store.get_catalog().epoch_network);
+        let parameters = epoch_network.unwrap_or(store.network).parameters;
+        let retained_ms = (store.options.retention_ms.unwrap_or(u64::MAX))
+            .max(parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS);
+        (store.options.sender_run_blocks).min(retained_ms / parameters.block_interval_ms / 2)
+    }
+
     fn flush_tail(&mut self) -> Result<()> {
         let store = self.store.clone();
         let highest_height = store.get_catalog().height;
@@ -161,7 +198,7 @@ impl SenderIndexer {
         let heights = tail.heights.clone();
         let is_before_gap = heights.end <= highest_height;
         let is_full = tail.entries.len() >= store.options.sender_run_entries
-            || heights.end - heights.start >= store.options.sender_run_blocks;
+            || heights.end - heights.start >= self.get_max_tail_blocks();
         if !heights.is_empty() && (is_full || is_before_gap) {
             let entries = tail.entries.clone();
             drop(tail);

@@ -174,6 +174,10 @@ impl Search<'_> {
             let entry = entry?;
             match entry.get_group() {
                 Some(group) => self.search_group(entry.get_height(), group)?,
+                // The tombstone is from peers, and the block has been stored since.
+                None if self.store.get_catalog().held.contains(&self.next.height.0) => {
+                    return self.search_block(self.next.height.0);
+                }
                 None => self.end = self.next,
             }
             if !self.can_continue() {

@@ -6,7 +6,10 @@ use morrow_crypto::{PublicKey, Signature};
 use morrow_storage::{
     BlockReader, Disk, Listing, ListingQuery, MemoryDisk, Opened, Options, SenderIndexer,
 };
-use morrow_types::{DataRecord, Height, LogPosition, Receipt, TransferFields, TransferId};
+use morrow_types::{
+    DataRecord, Height, LogPosition, Receipt, SENDER_PREFIX_END, Tombstone, TombstoneQuery,
+    TransferFields, TransferId,
+};
 use rustix::io::Errno;
 
 use crate::chain::*;
@@ -368,4 +371,76 @@ fn runs_that_outlive_a_wipe_answer_for_pruned_blocks() {
     complete_index(&opened.reader);
     check_listing(&opened.reader, &chain, UNUSED, 1);
     assert!(list_receipts(&opened.reader, RARE, 1).is_err());
+}
+
+fn read_all_tombstones(reader: &BlockReader, heights: Range<u64>) -> Option<Vec<Tombstone>> {
+    let (mut query, mut tombstones) = (
+        TombstoneQuery {
+            heights,
+            first_prefix: 0,
+        },
+        Vec::new(),
+    );
+    while query.first_prefix < SENDER_PREFIX_END {
+        let page = reader.read_tombstones(&query, &mut 0).unwrap()?;
+        assert!(page.is_well_formed());
+        tombstones.extend(page.tombstones);
+        query.first_prefix = page.end_prefix;
+    }
+    Some(tombstones)
+}
+
+#[test]
+fn tombstones_of_a_peer_replace_the_index_of_absent_blocks() {
+    check_tombstone_transfer(create_options(None));
+    // One run has too many entries of the busy sender to scan them.
+    check_tombstone_transfer(Options {
+        sender_run_entries: 1 << 20,
+        sender_run_blocks: 76,
+        ..create_options(None)
+    });
+}
+
+fn check_tombstone_transfer(options: Options) {
+    let mut chain = Chain::new(create_network());
+    let [mut source, mut target] = [(); 2].map(|()| open_disk(&create_disk(), options).unwrap());
+    let (mut indexer, mut old_records) = (SenderIndexer::new(&source.reader), Vec::new());
+    for height in 1..=80 {
+        let senders = [
+            vec![RARE; usize::from(height == 10)],
+            vec![BUSY; 254 * usize::from(height % 10 != 0)],
+        ];
+        let records = add_block(&mut chain, &senders.concat());
+        write_records(&mut source, &records);
+        indexer.update_index().unwrap();
+        match height <= 70 {
+            true => old_records.push(chain.fetch_block(height)),
+            false => write_records(&mut target, &records),
+        }
+    }
+    assert_eq!(read_all_tombstones(&source.reader, 1..90), None);
+    let tombstones = read_all_tombstones(&source.reader, 1..71).unwrap();
+    assert_eq!(tombstones.len(), 70 * 20 + 2);
+
+    let mut indexer = SenderIndexer::new(&target.reader);
+    indexer.update_index().unwrap();
+    assert_eq!(indexer.list_gaps().pop(), Some(1..71));
+    assert_eq!(list_receipts(&target.reader, UNUSED, 1), Err(1));
+    let run = target
+        .reader
+        .write_tombstones(1..71, tombstones.into_iter().map(Ok));
+    indexer.adopt_run(run.unwrap());
+    assert_eq!(indexer.list_gaps(), []);
+    for (sender, last_height) in [(RARE, 10), (BUSY, 69)] {
+        assert_eq!(
+            list_receipts(&target.reader, sender, last_height),
+            Err(last_height)
+        );
+    }
+    for (sender, height) in [(UNUSED, 1), (RARE, 11), (BUSY, 70)] {
+        let expected = list_receipts(&source.reader, sender, height);
+        assert_eq!(list_receipts(&target.reader, sender, height), expected);
+    }
+    write_records(&mut target, &old_records);
+    assert_eq!(list_receipts(&target.reader, RARE, 1).unwrap().len(), 1);
 }

@@ -47,6 +47,7 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
         Message::BlockUnavailable {
             height: Height(3),
             held_height: Height(1),
+            last_height: Height(4),
         },
         Message::HealthAnswer {
             claim: Arc::default(),
