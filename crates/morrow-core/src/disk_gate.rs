@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use crate::io::{Input, MemberInput, MemberOutput, Now, Output, Refusal, Ticket};
 use crate::machine::Machine;
+use crate::policy::delays::MAX_SYNC_WAIT;
 use crate::status::Status;
 
-/// A disk is stalled while a write has waited this long for its sync.
-pub const MAX_SYNC_WAIT: Duration = Duration::from_secs(5);
 /// The longest time between two ticks while a write is unsynced.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A longer gap between two inputs is a pause of the process, which does not count against the disk.

@@ -32,7 +32,9 @@ use crate::peer::{
 };
 use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
-use crate::storage::{self, BlockServer, Reader, spawn_data_log, spawn_vote_log};
+use crate::storage::{
+    self, BlockServer, Reader, TombstoneFetcher, TombstoneServer, spawn_data_log, spawn_vote_log,
+};
 use crate::threads::{Supervisor, ThreadClass};
 use crate::timeline::Recorder;
 use crate::workers::Workers;
@@ -193,7 +195,13 @@ impl Starter<'_> {
         let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
         let (data_log, data_thread) =
             spawn_data_log(supervisor, opened.data_log, reader.clone(), height_sender)?;
-        self.spawn_disk_checks(reader.clone())?;
+        let (fetcher, tombstone_inbox) = TombstoneFetcher::spawn(
+            supervisor,
+            reader.blocks.clone(),
+            snapshot.clone(),
+            meshes[0].clone(),
+        )?;
+        self.spawn_disk_checks(reader.clone(), fetcher)?;
 
         let api_parts = ApiParts {
             listener: listeners.api,
@@ -219,6 +227,12 @@ impl Starter<'_> {
             workers: self.spawn_workers(&inputs)?,
             vote_log,
             data_log,
+            tombstone_server: TombstoneServer::spawn(
+                supervisor,
+                reader.clone(),
+                meshes[1].clone(),
+            )?,
+            tombstone_inbox,
             block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
             activity: ActivityMonitor::new(),
             membership,
@@ -281,7 +295,7 @@ impl Starter<'_> {
         spawn_http(listener, reporter);
     }
 
-    fn spawn_disk_checks(&self, reader: Reader) -> Result<()> {
+    fn spawn_disk_checks(&self, reader: Reader, fetcher: TombstoneFetcher) -> Result<()> {
         let (checker, directory) = (reader.clone(), self.setup.config.data_directory.clone());
         let maintain = move || checker.maintain_storage(&directory);
         (self.supervisor).spawn("disk-check", ThreadClass::Data, maintain)?;
@@ -291,7 +305,7 @@ impl Starter<'_> {
         })?;
         let indexer = reader.clone();
         (self.supervisor).spawn("sender-index", ThreadClass::Background, move || {
-            indexer.index_senders()
+            indexer.index_senders(|indexer| fetcher.exchange_runs(indexer))
         })?;
         let mib_per_second = self.setup.config.limits.scrub_mib_per_second;
         if mib_per_second > 0 {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use morrow_core::Status;
+use morrow_core::{Sender, Status};
 
 use crate::activity::Activity;
 use crate::lock::Mutex;
@@ -29,6 +29,18 @@ pub struct Snapshot {
     pub quorum: usize,
     /// The age up to which a block or a vote is recent.
     pub max_recent_age: Duration,
+}
+
+impl Snapshot {
+    /// Returns false while the log shows that a later epoch may have removed `sender`.
+    pub fn is_current_member(&self, sender: &Sender) -> bool {
+        let member = self
+            .membership
+            .configuration
+            .change
+            .find_member(sender.member);
+        !self.status.is_epoch_outdated && member.is_some_and(|it| it.identity == sender.identity)
+    }
 }
 
 #[derive(Clone)]

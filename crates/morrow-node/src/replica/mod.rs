@@ -102,7 +102,7 @@ impl Replica {
         })?;
         let indexer = reader.clone();
         supervisor.spawn("sender-index", ThreadClass::Background, move || {
-            indexer.index_senders()
+            indexer.index_senders(|_| ())
         })?;
         let scrub = move || reader.scrub_blocks(Limits::default().scrub_mib_per_second);
         supervisor.spawn("scrub", ThreadClass::Background, scrub)?;

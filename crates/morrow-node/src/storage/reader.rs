@@ -88,7 +88,7 @@ impl Reader {
     ///
     /// It also looks for lost files, periodically and after damage, because one damaged block can be
     /// the first sign of many.
-    pub fn index_senders(&self) -> ! {
+    pub fn index_senders(&self, after_update: impl Fn(&mut SenderIndexer)) -> ! {
         let mut indexer = SenderIndexer::new(&self.blocks);
         let mut logged_names = BTreeSet::new();
         let (mut checked_at, mut min_pause, mut checked_damage) =
@@ -114,6 +114,7 @@ impl Reader {
                 min_pause = started_at.elapsed() * FILE_CHECK_PAUSE_FACTOR;
                 (checked_at, checked_damage) = (Instant::now(), damage);
             }
+            after_update(&mut indexer);
             std::thread::sleep(INDEX_INTERVAL);
         }
     }

@@ -65,3 +65,22 @@ fn change_that_removes_the_only_member_with_old_blocks_is_refused() {
     let output = network.run_client("reconfigure rehearse --directory . --remove 4");
     assert_failure(&output, 1, "only a removed member stores heights 1 to");
 }
+
+#[test]
+fn new_key_pays_after_every_validator_was_wiped_with_pruned_history() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
+    network.start_with_retention();
+    wait_until("every validator has pruned", || {
+        (0..VALIDATOR_COUNT).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
+    });
+    for index in 0..VALIDATOR_COUNT {
+        network.wait_until_safe_to_stop(index);
+        restart_with_empty_disk(&mut network, index);
+        network.wait_until_safe_to_stop(index);
+    }
+    let account = network.read_output("keygen --output new.key");
+    network.read_output(&format!(
+        "submit --directory . --key new.key --reference first --receiver {} --amount 1 --currency EUR --timeout 120",
+        account.trim()
+    ));
+}
