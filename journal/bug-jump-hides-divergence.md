@@ -15,6 +15,7 @@ Only blocks that were fetched in order were compared with the tip. Neither the j
 - Before a jump over a long gap, the next block must extend the log.
 - No jump crosses a recovery view, even if the next block is refused, because a peer on the same abandoned branch could supply that block.
 - The window and the backfill follow the digests downward. A block with another digest counts as a refusal, and a chain that misses the old tip stops the validator.
+- Those digests are kept in memory, so storage also compares each older block with its stored successor. That covers repairs and restarts. A mismatch stops the validator and stores nothing.
 
 ## Options
 
@@ -26,10 +27,8 @@ The first version removed a rejected download instead of restarting it. The bloc
 
 One more round trip before a jump. Backfilled blocks are stored in order. A validator that missed a recovery catches up in order, and needs an empty data directory if peers have pruned the gap.
 
-Two cases remain. If peers have pruned the gap and the epoch has changed since the recovery, nothing shows that the old tip was abandoned. And the expected digests are kept in memory,
-so the first block of a gap after a restart, and a repaired block, are checked only against their certificates. `known_issue_repair_takes_no_block_of_an_abandoned_branch` shows the second;
-the first is only reasoned.
+One case remains, by reasoning. If peers have pruned the gap and the epoch has changed since the recovery, nothing shows that the old tip was abandoned.
 
 ## Test
 
-`holder_of_an_abandoned_branch_never_jumps_to_the_current_one`, `next_block_must_extend_the_log_before_a_jump` and `backfill_takes_no_block_of_an_abandoned_branch` in `crates/morrow-core/tests/scripted/recovery.rs`.
+`holder_of_an_abandoned_branch_never_jumps_to_the_current_one`, `next_block_must_extend_the_log_before_a_jump`, `repair_stores_no_block_of_an_abandoned_branch` and `backfill_takes_no_block_of_an_abandoned_branch` in `crates/morrow-core/tests/scripted/recovery.rs`.

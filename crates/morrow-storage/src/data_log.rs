@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use morrow_types::{
-    Batch, BatchId, DataRecord, DurableBlock, EpochRecord, Evidence, Height, encode,
+    Batch, BatchId, DataRecord, DurableBlock, EpochRecord, Evidence, Height, LogHeader, encode,
 };
 
 use crate::block_writer::write_block;
@@ -18,6 +18,7 @@ use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
 use crate::retention::{Pruner, find_pruning_height, has_prunable_gap};
 use crate::store::Store;
+use crate::{BlockReader, StorageError};
 
 /// Leaves room for a block of 3 GiB within 32-bit offsets.
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
@@ -152,6 +153,9 @@ impl Writer {
         if !self.store.get_catalog().is_retained(height) {
             return Ok(());
         }
+        if height < self.height {
+            self.check_successor(&block.certified.header)?;
+        }
         let entry = write_block(&mut self.segment, &self.batches, block)?;
         self.unsynced_blocks.push((height, entry));
         if height > self.height {
@@ -218,6 +222,19 @@ impl Writer {
         self.start_segment(number + 1)?;
         self.segment.sync()?;
         self.write_manifest()
+    }
+
+    /// The certificates of an abandoned branch stay valid, so a peer can offer one of its blocks.
+    fn check_successor(&self, header: &LogHeader) -> Result<()> {
+        let reader = BlockReader {
+            store: self.store.clone(),
+        };
+        match ignore_damage(reader.read_header(header.height.plus(1)))?.flatten() {
+            Some(successor) if successor.header.previous != header.compute_digest() => {
+                Err(StorageError::UnlinkedBlock(header.height))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Syncs the current segment first, so that only the last segment can have a torn tail.

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
@@ -171,6 +172,11 @@ impl File {
 
     pub fn get_length(&self) -> Result<u64> {
         retry_read("measure", &self.name, 0, || self.handle.get_length())
+    }
+
+    pub fn get_creation_time_ns(&self) -> Result<Option<u128>> {
+        let time = add_context(self.handle.get_creation_time(), "inspect", &self.name)?;
+        Ok(time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos())))
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {

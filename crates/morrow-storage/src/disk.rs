@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 /// The size of a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +45,10 @@ pub trait DiskFile: Send + Sync {
     fn preallocate(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Returns when the file was created, which no copy preserves, if the file system records that.
+    fn get_creation_time(&self) -> io::Result<Option<SystemTime>> {
+        Ok(None)
+    }
 }
 
 impl<T: Disk + ?Sized> Disk for Arc<T> {

@@ -14,6 +14,11 @@ pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum StorageError {
+    /// A block that fills a gap belongs to another branch of the log.
+    #[error(
+        "the fetched block at height {0} is not the one that the next stored block extends, so its source holds another branch of the log"
+    )]
+    UnlinkedBlock(Height),
     #[error("cannot {operation} {file}: {cause}")]
     Io {
         operation: &'static str,

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
@@ -149,6 +150,10 @@ impl DiskFile for File {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn get_creation_time(&self) -> io::Result<Option<SystemTime>> {
+        Ok(self.metadata()?.created().ok())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

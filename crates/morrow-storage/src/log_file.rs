@@ -91,6 +91,10 @@ impl LogFile {
         self.segment
     }
 
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
     pub fn get_end(&self) -> u32 {
         self.end
     }

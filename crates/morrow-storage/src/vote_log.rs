@@ -1,5 +1,8 @@
 //! The log of votes, proposals and certificates: one preallocated file, rewritten when it is full.
 
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
 use morrow_crypto::Digest;
 use morrow_types::{LogRecord, View};
 
@@ -12,6 +15,23 @@ use crate::log_file::{LogFile, read_values};
 pub(crate) const VOTE_LOG_NAME: &str = "votes.log";
 /// An empty file whose presence voids the `VoteFloor` of the log.
 const LOST_MARKER_NAME: &str = "votes.lost";
+
+/// Starts a frame with the file's creation time. No [`LogRecord`] has this tag.
+const CREATION_TIME_TAG: u8 = u8::MAX;
+
+enum Entry {
+    Record(LogRecord),
+    CreationTimeNs(u128),
+}
+
+impl BorshDeserialize for Entry {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            CREATION_TIME_TAG => u128::deserialize_reader(reader).map(Self::CreationTimeNs),
+            tag => LogRecord::deserialize_reader(&mut [tag].chain(reader)).map(Self::Record),
+        }
+    }
+}
 
 /// The writer of the vote log.
 pub struct VoteLog(Poisonable<Writer>);
@@ -43,12 +63,17 @@ impl VoteLog {
             file,
             file_bytes,
             records,
+            has_unsynced_vote: false,
         })))
     }
 
     /// Appends `record`, which is durable after the next [`VoteLog::sync`].
     pub fn append(&mut self, record: &LogRecord) -> Result<()> {
         self.0.run(|writer| {
+            if !is_vote_floor(record) && writer.records.iter().all(is_vote_floor) {
+                append_creation_time(&mut writer.file)?;
+            }
+            writer.has_unsynced_vote |= matches!(record, LogRecord::Vote(_));
             writer.file.append_value(FrameKind::LogRecord, record)?;
             writer.records.push(record.clone());
             if matches!(record, LogRecord::PruneFloor(_)) {
@@ -62,6 +87,10 @@ impl VoteLog {
     pub fn sync(&mut self) -> Result<()> {
         self.0.run(|writer| {
             writer.file.sync()?;
+            // Until the watermark is durable too, damage to the vote would look like a torn tail.
+            if std::mem::take(&mut writer.has_unsynced_vote) {
+                writer.file.get_file().sync()?;
+            }
             writer.compact_above(writer.file_bytes.saturating_mul(2))
         })
     }
@@ -84,6 +113,7 @@ struct Writer {
     compacted_bytes: u32,
     /// The records that the next rewrite keeps, in write order.
     records: Vec<LogRecord>,
+    has_unsynced_vote: bool,
 }
 
 impl Writer {
@@ -97,8 +127,20 @@ impl Writer {
     }
 }
 
+/// Lets a start recognize a copy of `file`, which may lack the original's later votes. A log that
+/// holds only floors has no such frame, so that a new data directory can be copied to its host.
+fn append_creation_time(file: &mut LogFile) -> Result<()> {
+    if let Some(time_ns) = file.get_file().get_creation_time_ns()? {
+        file.append_value(FrameKind::LogRecord, &(CREATION_TIME_TAG, time_ns))?;
+    }
+    Ok(())
+}
+
 fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> Result<LogFile> {
     LogFile::create(directory, VOTE_LOG_NAME, 0, file_bytes.into(), |file| {
+        if !records.iter().all(is_vote_floor) {
+            append_creation_time(file)?;
+        }
         for record in records {
             file.append_value(FrameKind::LogRecord, record)?;
         }
@@ -110,14 +152,22 @@ fn is_vote_floor(record: &LogRecord) -> bool {
     matches!(record, LogRecord::VoteFloor(_))
 }
 
-/// Returns the unpruned records. They include no `VoteFloor` if the file is missing, damaged or
-/// marked as lost.
+/// Returns the unpruned records. They include no `VoteFloor` if the file is missing, damaged,
+/// a copy, or marked as lost.
 pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
-    let Some((mut records, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)?
-    else {
+    let Some((entries, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)? else {
         return Ok(Vec::new());
     };
-    if scan.is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some() {
+    let file = directory.open_file(VOTE_LOG_NAME)?;
+    let actual_ns = file.map_or(Ok(None), |file| file.get_creation_time_ns())?;
+    let (mut records, mut is_copy) = (Vec::new(), false);
+    for entry in entries {
+        match entry {
+            Entry::Record(record) => records.push(record),
+            Entry::CreationTimeNs(time_ns) => is_copy = actual_ns != Some(time_ns),
+        }
+    }
+    if scan.is_damaged || is_copy || directory.open_file(LOST_MARKER_NAME)?.is_some() {
         records.retain(|record| !is_vote_floor(record));
     }
     prune_records(&mut records);

@@ -253,17 +253,28 @@ fn backfill_takes_no_block_of_an_abandoned_branch() {
     assert_eq!(cluster.get_status(3).voting, VotingState::Voting);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_repair_takes_no_block_of_an_abandoned_branch() {
+fn repair_from_abandoned_branch(block_age_ms: u64) {
     let (mut cluster, receipt) = abandon_branch(30_000);
+    cluster.run_for(block_age_ms);
     let disk = cluster.nodes[3].disk.clone();
     let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
     let height = receipt.certified.header.height;
     cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
     cluster.handle(0, Input::BlockDamaged(height));
     serve_abandoned_blocks(&mut cluster, 0, &abandoned);
-    assert!(cluster.read_log(0) == [receipt.transfer], "known issue");
+    assert_eq!(cluster.read_log(0), [receipt.transfer]);
+}
+
+#[test]
+fn repair_of_the_last_block_ignores_an_abandoned_branch() {
+    repair_from_abandoned_branch(0);
+}
+
+/// The cluster panics on a storage error, on which a real validator exits.
+#[test]
+#[should_panic(expected = "UnlinkedBlock")]
+fn repair_stores_no_block_of_an_abandoned_branch() {
+    repair_from_abandoned_branch(3000);
 }
 
 #[test]

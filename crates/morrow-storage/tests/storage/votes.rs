@@ -1,6 +1,8 @@
 //! The vote log: torn tails, damage, pruning and failed syncs.
 
-use morrow_storage::{Disk, DiskFault, MemoryDisk, Options, StorageError};
+use std::fs;
+
+use morrow_storage::{Disk, DiskFault, FileDisk, MemoryDisk, Options, StorageError};
 use morrow_types::{LogRecord, ProposalVersion, Subject, View, encode};
 
 use crate::chain::*;
@@ -163,7 +165,7 @@ fn pruning_bounds_the_file_with_or_without_explicit_compaction() {
             let sync_count = disk.get_sync_count();
             vote_log.sync().unwrap();
             if is_compacted {
-                assert_eq!(disk.get_sync_count(), sync_count + 1);
+                assert_eq!(disk.get_sync_count(), sync_count + 2);
                 vote_log.compact().unwrap();
             }
             assert!(read_file(&disk, NAME).len() <= max_bytes);
@@ -238,4 +240,49 @@ fn a_deleted_vote_log_is_lost_state_and_keeps_the_blocks() {
     let opened = open_disk(&disk, Options::default()).unwrap();
     assert_eq!(opened.restored.log, []);
     assert_eq!(opened.reader.get_height().0, 2);
+}
+
+#[test]
+fn damage_to_the_last_vote_in_a_power_cut_is_lost_state() {
+    let (disk, _, _, after) = write_log();
+    let disk = disk.take_durable_snapshot();
+    assert!(disk.flip_bit(NAME, after.len() as u64 * 8 - 1));
+    assert!(!has_vote_floor(&restore_log(&disk)));
+}
+
+#[test]
+fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
+    let root = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| root.path().join(name).join(NAME);
+    let open_directory = |name: &str| FileDisk::open(root.path().join(name)).unwrap();
+    let open_store = |name| {
+        let (disk, network) = (open_directory(name), create_network());
+        morrow_storage::open(disk, &network, VALIDATOR, Options::default()).unwrap()
+    };
+    let get_creation_time = |name| fs::metadata(get_path(name)).unwrap().created().ok();
+    let copy_log = |from, to| {
+        drop(open_directory(to));
+        fs::copy(get_path(from), get_path(to)).unwrap();
+        // File times have the resolution of a kernel tick.
+        while get_creation_time(to).is_some_and(|time| Some(time) == get_creation_time(from)) {
+            fs::remove_file(get_path(to)).unwrap();
+            fs::copy(get_path(from), get_path(to)).unwrap();
+        }
+    };
+    morrow_storage::initialize(open_directory("new"), &create_network(), VALIDATOR).unwrap();
+    copy_log("new", "host");
+    let mut vote_log = open_store("host").vote_log;
+    vote_log.append(&create_view_records(1)[2]).unwrap();
+    vote_log.sync().unwrap();
+    drop(vote_log);
+    copy_log("host", "backup");
+    fs::rename(root.path().join("host"), root.path().join("moved")).unwrap();
+    for _ in 0..2 {
+        assert!(has_vote_floor(&open_store("moved").restored.log));
+        let is_detectable = get_creation_time("backup").is_some();
+        assert_eq!(
+            has_vote_floor(&open_store("backup").restored.log),
+            !is_detectable
+        );
+    }
 }
