@@ -14,7 +14,8 @@ The recovery reused views. The old finalization was valid and higher, so every l
 
 A recovery continues at least 2^30 views ahead, so old consensus certificates are obsolete. Old durability certificates name only a height and a digest, and could still stop
 a validator or keep it catching up for ever. After a recovery they count only with a header of a later view, which the new message `DurableHeader` carries.
-A handover at a height that the log already holds in an earlier epoch is ignored.
+A handover at a height that the log already holds in an earlier epoch is ignored. A higher one ends a recovered epoch only if it links to the tip, or f + 1 members have left the epoch.
+The first version lacked that rule, and a model that tested it halted a network with one honest member's old disk.
 
 ## Options
 
@@ -25,10 +26,11 @@ A handover at a height that the log already holds in an earlier epoch is ignored
 
 A validator that falls behind in a recovered epoch learns so from answers to its queries, and no longer from forwarded certificates.
 
-Three cases remain. A second restore of the same backups reuses the first recovery's views. A handover on the abandoned branch, above the new height, is still accepted.
+Two cases remain. A second restore of the same backups reuses the first recovery's views.
 And after the next change, an abandoned durability certificate counts again until the log has passed its height. Each lets a member that kept such a certificate stop blocks.
-`known_issue_second_restore_of_one_backup_survives_a_replay` shows the first, which `--discard-above-height` ends. The others are only reasoned.
+`known_issue_second_restore_of_one_backup_survives_a_replay` shows the first, which `--discard-above-height` ends. The same model saw validators exit in both cases when an honest member returned with its old disk,
+so a member that missed a recovery must start with an empty data directory.
 
 ## Test
 
-`replayed_certificates_of_an_abandoned_branch_change_nothing` in `crates/morrow-core/tests/scripted/recovery.rs`.
+`replayed_certificates_of_an_abandoned_branch_change_nothing` and `handover_of_one_member_does_not_end_a_recovered_epoch` in `crates/morrow-core/tests/scripted/recovery.rs`.

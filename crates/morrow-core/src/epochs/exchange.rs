@@ -68,6 +68,9 @@ impl EpochManager {
     pub(super) fn receive_early_message(&mut self, from: Sender, envelope: Envelope) {
         let exchange = &mut self.epoch.exchange;
         exchange.sources.insert(from, true);
+        if let Some(index) = self.epoch.configuration.change.find_index(from.member) {
+            exchange.ahead_members.insert(index);
+        }
         self.step_at = self.step_at.min(exchange.next_round_at);
         if self.transition.is_none() && self.epoch.packages.pending.is_empty() {
             return;
@@ -161,12 +164,12 @@ impl EpochManager {
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
-        let is_abandoned = (self.role.get_log().get_durable_header()).is_some_and(|own| {
-            let (own, other) = (&own.header, &handover.certified.header);
-            own.height >= other.height && own.view < other.view
-        });
+        let (epoch, header) = (&self.epoch, &handover.certified.header);
+        let witness_count = epoch.exchange.ahead_members.len();
+        let is_accepted =
+            (self.role.get_log()).accepts_handover(&epoch.network, header, witness_count);
         if self.epoch.exchange.asked.remove(&from)
-            && !is_abandoned
+            && is_accepted
             && self.transition.is_none()
             && self.handovers.get(handover.get_epoch()).is_none()
         {

@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{Certificate, CertifiedHeader, Message, Offense, Subject, ValidatorIndex, View};
+use morrow_types::{
+    Certificate, CertifiedHeader, LogHeader, Message, Network, Offense, Subject, ValidatorIndex,
+    View,
+};
 
 use super::jobs::start_fork_check;
 use super::state::Log;
@@ -48,6 +51,22 @@ impl Log {
     pub fn requires_header(&self, io: &Io, subject: &Subject) -> bool {
         self.tip.view.has_recovery_since(io.network.get_root().0)
             && (self.pending.iter()).all(|pending| pending.vote.subject != *subject)
+    }
+
+    /// Returns whether the handover with `header` can belong to this log. After a recovery it must
+    /// link to the tip, or `witness_count` must show that an honest member has left the epoch.
+    pub fn accepts_handover(
+        &self,
+        network: &Network,
+        header: &LogHeader,
+        witness_count: usize,
+    ) -> bool {
+        let is_confirmed = !self.tip.view.has_recovery_since(network.get_root().0)
+            || header.previous == self.tip.digest
+            || witness_count >= network.get_honest_threshold();
+        self.get_durable_header().is_none_or(|own| {
+            header.view <= own.header.view || (header.height > own.header.height && is_confirmed)
+        })
     }
 
     /// Returns the unverified certificate of `certified`, unless its block is abandoned.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use morrow_core::{Event, Input, VotingState};
+use morrow_core::{Event, Input, Sender, VotingState};
 use morrow_storage::{BlockReader, Disk, MemoryDisk, VoteLog};
 use morrow_types::*;
 
@@ -168,6 +168,44 @@ fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
     let second = order_transfer(&mut cluster);
     assert_eq!(cluster.read_log(0), [first.transfer, second.transfer]);
     assert!(!(0..3).any(|index| has_diverged(&cluster, index)));
+}
+
+#[test]
+fn handover_of_one_member_does_not_end_a_recovered_epoch() {
+    let (mut cluster, receipt) = abandon_branch(10_000);
+    let configuration = Arc::new(Configuration {
+        change: cluster.genesis.create_change(),
+        threshold: cluster.genesis.threshold.clone(),
+    });
+    let lane_indexes = vec![get_base_index(1); 4];
+    let header = LogHeader {
+        height: Height(1000),
+        view: View::from_epoch(1),
+        proposal: configuration.compute_digest(),
+        lanes_digest: hash_lane_indexes(&lane_indexes),
+        ..receipt.certified.header
+    };
+    let certificate = cluster.certify(header.to_subject()).signature.vote;
+    let handover = Handover {
+        certified: CertifiedHeader {
+            header,
+            certificate,
+        },
+        lane_indexes,
+        configuration,
+    };
+    for message in [
+        Message::Heartbeat(Progress::default()),
+        Message::Handover(Arc::new(handover)),
+    ] {
+        let from = Sender::from(&cluster.genesis.change.members[3]);
+        let message = Envelope::new(1, message);
+        cluster.handle(0, Input::Message { from, message });
+        cluster.run_for(500);
+    }
+    assert!(cluster.sent.contains(&(0, Some(3), Message::GetHandover)));
+    assert_eq!(cluster.get_status(0).epoch, 0);
+    order_transfer(&mut cluster);
 }
 
 #[test]
