@@ -2,7 +2,6 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
@@ -175,8 +174,7 @@ impl File {
     }
 
     pub fn get_creation_time_ns(&self) -> Result<Option<u128>> {
-        let time = add_context(self.handle.get_creation_time(), "inspect", &self.name)?;
-        Ok(time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos())))
+        add_context(self.handle.get_creation_time_ns(), "inspect", &self.name)
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {

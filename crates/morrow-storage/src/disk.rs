@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 /// The size of a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +45,7 @@ pub trait DiskFile: Send + Sync {
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
     /// Returns when the file was created, which no copy preserves, if the file system records that.
-    fn get_creation_time(&self) -> io::Result<Option<SystemTime>> {
+    fn get_creation_time_ns(&self) -> io::Result<Option<u128>> {
         Ok(None)
     }
 }

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
@@ -152,8 +152,9 @@ impl DiskFile for File {
         Ok(self.metadata()?.len())
     }
 
-    fn get_creation_time(&self) -> io::Result<Option<SystemTime>> {
-        Ok(self.metadata()?.created().ok())
+    fn get_creation_time_ns(&self) -> io::Result<Option<u128>> {
+        let time = self.metadata()?.created().ok();
+        Ok(time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos())))
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
