@@ -70,7 +70,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Over 10% of views follow three failed ones. Leaders are hostile, or delays exceed delay_bound_ms.
+          summary: Over 10% of views follow four failed ones. Leaders are hostile, or delays exceed delay_bound_ms.
       - alert: MorrowSlowVoteLog
         expr: histogram_quantile(0.99, rate(morrow_sync_seconds_bucket{log="vote"}[5m])) > 0.025
         for: 10m
