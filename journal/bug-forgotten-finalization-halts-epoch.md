@@ -26,10 +26,7 @@ The first version lacked that rule, and a model that tested it halted a network 
 
 A validator that falls behind in a recovered epoch learns so from answers to its queries, and no longer from forwarded certificates.
 
-Two cases remain. A second restore of the same backups reuses the first recovery's views.
-And after the next change, an abandoned durability certificate counts again until the log has passed its height. Each lets a member that kept such a certificate stop blocks.
-`known_issue_second_restore_of_one_backup_survives_a_replay` shows the first, which `--discard-above-height` ends. The same model saw validators exit in both cases when an honest member returned with its old disk,
-so a member that missed a recovery must start with an empty data directory.
+Views alone failed after a further change or a second restore. See `bug-repeated-change-stops-recovered-network.md` and `bug-second-restore-stops-recovered-network.md`.
 
 ## Test
 

@@ -10,11 +10,17 @@ Three validators resumed from backups and repeated a lost change. The fourth ret
 
 Views start anew in each epoch, so the views of the next epoch no longer distinguish the two branches.
 
-## State
+## Fix
 
-Open, and no fix has been tried. The candidate is to let a certificate that contradicts or passes the tip count only once f + 1 peers have sent one.
-That changes catch-up in every epoch. Until then, a validator that missed a recovery must start with an empty data directory.
+The vote log records a recovery for good, so durability certificates need their headers in every later epoch. A validator without that record adopts it from f + 1 peers that send headers.
+Timestamps then distinguish the branches: on one branch they rise with the height, and the abandoned branch ended first. A higher header with an earlier time is ignored, and a lower one with a later time stops the validator.
+
+Counting f + 1 peers for each height needs no times, but does not tell which downloaded block is right.
+
+## Cost
+
+One more kind of record in the vote log. By reasoning, the rule favors the abandoned branch for as long as its block time, if it ran ahead of the clocks, exceeds that of the new one.
 
 ## Test
 
-None runs this trigger, because the scripted cluster has one epoch. `known_issue_second_restore_of_one_backup_survives_a_replay` shows the same overlap of views.
+`recorded_recovery_protects_views_that_both_branches_use` in `crates/morrow-core/tests/scripted/recovery.rs`. That cluster has one epoch, so the test reuses views by a rollback.

@@ -10,11 +10,15 @@ All validators resumed from backups, and three later resumed from the same backu
 
 The recovery view follows from the restored state alone, so both recoveries use the same views.
 
-## State
+## Fix
 
-Open, and no fix has been tried. The candidate is to let a certificate that contradicts or passes the tip count only once f + 1 peers have sent one.
-That changes catch-up in every epoch. Until then, a validator that missed a recovery must start with an empty data directory.
+Timestamps now distinguish the branches, as `bug-repeated-change-stops-recovered-network.md` describes, so only the returning validator exits.
+
+## What remains
+
+Its finalization can still be the highest, and then stalls blocks until the members use `--discard-above-height`. A recovery view that depends on the wall clock would avoid that.
+But validators could then vote for two nearby views, and the later notarization could abandon blocks that follow the earlier one, so it was not built.
 
 ## Test
 
-`known_issue_second_restore_of_one_backup_survives_a_replay` in `crates/morrow-core/tests/scripted/recovery.rs`.
+`log_of_an_earlier_restore_stops_only_its_holder` and `known_issue_second_restore_of_one_backup_survives_a_replay` in `crates/morrow-core/tests/scripted/recovery.rs`.

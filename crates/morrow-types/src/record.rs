@@ -27,13 +27,15 @@ pub enum LogRecord {
     Proposal(Arc<Proposal>),
     /// A verified consensus certificate.
     Certificate(Arc<Certificate>),
+    /// The network has had a recovery, so certified blocks may be abandoned. It is never pruned.
+    Recovery,
 }
 
 impl LogRecord {
     /// Returns the view that decides when the record can be pruned. Floors have none.
     pub fn get_view(&self) -> Option<View> {
         match self {
-            Self::VoteFloor(_) | Self::PruneFloor(_) => None,
+            Self::VoteFloor(_) | Self::PruneFloor(_) | Self::Recovery => None,
             Self::Vote(subject) => subject.get_view(),
             Self::Proposal(proposal) => Some(proposal.view),
             Self::Certificate(certificate) => certificate.subject.get_view(),

@@ -22,7 +22,8 @@ impl Log {
     }
 
     /// Abandons all blocks above the tip, whose proposal a quorum has notarized again in `view`.
-    pub fn apply_recovery(&mut self, view: View) {
+    pub fn apply_recovery(&mut self, io: &mut Io, view: View) {
+        self.record_recovery(io);
         self.tip.view = view;
         self.recovery_height = Some(self.tip.height);
         self.certificates.split_off(&self.tip.height.plus(1));
@@ -38,19 +39,15 @@ impl Log {
     /// Returns the message that proves the durable height to a peer.
     pub fn create_height_proof(&self) -> Option<Message> {
         let certified = self.get_durable_header()?;
-        let view = certified.header.view;
-        Some(
-            match view.has_recovery_since(View::from_epoch(view.get_epoch())) {
-                true => Message::DurableHeader(Arc::new(*certified)),
-                false => Message::Certificate(Arc::new(certified.to_certificate())),
-            },
-        )
+        Some(match self.has_recovery {
+            true => Message::DurableHeader(Arc::new(*certified)),
+            false => Message::Certificate(Arc::new(certified.to_certificate())),
+        })
     }
 
     /// Returns whether a peer's durability certificate for `subject` counts only with its header.
-    pub fn requires_header(&self, io: &Io, subject: &Subject) -> bool {
-        self.tip.view.has_recovery_since(io.network.get_root().0)
-            && (self.pending.iter()).all(|pending| pending.vote.subject != *subject)
+    pub fn requires_header(&self, subject: &Subject) -> bool {
+        self.has_recovery && (self.pending.iter()).all(|pending| pending.vote.subject != *subject)
     }
 
     /// Returns whether the handover with `header` can belong to this log. After a recovery it must
@@ -65,7 +62,10 @@ impl Log {
             || header.previous == self.tip.digest
             || witness_count >= network.get_honest_threshold();
         self.get_durable_header().is_none_or(|own| {
-            header.view <= own.header.view || (header.height > own.header.height && is_confirmed)
+            header.view <= own.header.view
+                || (header.height > own.header.height
+                    && header.timestamp_ms >= own.header.timestamp_ms
+                    && is_confirmed)
         })
     }
 
@@ -76,9 +76,13 @@ impl Log {
         from: ValidatorIndex,
         certified: &CertifiedHeader,
     ) -> Option<Arc<Certificate>> {
+        self.header_senders.insert(from);
+        if self.header_senders.len() >= io.network.get_honest_threshold() {
+            self.record_recovery(io);
+        }
         let header = &certified.header;
         let replaces_own_block = self.get_durable_header().is_some_and(|own| {
-            header.height <= own.header.height && header.view.has_recovery_since(own.header.view)
+            header.height <= own.header.height && header.timestamp_ms > own.header.timestamp_ms
         });
         if replaces_own_block
             && !self.has_fork_check

@@ -91,7 +91,7 @@ impl Log {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
         let sync = &mut self.sync;
-        sync.downloads.filter.tip = (self.tip.height, self.tip.view);
+        sync.downloads.filter.tip = (self.tip.height, self.tip.view, self.tip.timestamp_ms);
         sync.expire_requests(io, &self.tip);
         sync.history.record_sync(io.get_data_counts().synced);
         while sync
@@ -250,7 +250,7 @@ impl Log {
         self.sync.jump_height = None;
         self.sync.recent_block_bytes = header.transfer_bytes;
         self.tip = Tip::from_block(&io.network, &header, &block.lane_indexes);
-        self.sync.downloads.filter.tip = (header.height, header.view);
+        self.sync.downloads.filter.tip = (header.height, header.view, header.timestamp_ms);
         if let Some(window) = &mut self.window {
             window.extend(&block.body.keys);
             window.expire(&io.network, header.timestamp_ms);

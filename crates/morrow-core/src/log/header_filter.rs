@@ -7,16 +7,18 @@ use morrow_types::{Height, LogHeader, View};
 
 #[derive(Default)]
 pub(super) struct HeaderFilter {
-    /// The height and the view of the last sequenced block.
-    pub tip: (Height, View),
+    /// The height, the view and the timestamp of the last sequenced block.
+    pub tip: (Height, View, u64),
     /// The digests that the log requires at lower heights, next to its gaps.
     pub digests: BTreeMap<Height, Digest>,
 }
 
 impl HeaderFilter {
     pub fn is_abandoned(&self, header: &LogHeader) -> bool {
-        let (tip_height, tip_view) = self.tip;
-        let precedes_tip = tip_view.has_recovery_since(header.view)
+        let (tip_height, tip_view, tip_ms) = self.tip;
+        // Two branches can share their views, but the abandoned one has ended earlier.
+        let precedes_tip = header.timestamp_ms < tip_ms
+            || tip_view.has_recovery_since(header.view)
             || header.view.get_epoch() < tip_view.get_epoch();
         (header.height > tip_height && precedes_tip)
             || (self.digests.get(&header.height))

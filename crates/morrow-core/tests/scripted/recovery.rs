@@ -208,6 +208,35 @@ fn handover_of_one_member_does_not_end_a_recovered_epoch() {
     order_transfer(&mut cluster);
 }
 
+/// The rollback reuses views, as two branches do in an epoch after the recovery.
+#[test]
+fn recorded_recovery_protects_views_that_both_branches_use() {
+    let mut cluster = start_cluster();
+    for node in &mut cluster.nodes[..2] {
+        let vote_log = &mut node.process.as_mut().unwrap().storage.vote_log;
+        vote_log.append(&LogRecord::Recovery).unwrap();
+        vote_log.sync().unwrap();
+    }
+    let backups = take_backups(&cluster);
+    cluster.run_for(30_000);
+    stop_all(&mut cluster);
+    for (index, backup) in backups[..3].iter().enumerate() {
+        cluster.nodes[index].disk.roll_back(backup);
+        cluster.start(index);
+    }
+    cluster.run_for(10_000);
+    cluster.set_filter(|from, _, message| {
+        from != 3
+            || message.is_about_durable_block()
+            || matches!(message, Message::HealthQuery { .. })
+    });
+    cluster.start(3);
+    cluster.run_for(30_000);
+    assert!(has_diverged(&cluster, 3));
+    assert!(!(0..3).any(|index| has_diverged(&cluster, index)));
+    order_transfer(&mut cluster);
+}
+
 #[test]
 fn longer_abandoned_branch_stops_only_its_holder() {
     let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
@@ -315,9 +344,7 @@ fn repair_stores_no_block_of_an_abandoned_branch() {
     repair_from_abandoned_branch(3000);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_second_restore_of_one_backup_survives_a_replay() {
+fn restore_twice_and_replay() -> Cluster {
     let mut cluster = start_cluster();
     let backups = take_backups(&cluster);
     for (validator_count, duration_ms) in [(4, 20_000), (3, 0)] {
@@ -327,10 +354,26 @@ fn known_issue_second_restore_of_one_backup_survives_a_replay() {
         cluster.run_for(duration_ms);
     }
     replay_certificates(&mut cluster);
-    cluster.run_for(10_000);
-    let status = cluster.get_status(0);
-    accept_lost_votes(&mut cluster, 0..3, Some(status.durable_height));
+    cluster.start(3);
+    cluster.run_for(5000);
+    let diverged = Vec::from_iter((0..4).filter(|index| has_diverged(&cluster, *index)));
+    assert_eq!(diverged, [3]);
+    cluster
+}
+
+#[test]
+fn log_of_an_earlier_restore_stops_only_its_holder() {
+    let mut cluster = restore_twice_and_replay();
+    let height = cluster.get_status(0).durable_height;
+    cluster.cut_power(3);
+    accept_lost_votes(&mut cluster, 0..3, Some(height));
     wait_for_new_blocks(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_second_restore_of_one_backup_survives_a_replay() {
+    let status = restore_twice_and_replay().get_status(0);
     assert!(status.missing_finalized_view.is_none(), "known issue");
 }
 
