@@ -112,3 +112,17 @@ fn loss_of_a_batch_is_remembered_across_restarts() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_file_check_misses_an_index_file_whose_entries_are_cached() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = reopen_disk(&disk);
+    write_records(&mut opened, &chain.add_blocks(30, 1, 10_000));
+    disk.remove_file(INDEX_NAME).unwrap();
+    let lost = opened.reader.check_files().unwrap();
+    assert!(
+        lost.file_names.contains(INDEX_NAME),
+        "known issue: the deleted index file goes unnoticed"
+    );
+}

@@ -125,6 +125,14 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
                 std::fs::remove_file(entry.path()).unwrap();
             }
         }
+        // The validator itself would index the blocks again before it pruned them.
+        let options = morrow_storage::Options {
+            retention_ms: Some(0),
+            ..Default::default()
+        };
+        let disk = morrow_storage::FileDisk::open(network.get_path(index, "data")).unwrap();
+        let owner = morrow_types::ValidatorIndex(index as u16);
+        morrow_storage::open(disk, &network.get_network(), owner, options).unwrap();
         network.edit_config(index, |config| {
             config.retention_hours = "0.001".parse().ok()
         });
