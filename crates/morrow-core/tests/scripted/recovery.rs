@@ -238,6 +238,20 @@ fn recorded_recovery_protects_views_that_both_branches_use() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_validator_that_missed_a_recovery_passes_a_pruned_gap() {
+    let (mut cluster, _) = abandon_branch(0);
+    cluster.run_for(JUMP_DISTANCE_MS);
+    cluster.start(3);
+    let next_height = cluster.get_status(3).durable_height.plus(1);
+    cluster.set_filter(move |_, _, message| {
+        !matches!(message, Message::GetBlock { height, .. } if *height == next_height)
+    });
+    cluster.run_for(120_000);
+    assert!(cluster.get_status(3).is_caught_up, "known issue");
+}
+
+#[test]
 fn longer_abandoned_branch_stops_only_its_holder() {
     let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
     cluster.start(3);
