@@ -277,3 +277,17 @@ def test_known_issue_server_key_of_type_ed25519_is_usable(devnet: Devnet, tmp_pa
     ) as client:
         lookup = client.get_receipt(bytes(32), client.generate_id(), timeout_s=3)
     assert not isinstance(lookup, Unknown) or lookup.cause == UnknownCause.BUSY
+
+
+def test_recent_block_below_the_sources_height_is_not_ready(
+    devnet: Devnet, mock: MockNetwork, tmp_path: Path
+) -> None:
+    source = mock.validators[0]
+    source.streamer = create_forger(get_address(devnet, 0), lambda _: None)
+    source.status.durable_height = 1_000_000
+    with start_observer(devnet, tmp_path / "observer", f"--node={source.node.url}") as address:
+        height = get_status(get_address(devnet, 0)).durable_height + 5
+        wait_until("live blocks arrive", lambda: get_status(address).durable_height > height)
+        assert not get_status(address).is_ready
+        source.status.durable_height = height
+        wait_until("the observer is ready", lambda: get_status(address).is_ready)

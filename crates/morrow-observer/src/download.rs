@@ -15,7 +15,7 @@ const MAX_HEIGHT: Height = Height(u64::MAX);
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time without a new block after which sources are asked whether they have pruned it.
 const PRUNING_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for the first retained block of a source, whose height is only a claim.
 const PROBE_BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time without any data of a gap. A silent source is no error to a follower, so without

@@ -7,6 +7,7 @@ mod download;
 mod handovers;
 mod import;
 mod salvage;
+mod source_height;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ impl Observer {
             result = self.follow_log() => result,
             result = self.repair_gaps() => result,
             () = self.repair_handovers() => Ok(()),
+            never = self.track_source_height() => match never {},
             () = self.monitor_sources() => Ok(()),
             () = self.replica.monitor_health() => Ok(()),
         }

@@ -169,6 +169,16 @@ impl Replica {
     pub fn mark_gaps_unavailable(&self) {
         *self.state.unavailable_gaps.lock() = self.blocks.get_missing();
     }
+
+    /// Records a height that the sources have reached. The replica is not ready below it.
+    pub fn set_source_height(&self, height: morrow_types::Height) {
+        *self.state.source_height.lock() = height;
+    }
+
+    /// Returns whether the replica reports that it is at the end of the log.
+    pub fn is_ready(&self) -> bool {
+        self.state.get_unready_reason().is_none()
+    }
 }
 
 impl ReplicaApi {

@@ -20,6 +20,8 @@ pub struct ReplicaState {
     /// The highest block that this process has synced.
     pub progress: Mutex<LogProgress>,
     pub unavailable_gaps: Mutex<Vec<RangeInclusive<Height>>>,
+    /// A height that the sources have reached. The replica is not ready below it.
+    pub source_height: Mutex<Height>,
     /// The synced handovers.
     pub membership: Mutex<Membership>,
     pub is_read_stalled: AtomicBool,
@@ -42,6 +44,7 @@ impl ReplicaState {
             stored_height: watch::Sender::new(reader.blocks.get_height()),
             reader,
             progress: Mutex::default(),
+            source_height: Mutex::default(),
             unavailable_gaps: Mutex::default(),
             membership: Mutex::new(membership),
             is_read_stalled: AtomicBool::new(false),
@@ -56,9 +59,11 @@ impl ReplicaState {
     pub fn get_unready_reason(&self) -> Option<&'static str> {
         let parameters = self.get_configuration().change.parameters;
         let is_read_stalled = self.is_read_stalled.load(Ordering::Relaxed);
+        let is_behind = self.reader.blocks.get_height() < *self.source_height.lock();
         (*self.api_problem.lock())
             .or(is_read_stalled.then_some("the disk does not complete reads"))
             .or(self.progress.lock().get_problem(parameters))
+            .or(is_behind.then_some("the observer is catching up with its sources"))
     }
 }
 

@@ -233,6 +233,28 @@ async fn joiner_replaces_a_founder_which_erases_its_share_and_is_disconnected() 
     // The joiner's claim counts once the client has verified the handover, and the founder's does not.
     let key = SigningKey::from_seed([7; 32]);
     let fields = create_fields(&key, get_unix_ms() - 3_600_000, 0);
+    let (genesis, verifier) = morrow_types::Genesis::load(&network.get_genesis_path()).unwrap();
+    let handover = operators
+        .connect(1)
+        .get_handover(None, &genesis.to_network(), &verifier)
+        .await;
+    let identities = handover
+        .unwrap()
+        .unwrap()
+        .configuration
+        .change
+        .get_identities();
+    for (id, is_member) in [(0, false), (JOINER, true)] {
+        let request = morrow_api::proto::GetReceiptRequest::new(&fields.sender, &fields.id);
+        let answer = operators
+            .connect(id)
+            .open_channel()
+            .get_receipt(request)
+            .await;
+        let expiries = answer.unwrap().into_inner().expiries.unwrap();
+        let claimant = expiries.verify_signature(&genesis.to_network()).unwrap();
+        assert_eq!(identities.contains(&claimant.identity), is_member);
+    }
     for (ids, is_expired) in [
         (&[0, 1][..], false),
         (&[0, 1, 2], false),

@@ -92,6 +92,7 @@ async fn submissions_are_refused_and_expiry_claims_do_not_count() {
     );
     let request = morrow_api::proto::GetReceiptRequest::new(&sender, &id);
     let answer = channel.get_receipt(request).await.unwrap().into_inner();
+    assert_eq!(answer.expiries, None);
     assert!(matches!(answer.try_into(), Ok(morrow_api::Answer::Expired)));
     let mut list = network.read_nodes();
     list.nodes.truncate(3);

@@ -31,6 +31,7 @@ fn empty_state_file_finds_its_payment_without_downloading_blocks() {
     for (indexes, is_downloaded) in [
         (&[0, 1, 2][..], false),
         (&[OBSERVER, 0, 1, 2], false),
+        (&[1, 2], true),
         (&[3], true),
     ] {
         let format_flag =
