@@ -2,7 +2,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use morrow_core::VotingState;
-use morrow_crypto::Digest;
+use morrow_core::Event;
+use morrow_crypto::{Digest, Forger};
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index, to_member};
@@ -370,4 +371,38 @@ fn finalization_that_ends_a_guard_is_forwarded_at_once() {
         cluster.run_for(10);
         assert!(cluster.sent.contains(&(0, None, message)), "{subject:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_invalid_share_for_an_unsupported_subject_is_not_attributed() {
+    let (mut cluster, hostile, honest) = start_without_leader(4, 1);
+    let subject = Subject::Notarize {
+        view: View(1),
+        proposal: Digest::ZERO,
+    };
+    let statement = subject.to_vote_statement(&cluster.network);
+    let shares = cluster.nodes[hostile[0]]
+        .signer
+        .sign_garbage(&statement, 0)
+        .into();
+    cluster.inject(
+        hostile[0],
+        honest[0],
+        Message::Vote(Vote { subject, shares }),
+    );
+    cluster.run_until(|cluster| cluster.get_status(honest[0]).view > View(12));
+    let is_blame = |event: &Event| {
+        matches!(
+            event,
+            Event::Offense {
+                offense: Offense::InvalidShare,
+                ..
+            }
+        )
+    };
+    assert!(
+        cluster.nodes[honest[0]].events.iter().any(is_blame),
+        "known issue"
+    );
 }

@@ -60,3 +60,19 @@ impl MeshLimits {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_hostile_peers_can_fill_a_link_within_their_limits() {
+        let limits = MeshLimits::new(Channel::Bulk, 150, &Parameters::default());
+        let link_bytes_per_second = 1_000_000_000 / 8;
+        assert!(
+            49 * limits.cost_per_second < link_bytes_per_second,
+            "known issue"
+        );
+    }
+}

@@ -8,7 +8,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use morrow_storage::{BlockReader, DataLog, Options, Resolution, StorageError};
-use morrow_types::{BlockChunk, DataRecord, Height, Inventory, Network, Transfer, ValidatorIndex};
+use morrow_types::{
+    BlockChunk, DataRecord, Height, Inventory, Network, RangeList, Transfer, ValidatorIndex,
+};
 use rangemap::RangeInclusiveSet;
 
 use super::temporary_disk::TemporaryDisk;
@@ -170,8 +172,20 @@ impl BlockStore {
     pub fn get_inventory(&self) -> Inventory {
         match self {
             Self::Private(_, reader) => reader.get_inventory(),
-            // The shared store holds the blocks of all validators, so this one claims none.
-            Self::Shared(_) => Inventory::default(),
+            // A shared store prunes nothing.
+            Self::Shared(view) => {
+                let mut heights = view.heights.clone();
+                heights.insert(heights.last().map_or(0, |range| *range.end()) + 1..=u64::MAX);
+                let ranges = heights
+                    .iter()
+                    .map(|range| *range.start()..range.end().saturating_add(1));
+                let blocks = RangeList::from_ascending(ranges);
+                Inventory {
+                    indexed: blocks.clone(),
+                    blocks,
+                    ..Inventory::default()
+                }
+            }
         }
     }
 
