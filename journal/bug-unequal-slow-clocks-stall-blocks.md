@@ -1,16 +1,17 @@
 # Blocks stalled while clocks were behind by different times
 
 Found by a model that tested the fix of block time on real processes.
-With one of four clocks a minute behind and one an hour, gaps between blocks reached 36 s.
+With one of four clocks a minute behind and one an hour, gaps between blocks reached 36 s. **This bug is open.**
 
 ## Cause
 
 Only the leader with the middle time could get a quorum, and the failed views raised the timeouts.
 
-## Fix
+## A failed attempt
 
-A leader proposes the earlier time of f + 1 peers if it knows one that is over 30 s behind its own.
+A leader proposed the earlier time of f + 1 peers if it knew one. That ended the gaps on real processes, but failed 2 of 150 simulated runs of `clock-step`: for up to 5 s after the
+correction, an honest leader still proposed the old time, and was accused. It was undone, because that breaks a promise under correct clocks. Release 0.3.0 made no block at all in this state.
 
-## Tests
+## Test
 
-`every_leader_proposes_while_clocks_are_behind_by_different_times` in `morrow-core`.
+`known_issue_few_leaders_succeed_while_clocks_are_behind_by_different_times` in `morrow-core` is expected to fail.

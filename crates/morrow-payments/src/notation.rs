@@ -32,17 +32,15 @@ impl Kind {
     /// Returns the kinds that a spreadsheet converts this one to or from. The relation is symmetric.
     fn list_conversions(self) -> &'static [Self] {
         match self {
-            Self::Integer => &[Self::Numeric],
-            Self::Serial => &[Self::Numeric, Self::Month, Self::Word],
-            Self::Numeric => &[
+            Self::Integer | Self::Serial => &[Self::Numeric, Self::Month, Self::Word],
+            Self::Numeric | Self::Month => &[
                 Self::Integer,
                 Self::Serial,
                 Self::Numeric,
                 Self::Month,
                 Self::Word,
             ],
-            Self::Month => &[Self::Serial, Self::Numeric, Self::Month, Self::Word],
-            Self::Word => &[Self::Serial, Self::Numeric, Self::Month],
+            Self::Word => &[Self::Integer, Self::Serial, Self::Numeric, Self::Month],
         }
     }
 
@@ -95,7 +93,11 @@ impl Notation {
 }
 
 fn classify_text(text: &str) -> Option<Kind> {
-    let first_number = iter_numbers(text).next()?;
+    let Some(first_number) = iter_numbers(text).next() else {
+        // Some locales have digits of their own.
+        let is_number = text.contains(char::is_numeric) && iter_words(text).next().is_none();
+        return is_number.then_some(Kind::Numeric);
+    };
     if first_number == text {
         // `1.23457E+11` becomes this when its cell is formatted as a number.
         let is_rounded = get_regex!(r"^[0-9]{6}0{6,}$").is_match(text);
@@ -117,6 +119,13 @@ fn classify_text(text: &str) -> Option<Kind> {
     {
         return Some(Kind::Month);
     }
+    // A day, several words and a year are a long date in any language.
+    if has_date_fields
+        && word_count > 1
+        && get_regex!(r"(^|, )[0-9]{1,2}\.? [^0-9]+ [0-9]{4}( \p{L}\.)?$").is_match(text)
+    {
+        return Some(Kind::Word);
+    }
     // A year follows the name of a month only at the end of a date, and after a space.
     let has_misplaced_year = !text.starts_with(first_number)
         && is_year(first_number)
@@ -137,9 +146,9 @@ fn classify_text(text: &str) -> Option<Kind> {
 
 fn format_notation_key(text: &str) -> String {
     let mut key = String::from("NOTATION ");
-    for token in get_regex!(r"[0-9]+|\p{L}+|.").find_iter(text) {
+    for token in get_regex!(r"\d+|\p{L}+|.").find_iter(text) {
         key.push_str(match token.as_str() {
-            token if token.starts_with(|it: char| it.is_ascii_digit()) => "0",
+            token if token.starts_with(char::is_numeric) => "0",
             token if find_month(token).is_some() => "M",
             "pm" => "am",
             token => token,
@@ -156,9 +165,11 @@ pub fn iter_numbers(text: &str) -> impl Iterator<Item = &str> {
     (text.split(|it: char| !it.is_ascii_digit())).filter(|it| !it.is_empty())
 }
 
-/// Omits the letters that belong to a time.
+/// A word includes its combining marks, and an abbreviation such as `a. m.` is one word. Omits the
+/// letters that belong to a time.
 fn iter_words(text: &str) -> impl Iterator<Item = &str> {
     let is_time = text.contains(':');
-    (text.split(|it: char| !it.is_alphabetic()))
-        .filter(move |it| !(it.is_empty() || (is_time && matches!(*it, "t" | "z" | "am" | "pm"))))
+    let words = get_regex!(r"\p{L}[\p{L}\p{M}]*(\. ?\p{L}\b)*").find_iter(text);
+    (words.map(|word| word.as_str()))
+        .filter(move |it| !(is_time && matches!(*it, "t" | "z" | "am" | "pm")))
 }

@@ -17,7 +17,10 @@ fn known_issue_validator_on_a_full_link_stays_behind() {
 #[should_panic(expected = "known issue")]
 fn known_issue_slow_validators_hold_transfers_without_an_outcome() {
     let report = run_scenario(include_str!("known_issues/slow-validators.toml"));
-    assert!(report.latency_ms.max < 10_000.0, "known issue");
+    assert!(
+        report.latency_ms.get_percentiles().max < 10_000.0,
+        "known issue"
+    );
 }
 
 #[test]

@@ -69,16 +69,6 @@ impl PeerClocks {
         previous.is_none_or(|(_, previous_sent_at)| previous_sent_at != sent_at)
     }
 
-    /// Returns the latest time that can get a quorum, if more than f peers' clocks are far behind.
-    pub fn get_max_proposal_ms(&self, io: &Io) -> u64 {
-        let tolerated_ms =
-            (io.clock.witnessed_ms).saturating_sub(io.network.get_clock_tolerance_ms());
-        match self.get_peer_times(io, io.network.get_honest_threshold()) {
-            Some(times) if times.low_ms < tolerated_ms => times.low_ms,
-            _ => u64::MAX,
-        }
-    }
-
     /// Returns the bounds that `answer_count` answers support.
     fn get_peer_times(&self, io: &Io, answer_count: usize) -> Option<PeerTimes> {
         // A peer read its clock at some time since the query, however long its answer took.

@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use morrow_core::VotingState;
 use morrow_core::Event;
+use morrow_core::VotingState;
 use morrow_crypto::{Digest, Forger};
 use morrow_types::*;
 

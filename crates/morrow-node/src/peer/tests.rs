@@ -223,11 +223,11 @@ async fn handshake_names_each_mismatch() {
     expect_error(other_genesis.create_handshaker(1), "another genesis").await;
 
     let mut other_version = network.create_handshaker(1);
-    other_version.versions = 5..=6;
+    other_version.versions = 6..=7;
     expect_error(other_version, "wire format version").await;
 
     let mut newer_build = network.create_handshaker(1);
-    newer_build.versions = 4..=6;
+    newer_build.versions = 5..=7;
     assert!(
         endpoint
             .connect(&newer_build, Channel::Control)

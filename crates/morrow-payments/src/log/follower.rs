@@ -135,6 +135,7 @@ impl LogFollower {
                 // A listing may need no pruned block, so only its repeated refusal needs the user.
                 match self.was_blocked && (!was_blocked || self.is_transient(&error)) {
                     true => result.map_err(|cause| anyhow!("{error}, and {cause:#}")),
+                    false if self.was_blocked => result.context(format!("cannot list the key's transfers ({error}); check that the node list has n - f members, and that they run 0.4.0 or later")),
                     false => result,
                 }
             }

@@ -153,6 +153,7 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
     ));
     let output = network.run_client(&restored.write_rows(&network, [1]));
     assert_failure(&output, 1, "--skip-pruned");
+    assert_failure(&output, 1, "cannot list the key's transfers");
     restored.restore_state(&empty_backup);
     for account in [&paid, &unsent, &restored] {
         assert_failure(

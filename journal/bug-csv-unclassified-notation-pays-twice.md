@@ -1,0 +1,16 @@
+# Some notations of dates and numbers were paid twice
+
+Found by a model that tested the fixes of payments and clients on real processes.
+Eleven rewritten references were paid again, among them Thai months, `a. m.`, long dates and Arabic digits. The pairs are model-written; no spreadsheet was run.
+
+## Cause
+
+A dot or a combining mark split one word into two, which made the reference text. Only ASCII digits were numbers, and an integer was not compared with a formatted amount or date.
+
+## Fix
+
+Words include their marks and dotted abbreviations, a long date is recognized by its shape, and integers are compared with every kind of value. The cost is one `--allow-repeat` when equal payments change from `1001` to a form such as `PO 1002`. `TRUE` and its translations are still different references.
+
+## Test
+
+`rewriting_is_refused_in_both_directions_and_after_a_restore` in `morrow-payments`.
