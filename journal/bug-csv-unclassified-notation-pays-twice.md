@@ -9,7 +9,7 @@ A dot or a combining mark split one word into two, which made the reference text
 
 ## Fix
 
-Words include their marks and dotted abbreviations, a long date is recognized by its shape, and integers are compared with every kind of value. The cost is one `--allow-repeat` when equal payments change from `1001` to a form such as `PO 1002`. `TRUE` and its translations are still different references.
+Words include their marks and dotted abbreviations, a long date is recognized by its shape, and integers are compared with dates and with amounts that have cents. Comparing them with every word refused `1001` after `INV-9`. `TRUE` and its translations are still different references.
 
 ## Test
 

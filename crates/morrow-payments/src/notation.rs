@@ -32,7 +32,8 @@ impl Kind {
     /// Returns the kinds that a spreadsheet converts this one to or from. The relation is symmetric.
     fn list_conversions(self) -> &'static [Self] {
         match self {
-            Self::Integer | Self::Serial => &[Self::Numeric, Self::Month, Self::Word],
+            Self::Integer => &[Self::Numeric, Self::Month],
+            Self::Serial => &[Self::Numeric, Self::Month, Self::Word],
             Self::Numeric | Self::Month => &[
                 Self::Integer,
                 Self::Serial,
@@ -40,7 +41,7 @@ impl Kind {
                 Self::Month,
                 Self::Word,
             ],
-            Self::Word => &[Self::Integer, Self::Serial, Self::Numeric, Self::Month],
+            Self::Word => &[Self::Serial, Self::Numeric, Self::Month],
         }
     }
 
@@ -135,6 +136,13 @@ fn classify_text(text: &str) -> Option<Kind> {
     let may_be_date = has_date_fields
         && !has_misplaced_year
         && (iter_numbers(text).count() <= 2 || text.contains(':'));
+    // An amount with a currency and cents can stand for a plain integer.
+    if word_count == 1
+        && !may_be_date
+        && get_regex!(r"^(\p{L}{1,3} )?[0-9.,' ]+[.,][0-9]{2}( \p{L}{1,3})?$").is_match(text)
+    {
+        return Some(Kind::Numeric);
+    }
     let may_be_amount = || {
         get_regex!(
             r"^[^0-9]*[0-9]+([.,' ][0-9]{2,3})+[^0-9]*$|^\p{L}{1,3} [0-9]+$|^[0-9]+ \p{L}{1,3}$"

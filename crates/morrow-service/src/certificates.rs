@@ -152,19 +152,24 @@ impl CertificateFile {
         Ok(Self { path, certificates })
     }
 
-    /// Fails if this server chain brings a new certificate that is outside its validity period. The
-    /// one of `current` always passes, so that its expiry never blocks the removal of a client.
+    /// Fails if this server chain brings a new certificate that is outside its validity period.
+    /// Those of `current` always pass, so that their expiry never blocks the removal of a client.
     pub fn check_renewal(&self, current: Option<&Self>) -> Result<()> {
-        let certificate = &self.certificates[0];
-        let validity = &certificate.fields.validity;
-        ensure!(
-            certificate.is_valid(UnixTime::now())
-                || current.is_some_and(|file| file.certificates[0].der == certificate.der),
-            "the server certificate {} is valid only from {} to {}",
-            self.path.display(),
-            validity.not_before,
-            validity.not_after
-        );
+        let is_current = |der: &CertificateDer| {
+            current.is_some_and(|file| file.certificates.iter().any(|it| it.der == *der))
+        };
+        // Clients may not need an issuer, so only a reload, which has a chain to keep, refuses one.
+        let checked_count = current.map_or(1, |_| self.certificates.len());
+        for certificate in &self.certificates[..checked_count] {
+            let validity = &certificate.fields.validity;
+            ensure!(
+                certificate.is_valid(UnixTime::now()) || is_current(&certificate.der),
+                "the server certificate {} is valid only from {} to {}",
+                self.path.display(),
+                validity.not_before,
+                validity.not_after
+            );
+        }
         Ok(())
     }
 

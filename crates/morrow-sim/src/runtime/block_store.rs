@@ -172,10 +172,10 @@ impl BlockStore {
     pub fn get_inventory(&self) -> Inventory {
         match self {
             Self::Private(_, reader) => reader.get_inventory(),
-            // A shared store prunes nothing.
             Self::Shared(view) => {
                 let mut heights = view.heights.clone();
                 heights.insert(heights.last().map_or(0, |range| *range.end()) + 1..=u64::MAX);
+                heights.remove(0..=view.blocks.reader.get_first_height().0 - 1);
                 let ranges = heights
                     .iter()
                     .map(|range| *range.start()..range.end().saturating_add(1));
@@ -183,7 +183,7 @@ impl BlockStore {
                 Inventory {
                     indexed: blocks.clone(),
                     blocks,
-                    ..Inventory::default()
+                    ..view.blocks.reader.get_inventory()
                 }
             }
         }

@@ -223,3 +223,34 @@ fn issuer_is_identified_by_its_signature_when_subjects_are_equal() {
     let actual = Vec::from_iter(admitted.certificates.iter().map(|it| &it.der));
     assert_eq!(actual, [issued.der(), old.der(), renewed.der()]);
 }
+
+/// Returns a valid certificate with the issuer that clients need, which expires in `year`.
+fn create_chain(year: i32) -> CertificateFile {
+    let [issuer_key, key] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap());
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
+    let issuer = rcgen::CertifiedIssuer::self_signed(parameters, issuer_key).unwrap();
+    let issued = rcgen::CertificateParams::default()
+        .signed_by(&key, &issuer)
+        .unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, issued.pem() + &issuer.pem()).unwrap();
+    CertificateFile::read_server_chain(file.path()).unwrap()
+}
+
+#[test]
+fn reload_refuses_a_new_expired_issuer() {
+    let [valid, expired] = [3000, 2020].map(create_chain);
+    assert!(expired.check_renewal(Some(&valid)).is_err());
+    assert!(expired.check_renewal(Some(&expired)).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_expired_issuer_does_not_end_readiness() {
+    let report = morrow_service::certificates::CertificateReport::new(
+        Some(&create_chain(2020)),
+        std::iter::empty(),
+    );
+    assert!(report.get_server_problem().is_some(), "known issue");
+}
