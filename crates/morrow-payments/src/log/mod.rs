@@ -130,10 +130,14 @@ impl LogReader {
         loop {
             let bound = *bounds.borrow_and_update();
             let has_read = |progress: &Progress| bound.is_some_and(|it| progress.next_height > it);
-            if bound.is_none() && (!is_open || Instant::now() >= deadline) {
+            if bound.is_none() && Instant::now() >= deadline {
                 bail!(
                     "fewer than a quorum of members report their height and are ready, so a later block may exist"
                 );
+            }
+            // Members can be unready for a moment, so one failed read is not final.
+            if bound.is_none() && !is_open {
+                (bounds, is_open) = (self.quorum_reader.join_next_read(), true);
             }
             tokio::select! {
                 change = bounds.changed(), if is_open => is_open = change.is_ok(),

@@ -106,3 +106,14 @@ fn node_that_is_down_at_the_start_is_kept() {
         .client
         .wait_for_metric("nodes{state=\"unavailable\"} 1");
 }
+
+#[test]
+fn lookup_repeats_a_failed_quorum_read_until_its_timeout() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    write_node_list(&network, &[0, 1]);
+    let gateway = GatewayProcess::start(&network, &account, "--nodes listed.json");
+    let started_at = std::time::Instant::now();
+    gateway.client.wait_for_status("GET /v1/payments/r1", 503);
+    assert!(started_at.elapsed().as_secs() >= 10);
+}
