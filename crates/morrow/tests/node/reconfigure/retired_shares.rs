@@ -70,6 +70,10 @@ fn known_issue_old_epoch_certifies_no_block_after_its_handover() {
         network.stop_validator(id, Signal::TERM);
     }
     network.run_script("mkdir copies; cp -Rp validator-0 validator-1 copies");
+    // Like a snapshot, a link keeps the creation time. The next start replaces the original name.
+    network.run_script(
+        "for path in validator-[01]; do ln -f $path/data/votes.log copies/$path/data; done",
+    );
     network.start_validators(0..3);
     for ids in [1..3, 4..5] {
         network.run_members(ids, "skip --channel changes/1-1 --members 3");
