@@ -32,7 +32,8 @@ The test's command ran with four validators and the generator on one core, which
 | Fixed, two networks a core | 2 of 6 |
 
 In the four failures of the last row, all four independent networks made no block for 5 to 8 s at the same moment, while nine builds wrote to the same disk. That is a stall, in which a client must not shed.
-The test needs blocks during most of its 9 s.
+The test needs blocks during most of its 9 s. It also failed in two full runs of `.ci/run` beside other builds, in one of which the client's own task waited for up to 4 s.
+`.ci/run` therefore now finishes its builds and simulations before it starts the networks that use real time, and runs about half as many of those tests at once.
 
 ## Cost
 

@@ -32,7 +32,8 @@ and the simulator keeps its exemption, because its rollback is one.
 
 ## Cost
 
-Each vote waits for two syncs instead of one. `storage-vote-log.md` measured about 0.3 ms for each; the effect on latency was not measured.
+Each vote waits for two syncs instead of one. `storage-vote-log.md` measured about 0.3 ms for each. All fixes of this release together moved the p99 of seven local validators at 20,000 transfers/s
+from 1,119 to 1,127 ms to 1,127 to 1,130 ms, in three alternating runs each of `morrow bench load --rate 20000 --duration 15 --warmup 3` on an idle 32-core AMD EPYC.
 A validator that is moved by copying its data directory recovers first. If more than f are copied at once, they need `--accept-lost-votes`.
 
 ## Test

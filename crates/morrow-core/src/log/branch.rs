@@ -82,7 +82,10 @@ impl Log {
         }
         let header = &certified.header;
         let replaces_own_block = self.get_durable_header().is_some_and(|own| {
-            header.height <= own.header.height && header.timestamp_ms > own.header.timestamp_ms
+            // Clocks that were ahead can give an abandoned block the later timestamp.
+            header.height <= own.header.height
+                && header.timestamp_ms > own.header.timestamp_ms
+                && !own.header.view.has_recovery_since(header.view)
         });
         if replaces_own_block
             && !self.has_fork_check

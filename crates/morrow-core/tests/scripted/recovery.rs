@@ -252,6 +252,31 @@ fn known_issue_validator_that_missed_a_recovery_passes_a_pruned_gap() {
 }
 
 #[test]
+fn abandoned_block_with_a_later_timestamp_stops_no_recovered_validator() {
+    let mut cluster = start_cluster();
+    let backups = take_backups(&cluster);
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.clock_error_ms = 25_000);
+    cluster.run_for(2000);
+    stop_all(&mut cluster);
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.clock_error_ms = 0);
+    for (node, backup) in cluster.nodes.iter().zip(&backups[..3]) {
+        node.disk.roll_back(backup);
+    }
+    accept_lost_votes(&mut cluster, 0..3, None);
+    cluster.run_for(12_000);
+    cluster.start(3);
+    cluster.run_for(10_000);
+    assert!(!(0..3).any(|index| has_diverged(&cluster, index)));
+    order_transfer(&mut cluster);
+}
+
+#[test]
 fn longer_abandoned_branch_stops_only_its_holder() {
     let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
     cluster.start(3);

@@ -76,13 +76,18 @@ async fn used_port_and_locked_directory_are_refused_without_loss() {
     let mut network = TestNetwork::initialize(&[]);
     for (offset, setting) in [(0, "peer.listen"), (1, "api.listen"), (2, "http.listen")] {
         let address = network.get_address(0, offset);
-        let _listener = TcpListener::bind(&address).unwrap();
+        let listener = TcpListener::bind(&address).unwrap();
         let output = network.create_validator_command(0).output().unwrap();
         assert_failure(
             &output,
             1,
             &format!("{address} ({setting}): Address already in use"),
         );
+        // A child process of another test holds the listener until it has executed its program.
+        drop(listener);
+        crate::support::wait_until("the port is closed", || {
+            std::net::TcpStream::connect(&address).is_err()
+        });
     }
     network.start_validators(0..3);
     let output = network.create_validator_command(0).output().unwrap();

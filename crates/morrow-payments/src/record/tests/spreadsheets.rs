@@ -152,3 +152,13 @@ fn format_4_keeps_its_payments_receipts_and_cursor_and_gains_their_keys() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_swapped_day_and_month_is_paid_again() {
+    let decision = run_on_empty_record(&Fixture::load(4), |tables| {
+        pay_order(tables, &create_row("1/5/2027", 1));
+        describe_decision(tables, &create_row("5/1/2027", 1))
+    });
+    assert_ne!(decision, "new", "known issue");
+}
