@@ -21,3 +21,8 @@ client. What a client has queued before its pause is still checked.
 ## Test
 
 `many_invalid_signatures_pause_only_their_client`.
+
+## Not confirmed
+
+On the release build, the finder's script still failed in two of two runs. The own bank's median was 669 and 677 ms beside the invalid flood, and 244 and 268 ms beside a valid one, with no `busy` answer.
+About 630 ms is the usual median with one-second blocks. So the valid flood probably turns on the short interval, which the paused one no longer does. That was not checked, and **the bug counts as open** until it is.
