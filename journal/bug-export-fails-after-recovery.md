@@ -11,3 +11,5 @@ A model that tested the operator's procedures found it. A validator whose blocks
 **Cost.** None.
 
 **Test.** `export_skips_a_leading_gap_and_fill_refuses_a_pruned_one`.
+
+**During a backfill** such an export has every block that the directory holds, but not the whole history. It now warns, and names the absent heights. The directory does not record whether peers still have them, so a refusal would bring the bug back.

@@ -13,4 +13,4 @@ file check marks the blocks of a replaced file.
 
 **Cost.** An `expired` answer reads up to two more heads and key pages.
 
-**Test.** `lost_files::foreign_index_denies_no_transfer`. No test isolates the check on a cache hit.
+**Test.** `lost_files::foreign_index_denies_no_transfer`, and for a cache hit `stale_index_entry_does_not_get_the_cached_head_of_another_block`.

@@ -1,10 +1,13 @@
-# A running validator misses the loss of cached index entries (open)
+# A running validator missed the loss of cached index entries
 
 A model that attacked the storage fixes found it. With its newest index file deleted, a running validator stayed whole, and exports from its directory failed.
 
 **Cause.** The file check uses the entries of the highest 2,048 blocks from memory. The validator still serves those blocks, but another process cannot find them.
 Its next start notices the loss, and fetches them again.
 
-**Why it is open.** No fix was tried. The data log should write those entries again. The checking thread cannot, because it would race with the data log for the file.
+**Fix.** The check compares the cached entries with the file, logs it, and has the data log write them again with its next sync. The checking thread cannot write them
+itself, because it would race with the data log for the file. Marking the blocks as lost would have cost a fetch of intact blocks.
 
-**Test.** `lost_files::known_issue_file_check_misses_an_index_file_whose_entries_are_cached` is expected to fail.
+**Cost.** None while the index is intact.
+
+**Test.** `lost_files::cached_entries_of_a_lost_index_file_are_written_again`.

@@ -5,12 +5,11 @@ reference was paid twice.
 
 **Cause.** A run was bound only to its heights, and was loaded even if it reached above the stored blocks.
 
-**Fix.** Before a start stores a block, it durably marks every such run as unconfirmed. A marked run answers only for pruned blocks that no newer run
-covers. A validator still cannot notice if the heights were both reused and pruned while it was away.
+**Fix.** Before a start stores a block, it replaces every such run with its part up to the highest stored block. The original is renamed and never used.
 
-**Options.** Deleting these runs would destroy the tombstones that an operator has kept through a wipe. A block digest in each run would not protect
-existing files.
+**Options.** We first only marked these runs, and let them answer for pruned blocks, to save the tombstones that an operator had kept through a wipe. A test then showed that
+a marked run still hid transfers if its heights were both reused and pruned while the validator was away. Peers now supply those tombstones. A block digest in each run would not protect existing files.
 
-**Cost.** The blocks of a marked run are indexed again.
+**Cost.** That start rewrites one run. Sender files that are kept through a wipe are no longer used.
 
-**Test.** `senders::run_of_lost_blocks_hides_no_transfer_of_their_replacements` and `runs_that_outlive_a_wipe_answer_for_pruned_blocks`.
+**Test.** `senders::run_of_lost_blocks_hides_no_transfer_of_their_replacements` and `run_of_lost_blocks_does_not_answer_once_their_replacements_are_pruned`.

@@ -54,6 +54,19 @@ fn contains_ranges(list: &RangeList, ranges: &[Range<u64>]) -> bool {
     ranges.iter().all(|range| list.contains_range(range))
 }
 
+/// Returns the lowest height from which the sender indexes of `peer_count` of `inventories` may start.
+fn find_index_start(inventories: &[&Inventory], peer_count: usize) -> u64 {
+    let get_start = |peer: &&Inventory| {
+        peer.indexed
+            .as_slice()
+            .last()
+            .map_or(0, |range| range.start)
+    };
+    let mut starts = Vec::from_iter(inventories.iter().map(get_start));
+    starts.sort_unstable();
+    starts.into_iter().take(peer_count).next_back().unwrap_or(0)
+}
+
 impl Status {
     /// Returns whether `member` is in service, as far as the core can tell.
     pub fn is_in_service(&self, member: MemberId) -> bool {
@@ -141,7 +154,8 @@ impl Status {
     ///
     /// Blocks and handovers prove themselves, so one honest holder among f + 1 is enough. A peer
     /// with a shorter retention period could prune blocks before they are fetched. Nothing certifies
-    /// the sender index, so f + 1 honest peers must confirm it.
+    /// the sender index, so f + 1 honest peers must confirm it. If it is incomplete, its lowest
+    /// heights count only where f + 1 members may hold them, because no peer can fetch the others.
     pub fn find_copy_shortage(
         &self,
         history: &RetainedHistory,
@@ -153,15 +167,23 @@ impl Status {
             .filter(|member| *member != self.index && is_in_service(*member));
         let inventories = Vec::from_iter(peers.filter_map(get_inventory));
         let handovers = get_inventory(self.index).map_or(&[][..], |own| own.handovers.as_slice());
+        let fault_count = get_fault_count(self.members.len());
+        let unknown_count = self.members.len().saturating_sub(1 + inventories.len());
+        let first_height =
+            find_index_start(&inventories, fault_count.saturating_sub(unknown_count));
+        let mut indexed = history.indexed.clone();
+        // A client that trusts this validator needs no further copy of an index from height 1 on.
+        if indexed.first().is_some_and(|range| range.start > 1) {
+            (indexed.iter_mut()).for_each(|range| range.start = range.start.max(first_height));
+        }
         let holds_data = |peer: &Inventory, kind| match kind {
             DataKind::Blocks => {
                 peer.retention_ms.unwrap_or(u64::MAX) >= history.retention_ms.unwrap_or(u64::MAX)
                     && contains_ranges(&peer.blocks, &history.blocks)
             }
             DataKind::Handovers => contains_ranges(&peer.handovers, handovers),
-            DataKind::SenderIndex => contains_ranges(&peer.indexed, &history.indexed),
+            DataKind::SenderIndex => contains_ranges(&peer.indexed, &indexed),
         };
-        let fault_count = get_fault_count(self.members.len());
         let requirements = [
             (DataKind::Blocks, fault_count + 1),
             (DataKind::Handovers, fault_count + 1),

@@ -31,6 +31,8 @@ pub(crate) struct Catalog {
     pub replacement_count: u64,
     /// Whether a reader has changed `held` since the last manifest.
     pub is_manifest_outdated: bool,
+    /// Whether an index file has lost some of `entries`.
+    pub is_index_outdated: bool,
     /// The latest epoch after the first. Retention counts heights at its block interval.
     pub epoch_network: Option<Network>,
 }
@@ -46,6 +48,7 @@ impl Catalog {
             entries: BTreeMap::new(),
             replacement_count: 0,
             is_manifest_outdated: false,
+            is_index_outdated: false,
             epoch_network: None,
         }
     }

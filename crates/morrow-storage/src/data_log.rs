@@ -1,6 +1,6 @@
 //! The log of batches, blocks and evidence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use morrow_types::{
@@ -26,6 +26,12 @@ const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 const MAX_BATCH_AGE_SEGMENTS: u32 = 4;
 /// The blocks of a shorter gap are not worth a history segment of their own.
 const MIN_HISTORY_GAP_BLOCKS: u64 = 16;
+/// No frame has this location, so a start finds a batch that the manifest lists there to be lost.
+const LOST_LOCATION: Location = Location {
+    segment: 0,
+    offset: 0,
+    length: 0,
+};
 
 /// The writer of the data log.
 pub struct DataLog(Poisonable<Writer>);
@@ -53,7 +59,9 @@ impl DataLog {
             store,
             segment,
             history_segment: None,
+            history_lengths: replay.history.lengths,
             batches: replay.batches,
+            lost_batches: BTreeSet::new(),
             height,
             lane_indexes,
             unsynced_blocks: Vec::new(),
@@ -82,10 +90,14 @@ struct Writer {
     segment: LogFile,
     /// The open one of the [`HistorySegments`], and the highest block at its creation.
     history_segment: Option<(LogFile, u64)>,
+    /// See [`HistorySegments::lengths`].
+    history_lengths: BTreeMap<u32, u32>,
     evidence: PermanentLog<Evidence>,
     epochs: PermanentLog<EpochRecord>,
     /// The batches above `lane_indexes`.
     batches: BTreeMap<BatchId, Location>,
+    /// The unordered batches that could not be copied forward.
+    lost_batches: BTreeSet<BatchId>,
     /// The highest appended block.
     height: u64,
     lane_indexes: Vec<u64>,
@@ -164,6 +176,8 @@ impl Writer {
             self.lane_indexes.clone_from(&block.lane_indexes);
             self.batches
                 .retain(|id, _| id.is_unordered(&block.lane_indexes));
+            self.lost_batches
+                .retain(|id| id.is_unordered(&block.lane_indexes));
         }
         Ok(())
     }
@@ -216,6 +230,8 @@ impl Writer {
     fn start_history_segment(&mut self, height: u64) -> Result<()> {
         self.sync_files()?;
         let number = self.segment.get_segment() + 1;
+        self.history_lengths
+            .insert(number - 1, self.segment.get_end());
         let file = create_segment(&self.store, number, self.height, &self.batches)?;
         self.history_segment = Some((file, self.height));
         self.pruner.history_heights.insert(number, height);
@@ -250,9 +266,11 @@ impl Writer {
         let start = self.segment.get_end();
         let is_old = |location: &Location| number - location.segment > MAX_BATCH_AGE_SEGMENTS;
         let old_batches = self.batches.extract_if(.., |_, location| is_old(location));
-        for (_, location) in old_batches.collect::<Vec<_>>() {
+        for (id, location) in old_batches.collect::<Vec<_>>() {
             if let Some(batch) = ignore_damage(self.store.read_batch(location))? {
                 self.append_batch(&batch)?;
+            } else {
+                self.lost_batches.insert(id);
             }
         }
         self.copied_bytes = self.segment.get_end() - start;
@@ -264,6 +282,8 @@ impl Writer {
         self.segment.sync()?;
         if let Some((file, _)) = &mut self.history_segment {
             file.sync()?;
+            self.history_lengths
+                .insert(file.get_segment(), file.get_end());
         }
         self.evidence.sync()?;
         self.epochs.sync()?;
@@ -291,6 +311,9 @@ impl Writer {
     /// Writes the index and the manifest, and applies retention. The segment must be synced.
     fn write_manifest(&mut self) -> Result<()> {
         let store = &self.store;
+        if std::mem::take(&mut store.get_catalog_mut().is_index_outdated) {
+            self.unindexed_blocks.extend(&store.get_catalog().entries);
+        }
         write_index(&store.directory, &self.unindexed_blocks)?;
         self.unindexed_blocks.clear();
         self.bytes_since_manifest = 0;
@@ -305,6 +328,12 @@ impl Writer {
             highest_heights.get(&file.get_segment()) < Some(&catalog.first_height)
         });
         let history_file = self.history_segment.as_ref().map(|(file, _)| file);
+        self.history_lengths = self
+            .history_lengths
+            .split_off(&self.pruner.first_files.segment);
+        let mut batches =
+            BTreeMap::from_iter(self.lost_batches.iter().map(|id| (*id, LOST_LOCATION)));
+        batches.extend(&self.batches);
         let manifest = Manifest {
             segment: self.segment.get_segment(),
             offset: self.segment.get_end(),
@@ -315,9 +344,10 @@ impl Writer {
                 .iter()
                 .map(|r| (*r.start(), *r.end()))
                 .collect(),
-            batches: self.batches.clone(),
+            batches,
             history: HistorySegments {
                 highest_heights,
+                lengths: self.history_lengths.clone(),
                 replay_start: history_file.map(|file| (file.get_segment(), file.get_end())),
             },
         };

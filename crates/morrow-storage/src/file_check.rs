@@ -68,7 +68,11 @@ impl<'a> FileCheck<'a> {
             let mut adjacent = history.range(number..=number.saturating_add(1));
             let mut min_length = match Some(number) < last_segment && adjacent.next().is_none() {
                 true => store.options.segment_bytes,
-                false => 1,
+                false => manifest
+                    .history
+                    .lengths
+                    .get(&number)
+                    .map_or(1, |length| *length),
             };
             if number == manifest.segment {
                 min_length = min_length.max(manifest.offset);
@@ -132,11 +136,29 @@ impl<'a> FileCheck<'a> {
             false => store.read_head(height, entry).map(drop),
         };
         for height in heights {
-            if self.mark_if_lost(height, check_entry)?.is_some() {
+            if self.mark_if_lost(height, check_entry)?.is_some() || self.request_rewrite(height) {
                 self.lost.file_names.insert(index_name.clone());
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the entry at `height` is only in memory, and then has the data log write it.
+    fn request_rewrite(&self, height: u64) -> bool {
+        let catalog = self.store.get_catalog();
+        let cached = catalog.entries.get(&height).copied();
+        let Some(cached) = cached.filter(|_| catalog.held.contains(&height)) else {
+            return false;
+        };
+        drop(catalog);
+        let is_lost = match self.store.read_index_entry(height) {
+            Ok(entry) => entry != cached,
+            Err(error) => matches!(error, StorageError::DamagedFile { .. }),
+        };
+        let mut catalog = self.store.get_catalog_mut();
+        catalog.is_index_outdated |= is_lost;
+        catalog.is_manifest_outdated |= is_lost;
+        is_lost
     }
 
     fn is_cut(&self, location: Location) -> bool {

@@ -38,16 +38,19 @@ impl BlockReader {
     }
 
     /// Leaves out the blocks that are past the retention period and not yet pruned, because each
-    /// validator prunes at other moments.
+    /// validator prunes at other moments. Their sender index still counts, even before it is written.
     pub fn read_retained_history(&self) -> Result<RetainedHistory> {
         let (store, Height(height)) = (&self.store, self.get_height());
         let mut blocks = store.get_catalog().held.clone();
+        let mut indexed = RangeInclusiveSet::from_iter(store.senders.list_run_heights());
+        if store.options.has_sender_indexer {
+            indexed.extend(blocks.iter().cloned());
+        }
         if let Some(loaded) = store.read_block(height, |entry| store.load_head(height, entry))?
             && let Some(expired_height) = find_first_retained(store, &loaded.head.lane_indexes)?
         {
             blocks.remove(0..=expired_height);
         }
-        let mut indexed = RangeInclusiveSet::from_iter(store.senders.list_run_heights());
         for heights in blocks.iter() {
             indexed.remove(heights.clone());
         }

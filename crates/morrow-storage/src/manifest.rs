@@ -54,6 +54,9 @@ pub(crate) struct HistorySegments {
     pub highest_heights: BTreeMap<u32, u64>,
     /// The segment that can still grow, and the offset at which its replay starts.
     pub replay_start: Option<(u32, u32)>,
+    /// The synced length of each, and of each segment that one has ended early. Nothing else tells
+    /// such a segment from an outdated copy of it.
+    pub lengths: BTreeMap<u32, u32>,
 }
 
 /// A manifest without history segments ends before this value.
@@ -61,7 +64,7 @@ impl BorshSerialize for HistorySegments {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.highest_heights.is_empty() {
             true => Ok(()),
-            false => (&self.highest_heights, self.replay_start).serialize(writer),
+            false => (&self.highest_heights, self.replay_start, &self.lengths).serialize(writer),
         }
     }
 }
@@ -69,13 +72,14 @@ impl BorshSerialize for HistorySegments {
 impl BorshDeserialize for HistorySegments {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut bytes = Vec::new();
-        let (highest_heights, replay_start) = match reader.read_to_end(&mut bytes)? {
+        let (highest_heights, replay_start, lengths) = match reader.read_to_end(&mut bytes)? {
             0 => Default::default(),
             _ => borsh::from_slice(&bytes)?,
         };
         Ok(Self {
             highest_heights,
             replay_start,
+            lengths,
         })
     }
 }

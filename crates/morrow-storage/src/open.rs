@@ -16,12 +16,11 @@ use crate::permanent_log::{Contents, read_records};
 use crate::recovery::{
     ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
 };
-use crate::retention::{Pruner, find_pruning_height};
+use crate::retention::{Pruner, find_first_retained, find_pruning_height};
+use crate::sender_index::{index_expired_blocks, truncate_runs};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
-use crate::{
-    BlockReader, DataLog, Disk, Options, SenderIndexer, SpaceLevel, StorageError, VoteLog,
-};
+use crate::{BlockReader, DataLog, Disk, Options, SpaceLevel, StorageError, VoteLog};
 
 /// An open data directory. The disk is released when the last of its parts is dropped.
 pub struct Opened {
@@ -76,7 +75,7 @@ pub fn open(
     let mut replay = replay_segments(&store)?;
     let replayed_height = store.get_catalog().height;
     let checkpoint = restore_checkpoint(&store)?;
-    SenderIndexer::mark_unconfirmed_runs(&store)?;
+    truncate_runs(&store)?;
     let copies = [
         evidence.quarantine_damage(&directory)?,
         epochs.quarantine_damage(&directory)?,
@@ -155,6 +154,12 @@ fn free_space(
     epochs
         .iter()
         .for_each(|record| follow_epoch(&store, record));
+    if options.has_sender_indexer
+        && let Some(end_height) = find_first_retained(&store, &lane_indexes)?
+    {
+        // Without space for a run, the blocks that are already indexed can still be pruned.
+        index_expired_blocks(&store, directory, end_height).ok();
+    }
     let Some(first_height) = find_pruning_height(&store, &lane_indexes)? else {
         return Ok(());
     };

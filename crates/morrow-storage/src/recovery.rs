@@ -130,6 +130,9 @@ fn replay_segment(
         let length = file.get_length()?;
         let file = LogFile::resume(file, segment, &scan)?;
         replay.report.trimmed_bytes += length.saturating_sub(file.get_end().into());
+        if replay.history.highest_heights.contains_key(&segment) {
+            replay.history.lengths.insert(segment, file.get_end());
+        }
         intact_file = (!scan.is_damaged).then_some(file);
         write_index(directory, &entries)?;
         store.get_catalog_mut().trim_entries();

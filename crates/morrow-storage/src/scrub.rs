@@ -1,12 +1,15 @@
 //! Finds damage before a reader needs the data.
 
-use morrow_types::{Finality, Height};
+use morrow_types::{Finality, Height, LogHeader};
 
 use crate::BlockReader;
 use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
 use crate::index::IndexEntry;
 use crate::store::Store;
+
+/// The limit for one gap in one check. Each read of a bad sector can take seconds.
+const MAX_RETRIED_DAMAGED_BLOCKS: usize = 4;
 
 /// The progress of a scrub, which runs from the highest block downward and then starts again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,12 +44,30 @@ impl BlockReader {
     }
 
     /// Takes back the missing blocks whose bytes are intact again, as after an outage of the volume.
-    /// They may be the last copies. Each gap is tried from its top, down to the first failure.
+    /// They may be the last copies. Each gap is tried from its top, for as long as the headers link,
+    /// because a network that loses blocks reuses their heights.
     pub(crate) fn restore_intact_blocks(&self) -> Result<()> {
         for gap in self.get_missing() {
+            let successor = ignore_damage(self.read_header(gap.end().plus(1)))?.flatten();
+            if successor.is_none() && *gap.end() != self.get_height() {
+                continue;
+            }
+            let mut expected_digest = successor.map(|next| next.header.previous);
+            let mut damaged_count = 0;
             for height in (gap.start().0..=gap.end().0).rev() {
-                if ignore_damage(self.is_block_intact(height))? != Some(true) {
+                let Some((entry, header)) = self.peek_header(height)? else {
                     break;
+                };
+                let expected = expected_digest.replace(header.previous);
+                if expected.is_some_and(|digest| digest != header.compute_digest())
+                    || damaged_count == MAX_RETRIED_DAMAGED_BLOCKS
+                {
+                    break;
+                }
+                let result = verify_pages(&self.store, (height, entry), 0, &mut { usize::MAX });
+                if ignore_damage(result)?.is_none() {
+                    damaged_count += 1;
+                    continue;
                 }
                 let mut catalog = self.store.get_catalog_mut();
                 if catalog.is_retained(height) {
@@ -59,22 +80,13 @@ impl BlockReader {
         Ok(())
     }
 
-    /// The block must link to its successor, because a network that loses blocks reuses their heights.
-    fn is_block_intact(&self, height: u64) -> Result<bool> {
-        let store = &self.store;
-        let Some(entry) = store.peek_entries(height..=height)?.pop().flatten() else {
-            return Ok(false);
+    /// Reads the header at `height`, even of a missing block, and marks no damage.
+    fn peek_header(&self, height: u64) -> Result<Option<(IndexEntry, LogHeader)>> {
+        let Some(entry) = self.store.peek_entries(height..=height)?.pop().flatten() else {
+            return Ok(None);
         };
-        verify_pages(store, (height, entry), 0, &mut { usize::MAX })?;
-        let digest = store
-            .read_head(height, entry)?
-            .certified
-            .header
-            .compute_digest();
-        Ok(match self.read_header(Height(height + 1))? {
-            Some(next) => next.header.previous == digest,
-            None => height == self.get_height().0,
-        })
+        let head = ignore_damage(self.store.read_head(height, entry))?;
+        Ok(head.map(|head| (entry, head.certified.header)))
     }
 
     /// Verifies about `max_bytes` of stored blocks, and stops early at the end of a pass.

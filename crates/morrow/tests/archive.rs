@@ -328,6 +328,8 @@ fn export_skips_a_leading_gap_and_fill_refuses_a_pruned_one() {
     store_records(&fixture, &records, None);
     let export = format!("{} --output a", EXPORT.replace(" data ", " copy "));
     assert_eq!(fixture.run_json(&export)["first_height"], 6);
+    let warning = String::from_utf8(fixture.read_output(&format!("{export}2"), 0).stderr).unwrap();
+    assert!(warning.contains("lacks heights 1 to 5"), "{warning}");
 
     fixture.chain.dealing = None;
     let records = fixture.chain.add_blocks(400, 1, 1_000);

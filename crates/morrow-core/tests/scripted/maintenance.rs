@@ -1,5 +1,8 @@
 //! A stop or a wipe that the status allows halts nothing and loses nothing.
 
+use std::iter::once;
+use std::sync::Arc;
+
 use morrow_core::DataKind;
 use morrow_storage::{BlockReader, SenderIndexer};
 use morrow_types::*;
@@ -227,6 +230,29 @@ fn wipe_needs_a_quorum_of_peers_with_the_index_of_pruned_blocks() {
             }
         }
         assert_eq!(list_shortages(&cluster)[0], expected);
+    }
+}
+
+#[test]
+fn wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch() {
+    let mut status = run_with_retention([None; 4], 10).get_status(0);
+    for (first_heights, is_safe) in [
+        ([10, 12, 12, 12], true),
+        // Two members hold heights 12 and 13, so the others have yet to fetch them.
+        ([10, 12, 14, 14], false),
+        ([1, 12, 12, 12], false),
+    ] {
+        for (peer, height) in status.peers.iter_mut().zip(first_heights) {
+            let claim = Arc::make_mut(peer.claim.as_mut().unwrap());
+            Arc::make_mut(&mut claim.inventory).indexed =
+                RangeList::from_ascending(once(height..u64::MAX));
+        }
+        let history = RetainedHistory {
+            indexed: once(first_heights[0]..50).collect(),
+            ..RetainedHistory::default()
+        };
+        let shortage = status.find_copy_shortage(&history, |_| true);
+        assert_eq!(shortage.is_none(), is_safe, "{first_heights:?}");
     }
 }
 

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use morrow_types::MAX_ID_LEAD_MS;
 use rangemap::RangeInclusiveSet;
 
-use super::entry::{ENTRY_BYTES, Entry, read_block_entries};
+use super::entry::{ENTRY_BYTES, Entry, read_run_entries};
 use super::run::{RUN_NAME_PREFIX, Run};
 use super::transfer::FetchedRun;
 use crate::error::{Result, ignore_damage};
@@ -24,8 +24,6 @@ const MIN_GROWTH_FACTOR: usize = 8;
 const MAX_RUN_FACTOR: usize = 256;
 /// The limit on the tombstones of pruned blocks, in the same units. By default it is 1.9 GB.
 const MAX_TOMBSTONE_FACTOR: usize = 2 * MAX_RUN_FACTOR;
-/// The most older blocks that one update reads.
-const MAX_BACKFILL_BLOCKS: usize = 16_384;
 
 /// The only writer of a data directory's sender index.
 pub struct SenderIndexer {
@@ -43,29 +41,13 @@ impl SenderIndexer {
         }
     }
 
-    /// Marks the runs that reach above the stored blocks, before a start stores any. If the whole
-    /// network has lost those blocks, others will take their heights, and such a run would hide them.
-    pub(crate) fn mark_unconfirmed_runs(store: &Store) -> Result<()> {
-        let catalog = store.get_catalog();
-        let known_height = catalog.height.max(catalog.first_height - 1);
-        drop(catalog);
-        let names = store.directory.list_files()?;
-        for run in names.iter().filter_map(|name| Run::from_name(name)) {
-            if run.last_height > known_height && !names.contains(&run.get_marker_name()) {
-                store.directory.create_file(&run.get_marker_name())?;
-                store.directory.sync()?;
-            }
-        }
-        Ok(())
-    }
-
     /// Indexes the new blocks and one run of older ones, and merges runs. A driver calls this
     /// periodically. Listings are correct without it, but read whole blocks.
     pub fn update_index(&mut self) -> Result<()> {
         if self.file_names.is_none() {
             self.load_runs()?;
         }
-        self.resume_runs()?;
+        self.resume_runs();
         self.flush_tail()?;
         self.index_older_blocks()?;
         let runs: Vec<Run> = self.store.senders.lock_runs().values().copied().collect();
@@ -83,7 +65,7 @@ impl SenderIndexer {
         self.remove_unused_files()
     }
 
-    /// A file of another owner or version stays unused, and gives an error after the others are loaded.
+    /// A file that is inaccessible, or of another owner or version, gives an error after the others are loaded.
     fn load_runs(&mut self) -> Result<()> {
         let (directory, index) = (&self.store.directory, &self.store.senders);
         let mut names: BTreeSet<String> = directory.list_files()?.into_iter().collect();
@@ -92,7 +74,10 @@ impl SenderIndexer {
         for run in Vec::from_iter(names.iter().filter_map(|name| Run::from_name(name))) {
             match ignore_damage(run.load(directory)) {
                 Ok(loaded) => runs.push((loaded.unwrap_or(run), loaded.is_some())),
-                Err(error @ StorageError::Io { .. }) => return Err(error),
+                Err(error @ StorageError::Io { .. }) => {
+                    runs.push((run, false));
+                    result = Err(error);
+                }
                 Err(error) => {
                     names.remove(&run.get_name());
                     result = Err(error);
@@ -103,10 +88,7 @@ impl SenderIndexer {
         runs.sort_unstable_by_key(|(run, _)| (run.first_height, Reverse(run.last_height)));
         let mut next_height = 0;
         for (run, is_valid) in runs {
-            if is_valid
-                && run.first_height >= next_height
-                && !names.contains(&run.get_marker_name())
-            {
+            if is_valid && run.first_height >= next_height {
                 next_height = run.last_height + 1;
                 index.lock_runs().insert(run.first_height, run);
             } else {
@@ -120,28 +102,19 @@ impl SenderIndexer {
     }
 
     /// Uses each suspended run again whose failed read now succeeds, unless it partly overlaps another.
-    /// A marked run replaces none, and waits until its heights are pruned.
-    fn resume_runs(&self) -> Result<()> {
+    fn resume_runs(&self) {
         let (directory, index) = (&self.store.directory, &self.store.senders);
         let suspended_runs = index.lock_suspended_runs().clone();
         for (suspended, offset) in suspended_runs {
             let heights = suspended.get_heights();
-            let is_marked = (self.file_names.as_ref())
-                .is_some_and(|names| names.contains(&suspended.get_marker_name()));
-            if is_marked
-                && (self.count_pruned_runs(&[suspended]) == 0
-                    || index.lock_runs().range(heights.clone()).next().is_some())
-            {
-                continue;
-            }
             let is_inside = |other: Run| {
                 heights.contains(&other.first_height) && heights.contains(&other.last_height)
             };
             let can_replace = |height| index.find_run(height).is_none_or(is_inside);
             if can_replace(suspended.first_height)
                 && can_replace(suspended.last_height)
-                && let Some(run) = ignore_damage(suspended.load(directory))?
-                && ignore_damage(run.verify_page(directory, offset))?.is_some()
+                && let Ok(run) = suspended.load(directory)
+                && run.verify_page(directory, offset).is_ok()
             {
                 let mut tail = index.lock_tail();
                 if tail.heights.start <= run.last_height {
@@ -152,7 +125,6 @@ impl SenderIndexer {
                 index.insert_run(run);
             }
         }
-        Ok(())
     }
 
     /// Returns the heights below the stored blocks that the index neither covers nor can derive.
@@ -200,15 +172,20 @@ impl SenderIndexer {
         let is_full = tail.entries.len() >= store.options.sender_run_entries
             || heights.end - heights.start >= self.get_max_tail_blocks();
         if !heights.is_empty() && (is_full || is_before_gap) {
-            let entries = tail.entries.clone();
+            let mut entries = tail.entries.clone();
             drop(tail);
-            self.write_unsorted_run(heights.start..=heights.end - 1, entries)?;
+            entries.sort_unstable();
+            self.write_run(
+                heights.start..=heights.end - 1,
+                entries.into_iter().dedup().map(Ok),
+            )?;
             store.senders.lock_tail().remove_blocks(heights.end);
         }
         Ok(())
     }
 
     /// Covers the highest blocks that were stored without an index, fetched late or repaired.
+    /// While space is low it covers the lowest ones instead, because retention waits for them.
     fn index_older_blocks(&mut self) -> Result<()> {
         let store = self.store.clone();
         let mut unindexed = store.get_catalog().held.clone();
@@ -216,22 +193,18 @@ impl SenderIndexer {
         for run in store.senders.lock_runs().values() {
             unindexed.remove(run.first_height..=run.last_height);
         }
-        let Some(heights) = unindexed.last() else {
+        let Some((lowest, highest)) = unindexed.first().zip(unindexed.last()) else {
             return Ok(());
         };
-        let (mut entries, mut first_height) = (Vec::new(), None);
-        for height in heights.clone().rev().take(MAX_BACKFILL_BLOCKS) {
-            let Some(block_entries) = read_block_entries(&store, height)? else {
-                break;
-            };
-            entries.extend(block_entries);
-            first_height = Some(height);
-            if entries.len() >= store.options.sender_run_entries {
-                break;
-            }
-        }
-        first_height.map_or(Ok(()), |first_height| {
-            self.write_unsorted_run(first_height..=*heights.end(), entries)
+        let is_space_low = store.options.retention_ms.is_some()
+            && store.options.get_space_level(store.directory.get_space()?)
+                != SpaceLevel::Sufficient;
+        let run = match is_space_low {
+            true => read_run_entries(&store, lowest.clone())?,
+            false => read_run_entries(&store, highest.clone().rev())?,
+        };
+        run.map_or(Ok(()), |(heights, entries)| {
+            self.write_run(heights, entries.into_iter().map(Ok))
         })
     }
 
@@ -325,15 +298,6 @@ impl SenderIndexer {
         self.write_run(heights, entries)
     }
 
-    fn write_unsorted_run(
-        &mut self,
-        heights: RangeInclusive<u64>,
-        mut entries: Vec<Entry>,
-    ) -> Result<()> {
-        entries.sort_unstable();
-        self.write_run(heights, entries.into_iter().dedup().map(Ok))
-    }
-
     fn write_run(
         &mut self,
         heights: RangeInclusive<u64>,
@@ -360,32 +324,23 @@ impl SenderIndexer {
         }
     }
 
-    /// Deletes the files of forgotten runs, and of suspended ones whose heights other runs cover.
+    /// Deletes the files of forgotten runs, and of suspended or unconfirmed ones whose heights other runs cover.
     fn remove_unused_files(&mut self) -> Result<()> {
         let index = &self.store.senders;
         // With this lock, a listing cannot move a run between the two sets.
         let mut suspended_runs = index.lock_suspended_runs();
         let mut runs: Vec<Run> = index.lock_runs().values().copied().collect();
         let covered: RangeInclusiveSet<u64> = runs.iter().map(|run| run.get_heights()).collect();
-        suspended_runs.retain(|run, _| covered.gaps(&run.get_heights()).next().is_some());
+        let is_needed = |run: Run| covered.gaps(&run.get_heights()).next().is_some();
+        suspended_runs.retain(|run, _| is_needed(*run));
         runs.extend(suspended_runs.keys());
-        let marker_names: Vec<_> = suspended_runs
-            .keys()
-            .map(|run| run.get_marker_name())
-            .collect();
         drop(suspended_runs);
         let names = self.file_names.get_or_insert_default();
         if names.len() > runs.len() {
-            let used_names = runs
-                .iter()
-                .map(|run| run.get_name())
-                .chain(marker_names)
-                .collect();
+            let mut used_names = names.clone();
+            used_names.retain(|name| Run::from_unconfirmed_name(name).is_some_and(is_needed));
+            used_names.extend(runs.iter().map(|run| run.get_name()));
             for name in names.difference(&used_names) {
-                // A marker sorts after its run, and must outlive it.
-                if Run::from_name(name).is_none() {
-                    self.store.directory.sync()?;
-                }
                 self.store.directory.remove_file(name)?;
             }
             names.retain(|name| used_names.contains(name));

@@ -20,6 +20,7 @@ const FIRST_PAYLOAD_OFFSET: u32 = FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES as u32
 /// About 2 MB. A sync of more would delay the syncs of votes and blocks on the same disk.
 const PAGES_PER_SYNC: u32 = 512;
 pub(super) const RUN_NAME_PREFIX: &str = "senders-";
+const UNCONFIRMED_SUFFIX: &str = ".unconfirmed";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Run {
@@ -75,11 +76,11 @@ impl Run {
         (run.get_name() == name).then_some(run)
     }
 
-    /// Verifies the file's header, and returns the run with the entry count of the file's length.
+    /// Verifies the file's header and last page, and returns the run with its entry count.
     pub fn load(self, directory: &Directory) -> Result<Self> {
         let (run, file) = self.open_file(directory)?;
         match directory.check_header(&file)? {
-            true => Ok(run),
+            true => run.read_page(&file, run.count_pages() - 1).map(|_| run),
             false => Err(file.to_damage_error(0)),
         }
     }
@@ -121,9 +122,13 @@ impl Run {
         format!("{RUN_NAME_PREFIX}{first:010}-{last:010}.bin")
     }
 
-    /// Returns the name of the empty file that marks the run as derived from blocks that were lost.
-    pub fn get_marker_name(self) -> String {
-        format!("{}.unconfirmed", self.get_name())
+    /// Returns the name under which the file is kept, unused, if some of its blocks were lost.
+    pub fn get_unconfirmed_name(self) -> String {
+        self.get_name() + UNCONFIRMED_SUFFIX
+    }
+
+    pub fn from_unconfirmed_name(name: &str) -> Option<Self> {
+        Self::from_name(name.strip_suffix(UNCONFIRMED_SUFFIX)?)
     }
 
     /// Returns the number of pages that a binary search reads.

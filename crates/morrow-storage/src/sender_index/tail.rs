@@ -53,26 +53,16 @@ impl Tail {
 }
 
 impl Store {
-    /// Returns the lowest retained block that is stored, and is neither in a run nor in the tail.
+    /// Returns the lowest retained block that is stored and is in no run. The tail does not count,
+    /// because a restart loses it.
     pub fn find_first_unindexed(&self) -> Result<Option<u64>> {
-        // The data log must not wait for a reader of blocks, so a busy tail counts as empty.
-        let tail_heights = self
-            .senders
-            .tail
-            .try_lock()
-            .map_or(0..0, |tail| tail.heights.clone());
         let mut indexed = self.senders.list_run_heights();
         // A start applies retention before the indexer has loaded the runs.
-        if indexed.is_empty() {
+        if indexed.is_empty() && self.senders.lock_suspended_runs().is_empty() {
             let names = self.directory.list_files()?;
             let runs = names.iter().filter_map(|name| Run::from_name(name));
-            indexed.extend(
-                runs.filter(|run| !names.contains(&run.get_marker_name()))
-                    .map(Run::get_heights),
-            );
-        }
-        if !tail_heights.is_empty() {
-            indexed.push(tail_heights.start..=tail_heights.end - 1);
+            let runs = runs.filter_map(|run| run.load(&self.directory).ok());
+            indexed.extend(runs.map(Run::get_heights));
         }
         let catalog = self.get_catalog();
         let mut unindexed = catalog.held.clone();

@@ -1,7 +1,9 @@
 //! Whole files that are missing, truncated, outdated or foreign.
 
-use morrow_storage::{BlockReader, Disk, Lookup, MemoryDisk, Opened, Options};
-use morrow_types::{Height, View};
+use std::collections::BTreeSet;
+
+use morrow_storage::{BlockReader, Disk, Lookup, MemoryDisk, Opened, Options, StorageError};
+use morrow_types::{DataRecord, Height, View};
 
 use crate::chain::*;
 use crate::votes::create_view_records;
@@ -83,6 +85,13 @@ fn foreign_index_denies_no_transfer() {
     }
 }
 
+fn write_votes(opened: &mut Opened, view: u64) {
+    for record in create_view_records(view) {
+        opened.vote_log.append(&record).unwrap();
+    }
+    opened.vote_log.sync().unwrap();
+}
+
 #[test]
 fn loss_of_a_batch_is_remembered_across_restarts() {
     let (original, mut chain) = (create_disk(), Chain::new(create_network()));
@@ -91,10 +100,7 @@ fn loss_of_a_batch_is_remembered_across_restarts() {
         ..create_small_options()
     };
     let mut opened = open_disk(&original, options).unwrap();
-    for record in create_view_records(7) {
-        opened.vote_log.append(&record).unwrap();
-    }
-    opened.vote_log.sync().unwrap();
+    write_votes(&mut opened, 7);
     write_records(&mut opened, &chain.add_blocks(1, 60, 1_000));
     write_records(&mut opened, &[chain.add_batch(0, 1, 0)]);
     let get_loss_view =
@@ -114,15 +120,90 @@ fn loss_of_a_batch_is_remembered_across_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_file_check_misses_an_index_file_whose_entries_are_cached() {
+fn cached_entries_of_a_lost_index_file_are_written_again() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = reopen_disk(&disk);
     write_records(&mut opened, &chain.add_blocks(30, 1, 10_000));
     disk.remove_file(INDEX_NAME).unwrap();
     let lost = opened.reader.check_files().unwrap();
-    assert!(
-        lost.file_names.contains(INDEX_NAME),
-        "known issue: the deleted index file goes unnoticed"
+    assert!(lost.file_names.contains(INDEX_NAME));
+    write_records(&mut opened, &[]);
+    assert!(opened.reader.check_files().unwrap().file_names.is_empty());
+    assert_eq!(count_missing(&reopen_disk(&disk).reader), 0);
+}
+
+/// After a wipe, another block can have the location that the earlier index gives for a height.
+#[test]
+fn stale_index_entry_does_not_get_the_cached_head_of_another_block() {
+    let mut chain = Chain::new(create_network());
+    chain.add_blocks(30, 1, 10_000);
+    let write_blocks = |first_heights: [u64; 2]| {
+        let disk = create_disk();
+        let heights = first_heights.into_iter().chain(3..=30);
+        let records = Vec::from_iter(heights.map(|height| chain.fetch_block(height)));
+        write_records(&mut reopen_disk(&disk), &records);
+        disk
+    };
+    let (stale_index, disk) = (
+        read_file(&write_blocks([1, 2]), INDEX_NAME),
+        write_blocks([2, 1]),
     );
+    let reader = open_disk(&disk, Options::default()).unwrap().reader;
+    reader.read_header(Height(2)).unwrap();
+    let file = disk.open_file(INDEX_NAME).unwrap().unwrap();
+    file.write_at(0, &stale_index).unwrap();
+    assert!(matches!(
+        reader.read_header(Height(1)),
+        Err(StorageError::Damaged(Height(1)))
+    ));
+    let lookup = find_transfer(&reader, chain.get_block(1).body.get(0).unwrap());
+    assert!(!matches!(lookup, Ok(Lookup::Expired)));
+}
+
+#[test]
+fn outdated_copy_of_any_segment_of_a_recovery_is_noticed() {
+    let (original, mut chain) = (create_disk(), Chain::new(create_network()));
+    chain.add_blocks(60, 3, 10_000);
+    let options = Options {
+        retention_ms: Some(10_000_000),
+        ..create_small_options()
+    };
+    let (mut opened, mut copies) = (open_disk(&original, options).unwrap(), BTreeSet::new());
+    for height in (41..=43).chain((1..=40).rev()).chain(44..=60) {
+        write_records(&mut opened, &[chain.fetch_block(height)]);
+        let mut names = original.list_files().unwrap();
+        names.retain(|name| name.starts_with("data-"));
+        copies.extend(
+            names
+                .into_iter()
+                .map(|name| (read_file(&original, &name), name)),
+        );
+    }
+    assert_eq!(
+        open_disk(&original, options).unwrap().report,
+        Default::default()
+    );
+    for (bytes, name) in copies {
+        let disk = original.take_snapshot();
+        write_file(&disk, &name, &bytes);
+        let reader = open_disk(&disk, options).unwrap().reader;
+        assert_eq!(scrub_blocks(&reader, usize::MAX), [0; 0], "{name}");
+    }
+}
+
+#[test]
+fn batch_that_is_damaged_when_it_is_copied_forward_counts_as_lost() {
+    for is_damaged in [false, true] {
+        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+        let mut opened = reopen_disk(&disk);
+        write_votes(&mut opened, 7);
+        let record = create_stray_batch(0);
+        write_records(&mut opened, std::slice::from_ref(&record));
+        if let (DataRecord::Batch(batch), true) = (record, is_damaged) {
+            damage_bytes(&disk, batch.transfers.as_bytes());
+        }
+        write_records(&mut opened, &chain.add_blocks(40, 9, 10_000));
+        let loss_view = reopen_disk(&disk).restored.batch_loss_view;
+        assert_eq!(loss_view, is_damaged.then_some(View(7)));
+    }
 }

@@ -87,3 +87,16 @@ fn block_returns_once_it_is_readable_again() {
         check_block(&opened.reader, chain.get_block(1)).unwrap();
     }
 }
+
+#[test]
+fn readable_block_returns_although_its_successor_stays_damaged() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(3, 2, 1_000));
+    damage_bytes(&disk, chain.get_block(2).body.get(0).unwrap().as_bytes());
+    disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
+    assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [2, 1]);
+    disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
+    opened.reader.check_files().unwrap();
+    assert_eq!(opened.reader.get_missing(), [Height(2)..=Height(2)]);
+}

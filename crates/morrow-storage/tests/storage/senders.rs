@@ -5,6 +5,7 @@ use std::ops::Range;
 use morrow_crypto::{PublicKey, Signature};
 use morrow_storage::{
     BlockReader, Disk, Listing, ListingQuery, MemoryDisk, Opened, Options, SenderIndexer,
+    SpaceLevel,
 };
 use morrow_types::{
     DataRecord, Height, LogPosition, Receipt, SENDER_PREFIX_END, Tombstone, TombstoneQuery,
@@ -359,18 +360,121 @@ fn run_of_lost_blocks_hides_no_transfer_of_their_replacements() {
 }
 
 #[test]
-fn runs_that_outlive_a_wipe_answer_for_pruned_blocks() {
-    let (original, chain, _) = write_pruned_history();
-    let disk = create_disk();
+fn run_of_lost_blocks_does_not_answer_once_their_replacements_are_pruned() {
+    let (original, mut lost_chain) = (create_disk(), Chain::new(create_network()));
+    let options = create_options(Some(0));
+    let mut opened = open_disk(&original, options).unwrap();
+    write_indexed_blocks(&mut opened, &mut lost_chain, 50);
+    let disk = original.take_snapshot();
+    write_indexed_blocks(&mut opened, &mut lost_chain, 50);
+    list_runs(&disk)
+        .iter()
+        .for_each(|name| disk.remove_file(name).unwrap());
     for name in list_runs(&original) {
         write_file(&disk, &name, &read_file(&original, &name));
     }
-    let mut opened = open_disk(&disk, create_options(Some(0))).unwrap();
+    let mut chain = Chain::new(create_network());
+    (0..50).for_each(|_| drop(add_mixed_block(&mut chain)));
+    (0..50).for_each(|_| drop(add_block(&mut chain, &[UNUSED])));
+    let mut opened = open_disk(&disk, options).unwrap();
     let blocks: Vec<_> = (90..=100).map(|height| chain.fetch_block(height)).collect();
     write_records(&mut opened, &blocks);
     complete_index(&opened.reader);
-    check_listing(&opened.reader, &chain, UNUSED, 1);
-    assert!(list_receipts(&opened.reader, RARE, 1).is_err());
+    assert_eq!(list_receipts(&opened.reader, UNUSED, 1).err(), Some(51));
+    assert_eq!(list_receipts(&opened.reader, RARE, 1).err(), Some(1));
+    let mut indexer = SenderIndexer::new(&opened.reader);
+    indexer.update_index().unwrap();
+    assert_eq!(indexer.list_gaps()[0].start, 51);
+}
+
+fn create_validator_options() -> Options {
+    Options {
+        has_sender_indexer: true,
+        ..create_options(Some(0))
+    }
+}
+
+/// Returns a directory with 40 indexed blocks, and the name of its first run.
+fn write_unpruned_history() -> (MemoryDisk, Chain, String) {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    write_indexed_blocks(
+        &mut open_disk(&disk, create_options(None)).unwrap(),
+        &mut chain,
+        40,
+    );
+    let name = list_runs(&disk).remove(0);
+    (disk, chain, name)
+}
+
+/// Asserts that retention proceeds, and that the index covers every block that it prunes.
+fn check_pruning(disk: &MemoryDisk, chain: &mut Chain) {
+    let mut opened = open_disk(disk, create_validator_options()).unwrap();
+    let (mut indexer, height) = (
+        SenderIndexer::new(&opened.reader),
+        opened.reader.get_height(),
+    );
+    // The first update reports an unusable file.
+    indexer.update_index().ok();
+    for _ in 0..chain.blocks.len() {
+        assert_ne!(
+            opened.reader.check_space().unwrap().0,
+            SpaceLevel::Exhausted
+        );
+        write_records(&mut opened, &add_mixed_block(chain));
+        indexer.update_index().unwrap();
+    }
+    assert!(opened.reader.get_first_height() > height);
+    check_listing(&opened.reader, chain, UNUSED, 1);
+}
+
+#[test]
+fn run_that_can_never_be_read_does_not_stop_retention() {
+    let (disk, mut chain, name) = write_unpruned_history();
+    // The fault follows the name, so it needs one that the indexer does not use again.
+    let unreadable_name = "senders-0000000001-0000000033.bin";
+    write_file(&disk, unreadable_name, &read_file(&disk, &name));
+    disk.fail_reads(unreadable_name, 0, Errno::ACCESS, u64::MAX);
+    check_pruning(&disk, &mut chain);
+}
+
+#[test]
+fn start_does_not_prune_the_blocks_of_a_truncated_run() {
+    for length in [0, 100] {
+        let (disk, mut chain, name) = write_unpruned_history();
+        write_file(&disk, &name, &read_file(&disk, &name)[..length]);
+        check_pruning(&disk, &mut chain);
+    }
+}
+
+#[test]
+fn unindexed_directory_on_a_full_volume_is_pruned() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_options(None)).unwrap();
+    (0..400).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[BUSY])));
+    disk.set_capacity(Some(disk.get_used_bytes() * 1000 / 985));
+    check_pruning(&disk, &mut chain);
+}
+
+#[test]
+fn entries_that_are_only_in_memory_do_not_allow_pruning() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_validator_options()).unwrap();
+    for _ in 0..20 {
+        write_records(&mut opened, &add_mixed_block(&mut chain));
+        count_from(&opened.reader, UNUSED, 1);
+    }
+    check_pruning(&disk, &mut chain);
+}
+
+#[test]
+fn expired_blocks_that_await_the_index_count_as_history() {
+    let mut opened = open_disk(&create_disk(), create_validator_options()).unwrap();
+    write_records(
+        &mut opened,
+        &Chain::new(create_network()).add_blocks(30, 1, 10_000),
+    );
+    let history = opened.reader.read_retained_history().unwrap();
+    assert_eq!(history.indexed.first(), Some(&(1..history.blocks[0].start)));
 }
 
 fn read_all_tombstones(reader: &BlockReader, heights: Range<u64>) -> Option<Vec<Tombstone>> {

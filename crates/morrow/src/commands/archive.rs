@@ -208,6 +208,13 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
         );
         Ok(summary)
     })?;
+    if arguments.from_height.is_none() && lowest > reader.get_first_height() {
+        tracing::warn!(
+            "the archive lacks heights {} to {}, which {source} has not fetched from its peers",
+            reader.get_first_height(),
+            lowest.minus(1)
+        );
+    }
     print_summary(&summary, arguments.common.json)
 }
 
