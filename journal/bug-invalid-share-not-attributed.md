@@ -1,16 +1,24 @@
-# Some invalid shares are not attributed
+# Some invalid shares were not attributed
 
-Found by a model that tested the journal against the promises, on 0.3.0. **This bug is open.**
-P5 excepts only votes that are over 8 views late. An invalid share for a subject with under f + 1 signers is not attributed either.
+Found by a model that tested the journal against the promises, on 0.3.0.
+P5 excepted only votes that are over 8 views late. An invalid share for a subject with under f + 1 signers was not attributed either.
 
 ## Cause
 
-Such a subject can get no certificate, so its shares are never checked. They cannot enter a certificate or stall a view.
+Such a subject can get no certificate, so its shares were never checked. They cannot enter a certificate or stall a view.
 
-## State
+## Fix
 
-Nothing was tried yet. Checking each would cost one pairing for every hostile vote, so it needs a budget.
+Once their round accepts no more votes, they are checked with the late votes, and one signer's budget pays: four checks, and then one every 10 s.
+Checking at the round's certificate was rejected, because a slow validator would spend honest peers' budgets on votes that are still arriving.
 
-## Test
+Checking all of them is not possible: each subject needs pairings of its own, and 49 signers can invent 147 subjects in an ordinary view and over 3,000 in a guarded one.
+So a sender that first spends its budget on valid votes for invented subjects is still not named. P5 states that limit.
 
-`known_issue_invalid_share_for_an_unsupported_subject_is_not_attributed` in `morrow-core` is expected to fail.
+## Cost
+
+Hostile validators can cause about five more checks a second at 150 validators, at the lowest priority.
+
+## Tests
+
+`invalid_share_for_an_invented_subject_is_attributed` in `morrow-core`. `votes_for_invented_subjects_start_four_jobs_for_each_signer` replaces a test that expected no job.

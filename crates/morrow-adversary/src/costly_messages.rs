@@ -105,6 +105,10 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         witnessed_ms: u64::MAX,
     },
     |factory| Message::DurableHeader(factory.forge_recovered_header()),
+    |factory| Message::CandidateHeld {
+        view: factory.draw_view(),
+        rank: factory.draw_rank(),
+    },
 ];
 
 /// Real values that a member has seen.

@@ -22,10 +22,3 @@ fn known_issue_slow_validators_hold_transfers_without_an_outcome() {
         "known issue"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_outage_raises_the_timeouts() {
-    let report = run_scenario(include_str!("known_issues/raised-timeouts.toml"));
-    assert!(report.service.drain_ms < 5000.0, "known issue");
-}

@@ -19,6 +19,8 @@ pub(super) struct ViewVotes {
     pub nullify_voters: ValidatorSet,
     /// A peer is listed only if its first vote was for that proposal, which bounds the entries.
     pub notarize_voters: BTreeMap<Digest, ValidatorSet>,
+    /// The senders of `CandidateHeld`, including this validator, by rank.
+    pub candidate_holders: BTreeMap<u8, ValidatorSet>,
 }
 
 #[derive(Default)]
@@ -38,6 +40,12 @@ impl PeerVotes {
         self.votes.get(&view)
     }
 
+    /// Returns `None` if `view` is too far from the current one.
+    pub fn get_votes_mut(&mut self, view: View) -> Option<&mut ViewVotes> {
+        let views = self.view.minus(1)..=self.view.plus(MAX_VIEW_LEAD);
+        (views.contains(&view)).then(|| self.votes.entry(view).or_default())
+    }
+
     /// Returns whether this vote is the (f + 1)-th for its subject, or makes the voters of its view
     /// a quorum together with this validator.
     pub fn record_vote(
@@ -49,10 +57,9 @@ impl PeerVotes {
         let (Subject::Notarize { view, .. } | Subject::Nullify { view }) = *subject else {
             return false;
         };
-        if !(self.view.minus(1)..=self.view.plus(MAX_VIEW_LEAD)).contains(&view) {
+        let Some(votes) = self.get_votes_mut(view) else {
             return false;
-        }
-        let votes = self.votes.entry(view).or_default();
+        };
         let is_first_vote = votes.voters.insert(from);
         let subject_voters = match *subject {
             Subject::Notarize { .. } if !is_first_vote => return false,

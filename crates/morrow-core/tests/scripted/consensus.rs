@@ -374,8 +374,7 @@ fn finalization_that_ends_a_guard_is_forwarded_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_invalid_share_for_an_unsupported_subject_is_not_attributed() {
+fn invalid_share_for_an_invented_subject_is_attributed() {
     let (mut cluster, hostile, honest) = start_without_leader(4, 1);
     let subject = Subject::Notarize {
         view: View(1),
@@ -401,8 +400,5 @@ fn known_issue_invalid_share_for_an_unsupported_subject_is_not_attributed() {
             }
         )
     };
-    assert!(
-        cluster.nodes[honest[0]].events.iter().any(is_blame),
-        "known issue"
-    );
+    assert!(cluster.nodes[honest[0]].events.iter().any(is_blame));
 }

@@ -255,9 +255,9 @@ fn count_jobs_with_invented_subjects(is_attacked: bool) -> usize {
 }
 
 #[test]
-fn votes_for_invented_subjects_start_no_job() {
+fn votes_for_invented_subjects_start_four_jobs_for_each_signer() {
     assert_eq!(
         count_jobs_with_invented_subjects(true),
-        count_jobs_with_invented_subjects(false)
+        count_jobs_with_invented_subjects(false) + 2 * 4
     );
 }
