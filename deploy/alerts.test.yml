@@ -211,6 +211,29 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="MorrowDiskNearlyFull",instance="a"}', value: 1}
+  - name: MorrowDiskNearlyFull before the stop on a small volume
+    interval: 1m
+    input_series:
+      - {series: 'morrow_disk_free_bytes{instance="a"}', values: '41 39'}
+      - {series: 'morrow_disk_stop_bytes{instance="a"}', values: '20x1'}
+      - {series: 'morrow_disk_total_bytes{instance="a"}', values: '1000x1'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MorrowDiskNearlyFull",instance="a"}', value: 1}
+  - name: MorrowDamagedBlocks after a start that found damage
+    interval: 1m
+    input_series:
+      - {series: 'morrow_damaged_reads_total{instance="a"}', values: '1x90'}
+      - {series: 'process_start_time_seconds{instance="a"}', values: '0x90'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MorrowDamagedBlocks",instance="a"}', value: 1}
+      - {expr: *firing, eval_time: 70m, exp_samples: []}
   - name: MorrowDamagedBlocks
     interval: 1m
     input_series:

@@ -89,12 +89,12 @@ groups:
         annotations:
           summary: The disk is over 90% full, or will be full within three days. Add space or set retention_hours.
       - alert: MorrowDiskNearlyFull
-        expr: morrow_disk_free_bytes < 0.02 * morrow_disk_total_bytes
+        expr: morrow_disk_free_bytes < 0.02 * morrow_disk_total_bytes + (morrow_disk_stop_bytes or 0 * morrow_disk_total_bytes)
         labels: {severity: critical}
         annotations:
-          summary: The disk is over 98% full. The validator stops before it is full.
+          summary: The validator stops before another 2% of the disk is used. Add space or set retention_hours.
       - alert: MorrowDamagedBlocks
-        expr: increase(morrow_damaged_reads_total[1h]) > 0
+        expr: increase(morrow_damaged_reads_total[1h]) > 0 or (morrow_damaged_reads_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: Stored blocks were damaged and are fetched again. Check the disk.

@@ -14,7 +14,7 @@ would not do: without the clients' anchors, a cross-signature looks like any int
 
 ## Cost
 
-An expired intermediate that clients do need no longer fails `/readyz` or `--check`. The expiry metric and the warning still
+An expired intermediate that clients do need no longer fails `--check`, and [fails `/readyz`](bug-expired-issuer-reports-ready.md) only once a client has refused it. The expiry metric and the warning still
 follow the worst certificate.
 
 ## Test

@@ -121,17 +121,13 @@ async fn serve_http(
     let deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
     set_write_timeout(&socket, IDLE_TIMEOUT)?;
     // A connection must not hold the gateway, whose client has to close after a reload.
-    let (acceptor, shutdown) = {
+    let (tls, shutdown) = {
         let gateway = server.get_gateway();
-        let tls = gateway.credentials.tls.as_ref();
-        (
-            tls.map(|tls| tls.acceptor.clone()),
-            gateway.shutdown.clone(),
-        )
+        (gateway.credentials.tls.clone(), gateway.shutdown.clone())
     };
-    let stream = match acceptor {
-        Some(acceptor) => Either::Left(Box::new(
-            timeout_at(deadline, acceptor.accept(socket)).await??,
+    let stream = match tls {
+        Some(tls) => Either::Left(Box::new(
+            timeout_at(deadline, tls.accept_client(socket)).await??,
         )),
         None => Either::Right(socket),
     };

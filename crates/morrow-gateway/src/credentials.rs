@@ -174,12 +174,12 @@ mod tests {
             .unwrap()
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(rustls::server::ResolvesServerCertUsingSni::new()));
-        let create_tls = || TlsServer {
-            acceptor: Arc::new(config.clone()).into(),
-            chain: CertificateFile {
+        let create_tls = || {
+            let chain = CertificateFile {
                 path: "unused".into(),
                 certificates: Vec::new(),
-            },
+            };
+            TlsServer::new(config.clone(), chain)
         };
         for (address, token_bytes, has_tls, is_accepted) in [
             ("127.0.0.1:1", 8, false, true),

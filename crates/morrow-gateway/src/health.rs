@@ -37,8 +37,7 @@ impl Gateway {
     }
 
     fn check_certificates(&self) -> CertificateReport {
-        let chain = self.credentials.tls.as_ref().map(|tls| &tls.chain);
-        CertificateReport::new(chain, std::iter::empty())
+        CertificateReport::new(self.credentials.tls.as_ref(), std::iter::empty())
     }
 }
 

@@ -56,7 +56,7 @@ define_metrics! {
     dropped_log_lines: IntCounter = create_counter("morrow_dropped_log_lines_total", "Log lines that standard error did not accept in time.");
     failed_reads: IntCounter = create_counter("morrow_failed_reads_total", "Reads of stored blocks that the operating system refused.");
     arithmetic_faults: IntCounter = create_counter("morrow_arithmetic_faults_total", "Quorums of valid shares that combined to an invalid certificate.");
-    damaged_reads: IntCounter = create_counter("morrow_damaged_reads_total", "Reads that found a damaged block.");
+    damaged_reads: IntCounter = create_counter("morrow_damaged_reads_total", "Reads that found a damaged block, plus 1 if the start found damage.");
     results: IntCounterVec = create_counters("morrow_results_total", "Results of submissions and lookups.", &["result"]);
     block_read_bytes: IntCounterVec = create_counters("morrow_block_read_bytes_total", "Transfer bytes read from stored blocks.", &["reader"]);
     peer_messages: IntCounterVec = create_counters("morrow_peer_messages_total", "Peer messages.", &["direction", "kind"]);
@@ -78,6 +78,7 @@ define_metrics! {
     certificate_expiry: IntGaugeVec = create_gauges("morrow_certificate_expiry_timestamp_seconds", "The Unix time at which a certificate file of the API expires.", &["role", "path"]);
     config_reload_failed: IntGauge = create_gauge("morrow_config_reload_failed", "1 if the latest reload of the configuration failed.");
     disk_free_bytes: IntGauge = create_gauge("morrow_disk_free_bytes", "Free space on the data directory's volume.");
+    disk_stop_bytes: IntGauge = create_gauge("morrow_disk_stop_bytes", "Free space below which the process stops.");
     disk_total_bytes: IntGauge = create_gauge("morrow_disk_total_bytes", "Size of the data directory's volume.");
 }
 

@@ -12,6 +12,8 @@ use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
 use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{TbsCertificate, Version};
 
+use crate::tls::TlsServer;
+
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -42,6 +44,7 @@ pub struct CertificateReport {
     pub is_server_authority: bool,
     /// The role, the path and the Unix time of expiry of each file.
     pub expiry_times: Vec<(&'static str, String, u64)>,
+    is_chain_refused: bool,
     /// For each client certificate, so that the expiry of any one changes the report.
     client_validities: Vec<bool>,
     warnings: Vec<String>,
@@ -152,6 +155,14 @@ impl CertificateFile {
         Ok(Self { path, certificates })
     }
 
+    pub(crate) fn count_invalid_certificates(&self) -> usize {
+        let now = UnixTime::now();
+        self.certificates
+            .iter()
+            .filter(|it| !it.is_valid(now))
+            .count()
+    }
+
     /// Fails if this server chain brings a new certificate that is outside its validity period.
     /// Those of `current` always pass, so that their expiry never blocks the removal of a client.
     pub fn check_renewal(&self, current: Option<&Self>) -> Result<()> {
@@ -206,7 +217,7 @@ impl CertificateFile {
 impl CertificateReport {
     /// A chain expires with its worst certificate, and a client's file with its best.
     pub fn new<'a>(
-        server: Option<&CertificateFile>,
+        server: Option<&TlsServer>,
         clients: impl Iterator<Item = &'a CertificateFile>,
     ) -> Self {
         let now = UnixTime::now();
@@ -215,10 +226,11 @@ impl CertificateReport {
             is_server_valid: true,
             is_server_authority: false,
             expiry_times: Vec::new(),
+            is_chain_refused: server.is_some_and(TlsServer::is_chain_refused),
             client_validities: Vec::new(),
             warnings: Vec::new(),
         };
-        if let Some(file) = server
+        if let Some(file) = server.map(|server| &server.chain)
             && let Some(worst) = file.certificates.iter().min_by_key(get_rank)
         {
             // A client stops at its trust anchor, so it may need none of the other certificates.
@@ -245,7 +257,12 @@ impl CertificateReport {
 
     /// Returns why no client can connect, if that is so.
     pub fn get_server_problem(&self) -> Option<&'static str> {
-        (!self.is_server_valid).then_some("the API certificate is outside its validity period")
+        if !self.is_server_valid {
+            return Some("the API certificate is outside its validity period");
+        }
+        (self.is_chain_refused).then_some(
+            "clients refuse the API certificate, because an issuer is outside its validity period",
+        )
     }
 
     /// Logs each certificate that is unusable or expires soon.

@@ -33,6 +33,7 @@ pub(crate) struct Catalog {
     pub is_manifest_outdated: bool,
     /// Whether an index file has lost some of `entries`.
     pub is_index_outdated: bool,
+    pub was_damaged_at_start: bool,
     /// The latest epoch after the first. Retention counts heights at its block interval.
     pub epoch_network: Option<Network>,
 }
@@ -49,6 +50,7 @@ impl Catalog {
             replacement_count: 0,
             is_manifest_outdated: false,
             is_index_outdated: false,
+            was_damaged_at_start: false,
             epoch_network: None,
         }
     }

@@ -88,6 +88,7 @@ pub fn open(
         lost_block_count: replayed_height - store.get_catalog().height,
         ..replay.report.clone()
     };
+    store.get_catalog_mut().was_damaged_at_start = report.has_damage();
     let (window, lane_indexes) = match &checkpoint {
         Some(checkpoint) => (
             restore_window(&store, checkpoint)?,

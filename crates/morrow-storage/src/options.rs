@@ -63,10 +63,14 @@ pub enum SpaceLevel {
 }
 
 impl Options {
+    /// Returns the free space below which the volume of `space` is `Exhausted`.
+    pub(crate) fn get_stop_bytes(&self, space: DiskSpace) -> u64 {
+        (self.stop_free_bytes).unwrap_or(DEFAULT_STOP_FREE_BYTES.min(space.total_bytes / 50))
+    }
+
     /// Compares `space` with the thresholds.
     pub fn get_space_level(&self, space: DiskSpace) -> SpaceLevel {
-        let default_stop_bytes = DEFAULT_STOP_FREE_BYTES.min(space.total_bytes / 50);
-        if space.free_bytes < self.stop_free_bytes.unwrap_or(default_stop_bytes) {
+        if space.free_bytes < self.get_stop_bytes(space) {
             SpaceLevel::Exhausted
         } else if space.free_bytes < self.warn_free_bytes.unwrap_or(space.total_bytes / 10) {
             SpaceLevel::Low

@@ -65,10 +65,20 @@ impl BlockReader {
             .collect()
     }
 
+    /// Returns whether [`crate::open`] has reported damage.
+    pub fn was_damaged_at_start(&self) -> bool {
+        self.store.get_catalog().was_damaged_at_start
+    }
+
     /// Returns the volume's size and how it compares with the thresholds.
     pub fn check_space(&self) -> Result<(SpaceLevel, DiskSpace)> {
         let space = self.store.directory.get_space()?;
         Ok((self.store.options.get_space_level(space), space))
+    }
+
+    /// Returns the free space below which the volume of `space` is [`SpaceLevel::Exhausted`].
+    pub fn get_stop_bytes(&self, space: DiskSpace) -> u64 {
+        self.store.options.get_stop_bytes(space)
     }
 
     /// Closes the readers' files and frees their cached blocks. A driver calls this periodically,

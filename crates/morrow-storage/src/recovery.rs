@@ -37,6 +37,17 @@ pub struct ReplayReport {
     pub damaged_log_copies: Vec<String>,
 }
 
+impl ReplayReport {
+    /// Returns whether the start has found more than a torn tail, which any crash can leave.
+    pub(crate) fn has_damage(&self) -> bool {
+        *self
+            != Self {
+                trimmed_bytes: self.trimmed_bytes,
+                ..Self::default()
+            }
+    }
+}
+
 /// The writer's state at the end of the segments.
 pub(crate) struct Replay {
     pub batches: BTreeMap<BatchId, Location>,

@@ -172,7 +172,7 @@ impl Authenticator {
                 Ok((Box::new(socket), Identity::LocalUser(user_id)))
             }
             AccessPolicy::Tls(settings) => {
-                let stream = settings.server.acceptor.accept(socket).await?;
+                let stream = settings.server.accept_client(socket).await?;
                 let certificates = stream.get_ref().1.peer_certificates();
                 let certificate = certificates.and_then(<[_]>::first).cloned();
                 let certificate = certificate.context("no client certificate")?;

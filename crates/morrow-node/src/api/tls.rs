@@ -63,7 +63,7 @@ impl TlsSettings {
             "the server certificate {} has CA:TRUE, so no morrow command could connect",
             chain.path.display()
         );
-        chain.check_renewal(current.map(|settings| &settings.server.chain))
+        chain.check_renewal(current.map(|settings| &*settings.server.chain))
     }
 
     /// Returns the member that operates the client at `client_index`.
@@ -73,10 +73,7 @@ impl TlsSettings {
     }
 
     pub fn check_certificates(&self) -> CertificateReport {
-        CertificateReport::new(
-            Some(&self.server.chain),
-            self.clients.files.iter().flatten(),
-        )
+        CertificateReport::new(Some(&self.server), self.clients.files.iter().flatten())
     }
 }
 

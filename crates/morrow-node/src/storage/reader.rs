@@ -133,6 +133,9 @@ impl Reader {
     /// Tests reads and clears their caches periodically, and warns while space is low. Fails once
     /// space is exhausted or `data_directory` is deleted.
     pub fn maintain_storage(&self, data_directory: &Path) -> Result<()> {
+        self.metrics
+            .damaged_reads
+            .inc_by(self.blocks.was_damaged_at_start().into());
         let mut warned_at: Option<Instant> = None;
         loop {
             self.monitor
@@ -143,6 +146,9 @@ impl Reader {
             let (level, space) = self.monitor.track_read(|| self.blocks.check_space())?;
             self.metrics.disk_free_bytes.set(space.free_bytes as i64);
             self.metrics.disk_total_bytes.set(space.total_bytes as i64);
+            self.metrics
+                .disk_stop_bytes
+                .set(self.blocks.get_stop_bytes(space) as i64);
             let free_mib = space.free_bytes / MIB as u64;
             match level {
                 SpaceLevel::Sufficient => {}

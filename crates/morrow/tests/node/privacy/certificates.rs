@@ -245,12 +245,28 @@ fn reload_refuses_a_new_expired_issuer() {
     assert!(expired.check_renewal(Some(&expired)).is_ok());
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_expired_issuer_does_not_end_readiness() {
-    let report = morrow_service::certificates::CertificateReport::new(
-        Some(&create_chain(2020)),
-        std::iter::empty(),
-    );
-    assert!(report.get_server_problem().is_some(), "known issue");
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_issuer_ends_readiness_unless_a_client_accepts_the_chain() {
+    let mut tls = TlsNetwork::initialize();
+    let (first_certificate, root_client) = tls.create_client(YEAR);
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    parameters.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let key = rcgen::KeyPair::generate().unwrap();
+    tls.authority = rcgen::CertifiedIssuer::signed_by(parameters, key, &tls.authority).unwrap();
+    tls.write_server_certificate(SystemTime::now() + YEAR);
+    let chain = std::fs::read_to_string(tls.network.get_path(0, "api.pem")).unwrap();
+    tls.write_file("api.pem", &(chain + &tls.authority.pem()));
+    let (second_certificate, issuer_client) = tls.create_client(YEAR);
+    tls.write_file(CLIENT_FILE, &(first_certificate + &second_certificate));
+    tls.network.start_validators(0..3);
+
+    assert!(root_client.get_status().await.is_err());
+    wait_until("/readyz names the issuer", || {
+        (tls.network.get_http(0, "/readyz"))
+            .is_some_and(|(code, reason)| code == 503 && reason.contains("issuer"))
+    });
+    issuer_client.get_status().await.unwrap();
+    assert!(root_client.get_status().await.is_err());
+    tls.network.wait_until_ready(0);
 }

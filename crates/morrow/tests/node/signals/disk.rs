@@ -115,3 +115,15 @@ fn validator_stops_when_its_data_directory_is_removed() {
     assert_eq!(network.wait_for_exit(0).code(), Some(1));
     assert!(network.read_log(0).contains("was deleted"));
 }
+
+#[test]
+fn metrics_show_the_stop_threshold_and_the_damage_that_a_start_finds() {
+    let mut network = TestNetwork::start(&[]);
+    assert_eq!(network.get_metric(0, "morrow_damaged_reads_total"), 0.0);
+    network.stop_validator(0, Signal::TERM);
+    std::fs::remove_file(network.get_path(0, "data/data-0000000000.log")).unwrap();
+    network.edit_config(0, |config| config.limits.disk_stop_mib = Some(3));
+    network.start_validators(0..1);
+    network.wait_for_metric(0, "morrow_disk_stop_bytes", 3.0 * MIB as f64);
+    assert!(network.get_metric(0, "morrow_damaged_reads_total") > 0.0);
+}
