@@ -9,6 +9,7 @@ use morrow_core::TokenBucket;
 pub struct RateLimiter {
     bucket: TokenBucket,
     cost_per_second: usize,
+    burst: Duration,
     /// The bucket's time zero.
     created_at: Instant,
 }
@@ -20,8 +21,20 @@ impl RateLimiter {
         Self {
             bucket: TokenBucket::default(),
             cost_per_second,
+            burst: BURST,
             created_at: Instant::now(),
         }
+    }
+
+    /// Adds `cost` to the burst.
+    pub fn with_extra_burst(mut self, cost: usize) -> Self {
+        self.burst += Duration::from_secs_f64(cost as f64 / self.cost_per_second as f64);
+        self
+    }
+
+    /// Returns `cost` of earlier charges.
+    pub fn refund(&mut self, cost: usize) {
+        self.bucket.refund(cost, self.cost_per_second);
     }
 
     pub fn charge(&mut self, now: Instant, cost: usize) {
@@ -32,7 +45,7 @@ impl RateLimiter {
     /// Returns the time until more work is allowed, which is zero within the limit.
     pub fn get_delay(&self, now: Instant) -> Duration {
         self.bucket
-            .get_ready_time(BURST)
+            .get_ready_time(self.burst)
             .saturating_sub(now - self.created_at)
     }
 

@@ -34,7 +34,7 @@ impl TokenBucket {
     }
 
     /// Returns `cost` tokens of an earlier charge.
-    pub(crate) fn refund(&mut self, cost: usize, cost_per_second: usize) {
+    pub fn refund(&mut self, cost: usize, cost_per_second: usize) {
         let refund_ns = to_nanoseconds(get_drain_time(cost, cost_per_second));
         self.full_at_ns = self.full_at_ns.saturating_sub(refund_ns);
     }

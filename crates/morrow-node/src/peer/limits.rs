@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use morrow_core::get_max_live_rate;
 use morrow_types::{Channel, Parameters};
 
 use super::liveness::LivenessLimits;
 use crate::MIB;
+use crate::rate::RateLimiter;
 
 /// A turn stops reading once it has read this much from all peers.
 pub const MAX_TURN_BYTES: usize = MIB;
@@ -15,6 +17,9 @@ pub const MESSAGE_COST: usize = 256;
 /// A bulk link that carries its share of these bytes per second in both directions takes no copies.
 /// It is about three times the data of 20,000 transfers a second.
 pub const HEAVY_LOAD_BYTE_RATE: usize = 12 * MIB;
+
+/// Leaves a peer enough for snapshots, packages and copies, however low the data budget is.
+const MIN_BULK_BYTE_RATE: usize = MIB / 2;
 
 const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(20);
 /// A pause adds to each message delay, so it takes at most this fraction of Δ.
@@ -30,14 +35,17 @@ pub struct MeshLimits {
     /// The frames that await one peer.
     pub queue_bytes: usize,
     /// One peer's bytes plus [`MESSAGE_COST`] for each message. Above it, the peer is not read.
+    /// Requested batches, blocks and tombstones do not count.
     pub cost_per_second: usize,
+    /// What a peer may send at once, beyond one second of its rate.
+    extra_burst_cost: usize,
     /// The time between polls while messages arrive, so that one wake-up handles several.
     pub pause: Option<Duration>,
     pub liveness: LivenessLimits,
 }
 
 impl MeshLimits {
-    pub fn new(channel: Channel, count: usize, parameters: &Parameters) -> Self {
+    pub fn new(channel: Channel, count: usize, parameters: &Parameters, data_budget: u64) -> Self {
         let delay_bound = Duration::from_millis(parameters.delay_bound_ms);
         let pause = (PAUSE_PER_VALIDATOR * count as u32).min(delay_bound / PAUSES_PER_DELAY_BOUND);
         let pause = (pause >= MIN_PAUSE).then_some(pause);
@@ -47,17 +55,24 @@ impl MeshLimits {
                 read_bytes: 8 * 1024,
                 queue_bytes: MIB,
                 cost_per_second: (128 * MIB / count).min(8 * MIB),
+                extra_burst_cost: 0,
                 pause,
                 liveness,
             },
             Channel::Bulk => Self {
                 read_bytes: 128 * 1024,
                 queue_bytes: (256 * MIB / count).clamp(4 * MIB, 32 * MIB),
-                cost_per_second: (4096 * MIB / count).max(128 * MIB),
+                cost_per_second: get_max_live_rate(count, parameters, data_budget).max(MIN_BULK_BYTE_RATE),
+                // An answer is refunded only once its last byte is read.
+                extra_burst_cost: 2 * channel.get_max_message_bytes(),
                 pause,
                 liveness,
             },
         }
+    }
+
+    pub fn create_limiter(&self) -> RateLimiter {
+        RateLimiter::new(self.cost_per_second).with_extra_burst(self.extra_burst_cost)
     }
 }
 
@@ -66,13 +81,11 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_hostile_peers_can_fill_a_link_within_their_limits() {
-        let limits = MeshLimits::new(Channel::Bulk, 150, &Parameters::default());
+    fn hostile_peers_cannot_fill_a_link_within_their_limits() {
+        let limits = MeshLimits::new(Channel::Bulk, 150, &Parameters::default(), morrow_types::DEFAULT_DATA_BUDGET);
         let link_bytes_per_second = 1_000_000_000 / 8;
         assert!(
-            49 * limits.cost_per_second < link_bytes_per_second,
-            "known issue"
+            49 * limits.cost_per_second < link_bytes_per_second
         );
     }
 }

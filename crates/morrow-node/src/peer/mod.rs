@@ -20,6 +20,7 @@ mod mesh;
 mod mesh_tests;
 mod pacer;
 mod registry;
+mod requests;
 mod resolver;
 mod roster;
 #[cfg(test)]

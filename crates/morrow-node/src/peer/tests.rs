@@ -333,6 +333,46 @@ async fn slow_peer_misses_messages_but_gets_the_others_whole_and_in_order() {
     assert!(received.into_iter().eq(expected));
 }
 
+/// Sends `count` answers of 1 MiB to a validator that allows a peer 1.5 MB/s, and returns their time.
+async fn measure_answers(count: usize, is_requested: bool) -> Duration {
+    let network = TestNetwork::new(1);
+    let mut endpoint = network.start_endpoint(0, Channel::Bulk, &[]).await;
+    let mut configuration = Configuration::from_genesis(&network.genesis);
+    configuration.change.set_data_budget(1_000_000);
+    endpoint.mesh.enter_epoch(&configuration);
+    let handshaker = network.create_handshaker(1);
+    let _control = (endpoint.connect(&handshaker, Channel::Control).await).unwrap();
+    let bulk = endpoint.connect(&handshaker, Channel::Bulk).await.unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while endpoint.other_mesh.get_link(1).is_none() {
+        assert!(Instant::now() < deadline, "the control channel did not open");
+        endpoint.run_turn();
+    }
+    let Message::Batch(batch) = network.create_batch(1 << 20).message else {
+        unreachable!();
+    };
+    let request = Envelope::new(0, Message::GetBatch(batch.id));
+    for _ in 0..count * usize::from(is_requested) {
+        (endpoint.other_mesh).send(Destination::Peer(MemberId(1)), &request);
+    }
+    let answer = frame::encode_frame(&Envelope::new(0, Message::FetchedBatch(batch)));
+    let started_at = Instant::now();
+    spawn_writer(bulk, answer.repeat(count));
+    endpoint.receive_inputs(count);
+    started_at.elapsed()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unrequested_answer_delays_the_next_read() {
+    assert!(measure_answers(2, false).await > Duration::from_secs(3));
+}
+
+/// At the peer's rate, these answers would take longer than `TIMEOUT`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requested_answers_do_not_count_toward_the_rate_limit() {
+    assert!(measure_answers(100, true).await < TIMEOUT);
+}
+
 /// Returns validator 0's control mesh, and validator 1's connection to it.
 async fn connect_control() -> (Endpoint, Connection) {
     let network = TestNetwork::new(1);
