@@ -109,6 +109,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         view: factory.draw_view(),
         rank: factory.draw_rank(),
     },
+    |_| Message::PauseLiveData(true),
 ];
 
 /// Real values that a member has seen.

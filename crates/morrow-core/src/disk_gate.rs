@@ -101,7 +101,11 @@ impl Machine for DiskGate {
         loop {
             let output = self.machine.poll_output()?;
             match output {
-                Output::Send { .. } | Output::Broadcast(_) if self.is_stalled => continue,
+                Output::Send { .. } | Output::Broadcast(_) | Output::BroadcastExcept { .. }
+                    if self.is_stalled =>
+                {
+                    continue;
+                }
                 Output::WriteLog(_) => self.vote_log.written_at.push_back(self.busy_time),
                 Output::WriteData(_) => self.data_log.written_at.push_back(self.busy_time),
                 _ => {}

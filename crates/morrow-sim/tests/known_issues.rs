@@ -8,13 +8,6 @@ fn run_scenario(text: &str) -> Report {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_validator_on_a_full_link_stays_behind() {
-    let report = run_scenario(include_str!("known_issues/saturated-link.toml"));
-    assert!(report.violations.is_empty(), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_slow_validators_hold_transfers_without_an_outcome() {
     let report = run_scenario(include_str!("known_issues/slow-validators.toml"));
     assert!(

@@ -41,6 +41,10 @@ impl<P, M> Output<P, M> {
                 message: map_message(message),
             },
             Self::Broadcast(message) => Output::Broadcast(map_message(message)),
+            Self::BroadcastExcept { excluded, message } => Output::BroadcastExcept {
+                excluded: excluded.into_iter().map(map_peer).collect(),
+                message: map_message(message),
+            },
             Self::ServeBlock {
                 to,
                 height,

@@ -26,6 +26,8 @@ pub(crate) struct Peers {
     last_received_ns: Vec<u64>,
     /// The peers that have any offense.
     offenders: ValidatorSet,
+    /// The peers that have asked for no live data, each with the end of that pause.
+    pauses: BTreeMap<ValidatorIndex, Duration>,
     /// The stored proofs of this epoch.
     pub evidence: Vec<Arc<Evidence>>,
 }
@@ -37,6 +39,7 @@ impl Peers {
             senders: ValidatorSet::default(),
             last_received_ns: vec![to_nanoseconds(started_at); validator_count],
             offenders: ValidatorSet::default(),
+            pauses: BTreeMap::new(),
             evidence: Vec::new(),
         }
     }
@@ -60,6 +63,16 @@ impl Peers {
 
     pub fn get_idle_time(&self, peer: ValidatorIndex, now: Duration) -> Option<Duration> {
         (self.senders.contains(peer)).then(|| now.saturating_sub(self.get_last_receive_time(peer)))
+    }
+
+    pub fn set_pause_end(&mut self, peer: ValidatorIndex, time: Duration) {
+        self.pauses.insert(peer, time);
+    }
+
+    /// Returns the peers that get no live data at `now`.
+    pub fn list_paused(&mut self, now: Duration) -> Vec<ValidatorIndex> {
+        self.pauses.retain(|_, ends_at| now < *ends_at);
+        self.pauses.keys().copied().collect()
     }
 
     /// Returns whether this is the peer's first offense of the kind.

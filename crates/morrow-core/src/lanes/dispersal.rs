@@ -47,9 +47,9 @@ pub(super) fn send_batch(io: &mut Io, batch: &Arc<Batch>, holders: ValidatorSet)
         for fragment in fragments {
             io.send(fragment.index, Message::Fragment(Arc::new(fragment)));
         }
-        io.broadcast(Message::Fragment(Arc::new(own_fragment)));
+        io.broadcast_live_data(Message::Fragment(Arc::new(own_fragment)));
     } else if recipients.len() == peer_count {
-        io.broadcast(Message::Batch(Arc::clone(batch)));
+        io.broadcast_live_data(Message::Batch(Arc::clone(batch)));
     } else {
         for peer in recipients {
             io.send(peer, Message::Batch(Arc::clone(batch)));

@@ -41,6 +41,14 @@ impl Log {
         self.sync.downloads.get_failure_count(height) >= REFUSED_ATTEMPT_COUNT
     }
 
+    /// Returns whether live batches are of no use yet. A validator whose live data `is_paused` lacks
+    /// the batches of the latest blocks too.
+    pub fn depends_on_downloads(&self, is_paused: bool) -> bool {
+        let lacks_blocks = is_paused && self.sync.network_height > self.tip.height.plus(1);
+        (self.is_behind() || lacks_blocks || !self.sync.is_window_complete())
+            && !self.is_next_block_refused()
+    }
+
     /// Sequenced blocks whose certificates are missing give no receipts, so they count as lag too.
     /// This compares with the known certificates only, so the status also needs fresh evidence.
     pub fn is_caught_up(&self) -> bool {

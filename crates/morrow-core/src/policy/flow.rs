@@ -18,6 +18,10 @@ pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;
 /// How long a validator still serves the batches of a durable block, while the pool has capacity for
 /// them. A peer that lags by more than this downloads whole blocks anyway.
 pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);
+/// How long a validator downloads blocks beside the live data, before it asks its peers to pause that.
+pub const PAUSE_DELAY: DeltaPercent = DeltaPercent(1000);
+/// A pause ends after this time unless it is renewed, because the message that ends it may be lost.
+pub const PAUSE_TIMEOUT: DeltaPercent = DeltaPercent(2000);
 /// The size of the token bucket for bulk answers.
 pub const ANSWER_BURST: DeltaPercent = DeltaPercent(50);
 /// A peer gets no bulk answer while an earlier one has been on its way for this long.

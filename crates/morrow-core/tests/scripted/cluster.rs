@@ -484,6 +484,13 @@ impl Cluster {
             Output::Peers(table) => assert_eq!(table.configuration, self.genesis),
             Output::Send { to, message } => self.send(index, Some(to.as_usize()), message.message),
             Output::Broadcast(message) => self.send(index, None, message.message),
+            Output::BroadcastExcept { excluded, message } => {
+                for to in (0..self.nodes.len()).filter(|to| *to != index) {
+                    if !excluded.contains(&to_member(to)) {
+                        self.send(index, Some(to), message.message.clone());
+                    }
+                }
+            }
             Output::WriteLog(record) => {
                 process.storage.vote_log.append(&record).unwrap();
                 process.log_counts.0 += 1;

@@ -10,10 +10,11 @@ use super::Wakeup;
 use super::link::Link;
 
 /// Who receives a message.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Destination {
     Peer(MemberId),
     All,
+    AllExcept(Vec<MemberId>),
 }
 
 #[derive(Clone)]

@@ -62,7 +62,8 @@ impl MeshLimits {
             Channel::Bulk => Self {
                 read_bytes: 128 * 1024,
                 queue_bytes: (256 * MIB / count).clamp(4 * MIB, 32 * MIB),
-                cost_per_second: get_max_live_rate(count, parameters, data_budget).max(MIN_BULK_BYTE_RATE),
+                cost_per_second: get_max_live_rate(count, parameters, data_budget)
+                    .max(MIN_BULK_BYTE_RATE),
                 // An answer is refunded only once its last byte is read.
                 extra_burst_cost: 2 * channel.get_max_message_bytes(),
                 pause,
@@ -82,10 +83,13 @@ mod tests {
 
     #[test]
     fn hostile_peers_cannot_fill_a_link_within_their_limits() {
-        let limits = MeshLimits::new(Channel::Bulk, 150, &Parameters::default(), morrow_types::DEFAULT_DATA_BUDGET);
-        let link_bytes_per_second = 1_000_000_000 / 8;
-        assert!(
-            49 * limits.cost_per_second < link_bytes_per_second
+        let limits = MeshLimits::new(
+            Channel::Bulk,
+            150,
+            &Parameters::default(),
+            morrow_types::DEFAULT_DATA_BUDGET,
         );
+        let link_bytes_per_second = 1_000_000_000 / 8;
+        assert!(49 * limits.cost_per_second < link_bytes_per_second);
     }
 }

@@ -345,7 +345,10 @@ async fn measure_answers(count: usize, is_requested: bool) -> Duration {
     let bulk = endpoint.connect(&handshaker, Channel::Bulk).await.unwrap();
     let deadline = Instant::now() + TIMEOUT;
     while endpoint.other_mesh.get_link(1).is_none() {
-        assert!(Instant::now() < deadline, "the control channel did not open");
+        assert!(
+            Instant::now() < deadline,
+            "the control channel did not open"
+        );
         endpoint.run_turn();
     }
     let Message::Batch(batch) = network.create_batch(1 << 20).message else {
