@@ -33,12 +33,7 @@ impl PeerClocks {
         if io.clock.accepts_proposal(&io.network, proposal, None) {
             return true;
         }
-        if (self.query).is_none_or(|(_, sent_at)| io.now >= sent_at + io.get_delay(QUERY_INTERVAL))
-        {
-            let nonce = io.draw_bytes();
-            self.query = Some((nonce, io.now));
-            io.broadcast(Message::ClockQuery { nonce });
-        }
+        self.query_peers(io);
         let is_supported = |answer_count: &usize| {
             let peer_times = self.get_peer_times(io, *answer_count);
             (io.clock).accepts_proposal(&io.network, proposal, peer_times)
@@ -47,6 +42,27 @@ impl PeerClocks {
         let spare_count = answer_counts.partition_point(is_supported).checked_sub(1);
         self.reliance = (spare_count.map(|count| (proposal.view, count))).or(self.reliance);
         spare_count.is_some()
+    }
+
+    /// Asks all peers for their witnessed times, unless a query is recent.
+    pub fn query_peers(&mut self, io: &mut Io) {
+        if (self.query).is_none_or(|(_, sent_at)| io.now >= sent_at + io.get_delay(QUERY_INTERVAL))
+        {
+            let nonce = io.draw_bytes();
+            self.query = Some((nonce, io.now));
+            io.broadcast(Message::ClockQuery { nonce });
+        }
+    }
+
+    /// Returns a time that a quorum can accept, if f + 1 peers would refuse this validator's own.
+    pub fn find_earlier_time(&self, io: &Io) -> Option<u64> {
+        let low_ms = self
+            .get_peer_times(io, io.network.get_honest_threshold())?
+            .low_ms;
+        let skew_ms = io.network.parameters.clock_skew_ms;
+        // `low_ms` overestimates a peer's time by the delay of the query.
+        (low_ms < io.clock.witnessed_ms.saturating_sub(skew_ms))
+            .then_some(low_ms.saturating_sub(skew_ms))
     }
 
     /// See [`morrow_types::HealthClaim::spare_clock_count`].

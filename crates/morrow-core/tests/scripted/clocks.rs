@@ -153,15 +153,17 @@ fn blocks_continue_while_half_of_the_clocks_are_behind() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_few_leaders_succeed_while_clocks_are_behind_by_different_times() {
+fn blocks_continue_while_clocks_are_behind_by_different_times() {
     let mut cluster = start_cluster(None);
     set_clock_errors(&mut cluster, [0, 0, -HOUR_MS, -8 * HOUR_MS]);
     for _ in 0..12 {
         let height = cluster.get_status(0).durable_height;
         cluster.run_for(10_000);
-        assert!(cluster.get_status(0).durable_height > height, "known issue");
+        assert!(cluster.get_status(0).durable_height > height);
     }
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(5000);
+    assert_true_block_time(&mut cluster);
 }
 
 #[test]

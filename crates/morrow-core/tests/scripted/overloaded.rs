@@ -81,3 +81,15 @@ fn every_overloaded_validator_blames_one_invalid_share() {
             .all(|node| node.events.contains(&blame))
     );
 }
+
+#[test]
+fn pause_during_a_job_does_not_count_as_a_lasting_overload() {
+    let mut cluster = Cluster::start_all(VALIDATOR_COUNT);
+    wait_for_blocks(&mut cluster, 3);
+    cluster.job_duration = Duration::from_secs(30);
+    cluster.run_for(29_000);
+    cluster.job_duration = Duration::ZERO;
+    cluster.run_until(|cluster| count_overloaded(cluster) > 0);
+    wait_for_blocks(&mut cluster, 3);
+    assert_eq!(count_overloaded(&cluster), 0);
+}
