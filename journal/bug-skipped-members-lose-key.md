@@ -1,28 +1,56 @@
-# A dealer can cheat skipped members, and the group key is lost
+# A dealer could cheat skipped members, and the group key was lost
 
 A model's review of changes of members found it, and the documents of release 0.3.0 admitted it.
-With seven members, one dealer gives a skipped member an invalid share, and two hostile members sign and then leave. Four honest shares remain, and signing takes five. This is open.
+With seven members, one dealer gave a skipped member an invalid share, and two hostile members signed and then left. Four honest shares remained, and signing takes five.
 
 ## Cause
 
-Only its recipient can check an encrypted share, and the threshold is n - f, so every honest share is needed once f members leave.
+Only its recipient could check an encrypted share, and the threshold is n - f, so every honest share is needed once f members leave.
 
-## Why the present dealings allow no fix
+No rule on those dealings helps. A hostile, silent member with valid shares looks like an honest, late one to which a dealer has encrypted noise. The others must finish in the
+first case, and so they do in the second. The honest members then know n - f - 1 points of a polynomial with n - f coefficients.
 
-Take two runs. In the first, a member is hostile and silent, and all dealings are valid. In the second, it is honest and late, and one dealer has encrypted noise to it.
-The others cannot tell the ciphertexts apart, or the encryption would be broken. They must be able to finish the first run, or one member could block every change. So they finish the second too.
-The honest members then know n - f - 1 points of that dealer's polynomial, which has n - f coefficients, and no repair among them yields another. No rule on these messages helps.
+## Fix
+
+Each dealing now also holds a [verifiable encryption](../docs/ceremony.md#cryptography) of every share. Before a member signs a transcript without somebody's approval, it verifies that
+member's ciphertext in each dealing. If one is invalid, it publishes an accusation, which has the effect of the absent member's complaint.
 
 | Option | Result |
 |---|---|
 | Never skip | It is the default. As the only choice, it lets one member block every change. |
-| Keep the old shares until each skipped member has confirmed | One silent member then suspends all erasure, and a quorum of retired shares forges receipts. The network also cannot return to a retired sharing. |
-| Publicly verifiable encryption, or a bivariate sharing | Either would fix it. Both replace the dealing with new cryptography, which [the ceremony's design](key-ceremony.md#absent-members) left for a separate analysis. Neither was built. |
+| Keep the old shares until each skipped member has confirmed | One silent member then suspends all erasure. |
+| Repair from f + 1 helpers, as with a bivariate sharing | One member beyond f could then compute every share. Today that takes a quorum. |
+| Chunked ElGamal with a proof of chunking, after Groth | It reuses its randomness for all recipients, so each card would need a proof of possession, and spare cards would stop working. Its range proof is approximate, so a hostile dealer can make decryption a long search. |
+| Let dealers prove on demand | A dealer does not store its polynomial, and one that leaves need not return. |
+| **Cut and choose over hashed Diffie-Hellman masks** | Chosen. It is the largest, but needs no range proof and no new card, and one recipient can be verified alone. |
+
+Only the last was built. The HPKE ciphertext stays, because a complaint about it is cheap to check.
+
+These details came from attacking the design:
+
+- The dealer's proof of knowledge covers the new ciphertexts. Otherwise a thief of its identity key could sign a damaged copy, and the reveals would disclose the dealer's share.
+- An honest dealing of release 0.3.0 has no such ciphertexts, so their absence exposes nothing. Members refuse to skip beside it, and the coordinator leaves it out if a quorum of others exists.
+- A member whose HPKE share is invalid does not complain if the other one decrypts. A complaint would make it wait for reveals that it does not need.
+- A signer relays the accusation with the reveals, which do not count without it.
+
+## A second cause
+
+I expected that to be all. The seeded test then ran with one honest member skipped beside f hostile ones, and still lost the key. A change could present a card that had served
+an abandoned change, whose secret is erased with that change. Its owner refuses such a change, but a skipped owner is not asked.
+
+Each member now records the cards of every change that it approves or steps in. `step` refuses a card of a change in which it has stepped, or of one for an earlier epoch. That made the test pass.
 
 ## Cost and limits
 
-A change or first ceremony that skips k members tolerates f - k hostile ones until those members have their shares. Skipping takes a decision of a quorum, and the commands print that bound.
+[The guide](../docs/ceremony.md#cost) has the time and the sizes. Earlier releases cannot read the new dealings. The construction has had no external audit.
+
+A member that has sent no unused card cannot be given a share: any other key of it outlives the epoch, and would undo the erasure of that share. Every member must accept that with
+`step --absent`, and the member counts toward f until the next resharing. A spare card avoids it.
 
 ## Tests
 
-`known_issue_honest_members_keep_a_quorum_of_shares_although_one_is_skipped` is expected to fail.
+`every_honest_member_gets_its_share_although_hostile_and_skipped_ones_exceed_f` has the assertion that was expected to fail before. Also
+`skipping_an_honest_member_beside_f_hostile_ones_loses_no_key`, `skipped_member_that_a_dealer_cheated_finishes_without_help`, `spare_card_of_a_cancelled_change_counts_as_absent`,
+`ceremony_of_release_0_3_continues_and_skips_nobody`, and the module `verifiable_encryption`.
+
+The protocol's unit tests hide 2 of 3 repetitions, because they create thousands of dealings. The tests of the command line and one unit test use the real 32 of 224.

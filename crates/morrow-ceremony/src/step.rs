@@ -5,7 +5,7 @@ use morrow_dkg::{Participant, Stage, StepOptions};
 
 use crate::channel::Channel;
 use crate::member_directory::MemberState;
-use crate::report::{Report, describe_tolerance};
+use crate::report::{Report, describe_skip_cost};
 
 /// Signs and stores every message that `participant` owes, and then writes the stored messages that
 /// `channel` lacks. A member that receives no share, or has erased its secret, has no participant.
@@ -50,7 +50,7 @@ fn sign_messages(
         let absent_count = progress.late.len() + roster.count_missing_cards();
         tracing::warn!(
             "{}",
-            describe_tolerance(roster.get_member_count(), absent_count)
+            describe_skip_cost(roster.get_member_count(), absent_count)
         );
     }
 

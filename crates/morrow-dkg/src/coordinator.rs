@@ -6,6 +6,7 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_types::ValidatorIndex;
 
+use crate::message::Ballot;
 use crate::transcript::Transcript;
 use crate::{MessageSet, Round, Stage};
 
@@ -17,6 +18,7 @@ pub fn choose_transcript(
 ) -> Option<Arc<Transcript>> {
     // Members that signed an approved transcript approve no other, unless that one is more recent.
     let approved = (message_set.iter_approved().rev())
+        .filter(|ballot| is_verifiable(message_set, ballot))
         .map(|ballot| &message_set.transcripts[&ballot.transcript].transcript)
         .find(|transcript| {
             message_set
@@ -32,6 +34,10 @@ pub fn choose_transcript(
     Transcript::create(message_set, dealings).ok().map(Arc::new)
 }
 
+fn is_verifiable(message_set: &MessageSet, ballot: &Ballot) -> bool {
+    (message_set.find_unverifiable_dealer(ballot.transcript)).is_none()
+}
+
 /// Every honest member has checked its shares of the coordinator's previous proposal, so what
 /// remains of it after their complaints holds no invalid share for them.
 fn narrow_previous_proposal(
@@ -41,7 +47,8 @@ fn narrow_previous_proposal(
     let coordinator = message_set.roster.get_coordinator(round);
     let previous_round = (round.checked_sub(1))
         .filter(|&previous| message_set.roster.get_coordinator(previous) == coordinator)?;
-    let ballot = (message_set.proposals.keys()).find(|ballot| ballot.round == previous_round)?;
+    let ballot = (message_set.proposals.keys())
+        .find(|ballot| ballot.round == previous_round && is_verifiable(message_set, ballot))?;
     let mut dealings = message_set.transcripts[&ballot.transcript]
         .transcript
         .dealings
@@ -65,6 +72,12 @@ fn select_reviewed_dealings(
         .filter(|(_, digest)| message_set.get_acceptors(digest).len() >= quorum)
         .collect();
     let dealer_quorum = message_set.roster.get_dealer_quorum();
+    // Otherwise a hostile dealer could prevent every skip by dealing in the earlier format.
+    let mut verifiable = dealings.clone();
+    verifiable.retain(|(_, digest)| message_set.dealings[digest].has_verifiable_shares());
+    if verifiable.len() >= dealer_quorum {
+        dealings = verifiable;
+    }
     if message_set.roster.get_resharing().is_some() {
         dealings.sort_by_key(|(_, digest)| Reverse(message_set.get_acceptors(digest).len()));
         dealings.truncate(dealer_quorum);

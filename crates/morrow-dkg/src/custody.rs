@@ -3,10 +3,12 @@
 //! A dealing cannot be taken back, and a card's secret decrypts every dealing that was ever made
 //! for the card. So both uses are tied to one change, by state that the channel cannot alter.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use morrow_crypto::Digest;
-use morrow_types::Configuration;
+use morrow_crypto::{Digest, hash_parts};
+use morrow_types::{Configuration, EpochMember};
+use serde::{Deserialize, Serialize};
 
 use crate::ProposedChange;
 
@@ -71,6 +73,53 @@ pub enum ShareStatus {
     Missing,
     /// The configuration does not list the member.
     NotMember,
+}
+
+/// The cards of a change that a member has approved or stepped in.
+///
+/// A card does not show that its secret was erased with another change. If its owner is then
+/// skipped, it gets no share, so the other members must remember the card.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SeenCards {
+    /// The digest of the change.
+    pub change: Digest,
+    /// The epoch that the change starts.
+    epoch: u64,
+    key_digests: BTreeSet<Digest>,
+}
+
+impl SeenCards {
+    /// Returns the cards of `proposed`.
+    pub fn new(proposed: &ProposedChange) -> Self {
+        Self {
+            change: proposed.compute_digest(),
+            epoch: proposed.change.epoch,
+            key_digests: (proposed.iter_cards())
+                .map(|(_, card)| hash_parts(&[&card.keys.encryption_keys]))
+                .collect(),
+        }
+    }
+
+    /// Returns the next members of `proposed` whose secrets may be erased with this change: by its
+    /// cancellation, or with its shares, which exist only if a quorum `has_stepped` in it.
+    pub fn list_reused_cards<'a>(
+        &self,
+        proposed: &'a ProposedChange,
+        has_stepped: bool,
+    ) -> Vec<&'a EpochMember> {
+        let may_erase = (has_stepped || self.epoch < proposed.change.epoch)
+            && self.change != proposed.compute_digest();
+        (proposed.iter_cards())
+            .filter(|(_, card)| {
+                may_erase
+                    && self
+                        .key_digests
+                        .contains(&hash_parts(&[&card.keys.encryption_keys]))
+            })
+            .filter_map(|(id, _)| proposed.change.find_member(id))
+            .collect()
+    }
 }
 
 impl ProposedChange {

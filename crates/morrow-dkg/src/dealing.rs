@@ -10,7 +10,8 @@ use zeroize::Zeroizing;
 use crate::encryption::{DecryptionKey, EncryptedShare};
 use crate::key_exchange::{EphemeralSecret, ProvenPoint};
 use crate::secret::draw_secret_bytes;
-use crate::{Roster, hash_to_scalar, hash_value};
+use crate::verifiable_encryption::VerifiableShares;
+use crate::{MemberSecret, Roster, hash_to_scalar, hash_value};
 
 /// The G2 commitments sum to the group key. The G1 commitments yield the public share of every
 /// member, also of an absent one.
@@ -23,6 +24,12 @@ pub struct Dealing {
     pub shares: Vec<EncryptedShare>,
     /// `None` in version 1.
     pub ephemeral_key: Option<ProvenPoint>,
+    /// `None` before release 0.4.0.
+    #[borsh(
+        serialize_with = "morrow_types::serialize_extension",
+        deserialize_with = "morrow_types::deserialize_extension"
+    )]
+    pub verifiable_shares: Option<VerifiableShares>,
 }
 
 /// A batched Schnorr proof, `response = nonce + Σ challenge^(k+1) a_k`, that holds in both groups.
@@ -77,7 +84,17 @@ impl Dealing {
             let share = Zeroizing::new(secret.evaluate_share(recipient.0));
             encrypt_share(roster, dealer, recipient, key, &share)
         });
-        Self::create_with_shares(roster, dealer, secret, key, shares.collect())
+        let verifiable_shares = VerifiableShares::encrypt(roster, dealer, |recipient| {
+            secret.evaluate_share(recipient.0)
+        });
+        Self::create_with_shares(
+            roster,
+            dealer,
+            secret,
+            key,
+            shares.collect(),
+            Some(verifiable_shares),
+        )
     }
 
     pub fn create_with_shares(
@@ -86,6 +103,7 @@ impl Dealing {
         secret: &Polynomial<Scalar>,
         key: &EphemeralSecret,
         shares: Vec<EncryptedShare>,
+        verifiable_shares: Option<VerifiableShares>,
     ) -> Self {
         let nonce = Zeroizing::new(draw_scalar());
         let mut dealing = Self {
@@ -98,6 +116,7 @@ impl Dealing {
             },
             shares,
             ephemeral_key: Some(key.prove_public_key(roster, dealer)),
+            verifiable_shares,
         };
         let challenge = dealing.derive_challenge(roster, dealer);
         dealing.proof.response = (*nonce + sum_powers(secret, challenge)).to_bytes();
@@ -117,6 +136,10 @@ impl Dealing {
                 &(statement, &self.shares, &self.ephemeral_key),
             ),
         };
+        // An accusation about an altered copy would likewise open the original.
+        let digest = (self.verifiable_shares.as_ref()).map_or(digest, |shares| {
+            hash_value("morrow/v2/dkg-verifiable-shares", &(digest, shares))
+        });
         hash_to_scalar(&digest.0)
     }
 }
@@ -129,11 +152,14 @@ pub struct ReceivedDealing {
     g1_polynomial: OnceLock<Result<Polynomial<G1>, DealingError>>,
     g2_polynomial: OnceLock<Result<Polynomial<G2>, DealingError>>,
     verdict: OnceLock<Result<(), DealingError>>,
+    /// The results of [`Self::has_invalid_encryption`], by recipient.
+    encryption_verdicts: Vec<OnceLock<bool>>,
 }
 
 impl ReceivedDealing {
     pub fn new(roster: Arc<Roster>, dealer: ValidatorIndex, dealing: Arc<Dealing>) -> Self {
         Self {
+            encryption_verdicts: vec![OnceLock::new(); roster.get_member_count()],
             roster,
             dealer,
             dealing,
@@ -176,9 +202,45 @@ impl ReceivedDealing {
             .is_some_and(|share| self.check_share(recipient, &share))
     }
 
+    /// Returns the valid share of `recipient` from either of its encryptions.
+    pub fn find_share(
+        &self,
+        recipient: ValidatorIndex,
+        secret: &MemberSecret,
+    ) -> Option<Zeroizing<Scalar>> {
+        (self.decrypt_share(recipient, &self.derive_key(recipient, secret)?))
+            .filter(|share| self.check_share(recipient, share))
+            .or_else(|| {
+                let context = self.roster.get_share_context(self.dealer, recipient);
+                let public_share = self.compute_public_share(recipient)?;
+                let shares = self.dealing.verifiable_shares.as_ref()?;
+                shares.decrypt_share(&context, recipient, secret, public_share)
+            })
+    }
+
+    pub fn has_verifiable_shares(&self) -> bool {
+        self.dealing.verifiable_shares.is_some()
+    }
+
+    /// Returns whether the verifiable encryption for `recipient` proves the dealer dishonest.
+    pub fn has_invalid_encryption(&self, recipient: ValidatorIndex) -> bool {
+        let verdict = self.encryption_verdicts.get(recipient.as_usize());
+        let Some((verdict, shares)) = verdict.zip(self.dealing.verifiable_shares.as_ref()) else {
+            return false;
+        };
+        *verdict.get_or_init(|| {
+            (self.compute_public_share(recipient)).is_none_or(|share| {
+                !shares.verify_share(&self.roster, self.dealer, recipient, share)
+            })
+        })
+    }
+
     pub fn check_share(&self, recipient: ValidatorIndex, share: &Scalar) -> bool {
-        self.get_g1_polynomial()
-            .is_ok_and(|points| points.evaluate_share(recipient.0) == G1::generator() * *share)
+        self.compute_public_share(recipient) == Some(G1::generator() * *share)
+    }
+
+    fn compute_public_share(&self, recipient: ValidatorIndex) -> Option<G1> {
+        Some(self.get_g1_polynomial().ok()?.evaluate_share(recipient.0))
     }
 
     fn check_proof(&self) -> Result<(), DealingError> {

@@ -152,7 +152,7 @@ impl ReceivedDealing {
     }
 }
 
-fn get_card_point(roster: &Roster, member: ValidatorIndex) -> Option<G1> {
+pub fn get_card_point(roster: &Roster, member: ValidatorIndex) -> Option<G1> {
     G1::from_bytes(
         roster.parties[member.as_usize()]
             .encryption_keys

@@ -2,11 +2,12 @@
 //!
 //! | Message | Author | Content |
 //! |---|---|---|
-//! | dealing | each member | Commitments to a random polynomial, and one encrypted share per member |
+//! | dealing | each member | Commitments to a random polynomial, and two encryptions of each member's share |
 //! | review | each member | The dealings whose share is valid, and a complaint for each other one |
 //! | proposal | the round's coordinator | A transcript: a set of dealings and their sum |
 //! | approval | each member | At most one transcript per round |
-//! | reveal | each member | Its share of a dealing that a complaint proves dishonest |
+//! | accusation | each member | A dealing whose verifiable encryption for an absent member is invalid |
+//! | reveal | each member | Its share of a dealing that a complaint or accusation proves dishonest |
 //! | signature | each member | The transcript that a quorum approved in the round |
 //! | seed share | each member | Its share of `seed(0)`, once a quorum has signed in one round |
 //!
@@ -37,10 +38,11 @@ mod secret;
 mod tests;
 mod transcript;
 mod validation;
+mod verifiable_encryption;
 mod version_1;
 
 pub use change_file::{ChangeFile, ProposedChange};
-pub use custody::{CardState, DealingRefusal, LocalEpoch, ShareStatus};
+pub use custody::{CardState, DealingRefusal, LocalEpoch, SeenCards, ShareStatus};
 pub use dealing::DealingError;
 pub use genesis::AuditError;
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};

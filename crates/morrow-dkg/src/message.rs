@@ -16,8 +16,8 @@ use crate::key_exchange::Disclosure;
 use crate::transcript::Transcript;
 use crate::{Roster, version_1};
 
-/// The limit on one file. A dealing for 300 members has 52 KiB.
-pub const MAX_MESSAGE_BYTES: usize = 128 * 1024;
+/// The limit on one file. A dealing for 300 members has 370 KiB.
+pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
 /// The limit on the entries of one review or reveal, which keeps it below [`MAX_MESSAGE_BYTES`].
 pub const MAX_ENTRY_COUNT: usize = 512;
 
@@ -35,6 +35,7 @@ pub enum Body {
     Reveal(Vec<RevealedShare>),
     Signature(Ballot),
     SeedShare(Arc<SignedShares>),
+    Accusation(Accusation),
 }
 
 /// The author's verdicts on well-formed dealings, each named by its message digest.
@@ -49,6 +50,13 @@ pub struct Complaint {
     pub dealing: Digest,
     /// Opens only what this dealing's dealer encrypted to the author.
     pub key: Disclosure,
+}
+
+/// The claim, which anyone can check, that the verifiable encryption for `recipient` is invalid.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Accusation {
+    pub dealing: Digest,
+    pub recipient: ValidatorIndex,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -195,6 +203,7 @@ impl Message {
             Body::Reveal(_) => "reveal",
             Body::Signature(_) => "signature",
             Body::SeedShare(_) => "seed-share",
+            Body::Accusation(_) => "accusation",
         }
     }
 

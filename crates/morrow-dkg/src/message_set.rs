@@ -78,7 +78,7 @@ impl MessageSet {
             }
             Body::Approval(ballot) => add_vote(&mut self.approvals, *ballot),
             Body::Signature(ballot) => add_vote(&mut self.signatures, *ballot),
-            Body::Proposal(..) | Body::Reveal(_) | Body::SeedShare(_) => {}
+            Body::Proposal(..) | Body::Reveal(_) | Body::SeedShare(_) | Body::Accusation(_) => {}
         }
         self.messages.insert(digest, message);
         self.validation = OnceLock::new();

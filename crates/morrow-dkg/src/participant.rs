@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 use crate::coordinator::choose_transcript;
 use crate::dealing::{Dealing, interpolate_share};
 use crate::genesis::get_seed_statement;
-use crate::message::{Ballot, Body, Complaint, MAX_ENTRY_COUNT, RevealedShare, Review};
+use crate::message::{Accusation, Ballot, Body, Complaint, MAX_ENTRY_COUNT, RevealedShare, Review};
 use crate::message_set::get_voters;
 use crate::transcript::{Transcript, Weights, find_dealings};
 use crate::{MemberSecret, Message, MessageSet, Roster, RosterError, Round, TranscriptError};
@@ -71,6 +71,10 @@ pub enum Obstacle {
         "this member has no valid share from dealer {0} until a quorum of members answers its complaint"
     )]
     MissingShare(ValidatorIndex),
+    #[error(
+        "the dealing of dealer {0} has the format of a release before 0.4.0, so nobody can verify the shares of late members; wait for their approvals, try the next round, or start again with new cards"
+    )]
+    UnverifiableDealing(ValidatorIndex),
     #[error("no transcript has a quorum of signatures")]
     Undecided,
     #[error(transparent)]
@@ -198,7 +202,7 @@ impl Participant {
         match self.approve_proposal(message_set, round) {
             Ok(Some(action)) => Ok(Some(action)),
             other => {
-                (self.sign_transcript(message_set, round, options)).map_or(other, |a| Ok(Some(a)))
+                (self.sign_transcript(message_set, round, options)?).map_or(other, |a| Ok(Some(a)))
             }
         }
     }
@@ -224,8 +228,7 @@ impl Participant {
         });
         let mut review = Review::default();
         for (&digest, dealing) in unreviewed.take(MAX_ENTRY_COUNT) {
-            let key = dealing.derive_key(self.index, &self.secret)?;
-            if dealing.has_valid_share(self.index, &key) {
+            if dealing.find_share(self.index, &self.secret).is_some() {
                 review.accepted.push(digest);
             } else {
                 let key = dealing.disclose_key(self.index, &self.secret)?;
@@ -236,7 +239,7 @@ impl Participant {
         (review.accepted.len() + review.complaints.len() > 0).then_some(Body::Review(review))
     }
 
-    /// Only a valid complaint exposes a dealing, so no share of an honest dealer is ever revealed.
+    /// Only a valid complaint or accusation exposes a dealing, so no share of an honest dealer is ever revealed.
     fn reveal_shares(&self, message_set: &MessageSet) -> Option<Body> {
         let revealed: BTreeSet<Digest> = (message_set.iter_messages_of(self.index))
             .flat_map(|message| match &message.body {
@@ -326,16 +329,20 @@ impl Participant {
             .map(drop)
     }
 
-    /// Waiting for every member to approve this very transcript is what leaves every honest member with a share.
+    /// Every honest member has a share of a signed transcript: it has approved that transcript, or
+    /// the signer has verified its ciphertexts, or a quorum has revealed the dealing.
     fn sign_transcript(
         &self,
         message_set: &MessageSet,
         round: Round,
         options: &StepOptions,
-    ) -> Action {
-        let ballot = message_set
+    ) -> Result<Action, Obstacle> {
+        let Some(ballot) = message_set
             .iter_approved()
-            .find(|ballot| ballot.round == round)?;
+            .find(|ballot| ballot.round == round)
+        else {
+            return Ok(None);
+        };
         let (received, validation) = (
             &message_set.transcripts[&ballot.transcript],
             message_set.get_validation(),
@@ -345,11 +352,22 @@ impl Participant {
             || validation.find_unrepaired(&received.transcript).is_some()
             || !(options.skip_late_approvals || message_set.list_unanswered(ballot).is_empty())
         {
-            return None;
+            return Ok(None);
+        }
+        if let Some(dealer) = message_set.find_unverifiable_dealer(ballot.transcript) {
+            return Err(Obstacle::UnverifiableDealing(dealer));
+        }
+        if let Some(accusation) = find_accusation(message_set, ballot.transcript) {
+            // The accusation has no effect if a copy of this member has made a false claim.
+            let is_repeated = (message_set.iter_messages_of(self.index))
+                .any(|message| matches!(message.body, Body::Accusation(own) if own == accusation));
+            return Ok(
+                (!is_repeated).then(|| (Body::Accusation(accusation), vec![accusation.dealing]))
+            );
         }
         let mut support = list_transcript_support(message_set, ballot);
         support.extend(message_set.approvals[&ballot].values());
-        Some((Body::Signature(ballot), support))
+        Ok(Some((Body::Signature(ballot), support)))
     }
 
     /// No share of `seed(0)` exists before the decision, so a valid seed proves the decision.
@@ -396,10 +414,8 @@ impl Participant {
         message_set: &MessageSet,
         digest: &Digest,
     ) -> Option<Zeroizing<Scalar>> {
-        let dealing = &message_set.dealings[digest];
-        let key = dealing.derive_key(self.index, &self.secret)?;
         (message_set.get_acceptors(digest).contains(self.index))
-            .then(|| dealing.decrypt_share(self.index, &key))?
+            .then(|| message_set.dealings[digest].find_share(self.index, &self.secret))?
     }
 
     fn repair_share(&self, message_set: &MessageSet, digest: &Digest) -> Option<Zeroizing<Scalar>> {
@@ -411,6 +427,21 @@ impl Participant {
         (shares.len() >= message_set.roster.get_quorum())
             .then(|| Zeroizing::new(interpolate_share(&shares, self.index)))
     }
+}
+
+/// Verifies the ciphertexts of each member that has not approved `transcript`.
+fn find_accusation(message_set: &MessageSet, transcript: Digest) -> Option<Accusation> {
+    let recipients = message_set.list_unconfirmed(transcript);
+    (message_set.transcripts[&transcript]
+        .transcript
+        .iter_digests())
+    .filter(|digest| !message_set.get_validation().exposures.contains_key(digest))
+    .flat_map(|dealing| {
+        recipients
+            .iter()
+            .map(move |&recipient| Accusation { dealing, recipient })
+    })
+    .find(|claim| message_set.dealings[&claim.dealing].has_invalid_encryption(claim.recipient))
 }
 
 fn list_dealings(message_set: &MessageSet, transcript: &Transcript) -> Vec<Digest> {
@@ -427,6 +458,6 @@ fn list_transcript_support(message_set: &MessageSet, ballot: Ballot) -> Vec<Dige
         .iter_exposures(&received.transcript);
     let mut support = list_dealings(message_set, &received.transcript);
     support.push(received.proposal);
-    support.extend(exposures.flat_map(|exposure| &exposure.reveals));
+    support.extend(exposures.flat_map(|exposure| exposure.proof.iter().chain(&exposure.reveals)));
     support
 }

@@ -7,7 +7,7 @@ use morrow_crypto::{Digest, Field, Scalar, SignedShares, Verifier};
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use crate::genesis::get_seed_statement;
-use crate::message::{Body, Complaint, RevealedShare};
+use crate::message::{Accusation, Body, Complaint, RevealedShare};
 use crate::transcript::Transcript;
 use crate::{DealingError, Message, MessageSet, TranscriptError};
 
@@ -40,10 +40,13 @@ pub struct Fault {
     pub evidence: Vec<String>,
 }
 
-/// A dealing with a valid complaint. Its dealer is dishonest, so its polynomial is no secret.
+/// A dealing with a valid complaint or accusation. Its dealer is dishonest, so its polynomial is no secret.
 #[derive(Default)]
 pub struct Exposure {
+    /// The members whose share is proven invalid.
     pub complainers: ValidatorSet,
+    /// The digest of one complaint or accusation, without which `reveals` do not count.
+    pub proof: Option<Digest>,
     /// Valid shares by holder. A quorum of them determines every member's share.
     pub shares: BTreeMap<ValidatorIndex, Scalar>,
     /// The digests of the messages that hold `shares`.
@@ -79,6 +82,11 @@ impl ValidationResult {
             }
         }
         for message in message_set.messages.values() {
+            if let Body::Accusation(accusation) = message.body {
+                validation.check_accusation(message_set, message, accusation);
+            }
+        }
+        for message in message_set.messages.values() {
             match &message.body {
                 Body::Reveal(shares) => {
                     for share in shares {
@@ -111,6 +119,12 @@ impl ValidationResult {
             offense,
             evidence: evidence.iter().map(|m| m.get_file_name()).collect(),
         });
+    }
+
+    fn expose_dealing(&mut self, dealing: Digest, recipient: ValidatorIndex, proof: &Message) {
+        let exposure = self.exposures.entry(dealing).or_default();
+        exposure.complainers.insert(recipient);
+        exposure.proof.get_or_insert(proof.get_digest());
     }
 
     fn check_equivocations(&mut self, message_set: &MessageSet) {
@@ -152,8 +166,31 @@ impl ValidationResult {
             self.blame(author, Offense::FalseComplaint(dealer), &evidence);
             return;
         }
-        (self.exposures.entry(digest).or_default().complainers).insert(author);
+        self.expose_dealing(digest, author, message);
         self.blame(dealer, Offense::InvalidShare(author), &evidence);
+    }
+
+    fn check_accusation(
+        &mut self,
+        message_set: &MessageSet,
+        message: &Message,
+        accusation: Accusation,
+    ) {
+        let (author, digest, recipient) =
+            (message.author, accusation.dealing, accusation.recipient);
+        let is_relevant =
+            !self.false_claimants.contains(author) && !self.exposures.contains_key(&digest);
+        let Some(dealing) = message_set.dealings.get(&digest).filter(|_| is_relevant) else {
+            return;
+        };
+        let evidence = [message, &message_set.messages[&digest]];
+        if dealing.has_invalid_encryption(recipient) {
+            self.expose_dealing(digest, recipient, message);
+            self.blame(dealing.dealer, Offense::InvalidShare(recipient), &evidence);
+        } else {
+            self.false_claimants.insert(author);
+            self.blame(author, Offense::FalseComplaint(dealing.dealer), &evidence);
+        }
     }
 
     fn check_reveal(

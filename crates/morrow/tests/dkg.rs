@@ -19,6 +19,15 @@ impl Workspace {
         Self(tempfile::tempdir().unwrap())
     }
 
+    /// Extracts the fixture `name` with the further `flags` of tar.
+    fn extract_fixture(name: &str, flags: &str) -> Self {
+        let (workspace, root) = (Self::new(), env!("CARGO_MANIFEST_DIR"));
+        workspace.run_script(&format!(
+            "tar --no-same-owner -xzf '{root}/tests/fixtures/{name}/ceremony.tar.gz' {flags}"
+        ));
+        workspace
+    }
+
     /// Returns four members, in `m0` to `m3`, that have joined one ceremony.
     fn join_members() -> Self {
         let workspace = Self::new();
@@ -106,18 +115,18 @@ impl Workspace {
         Setup::load(&self.get_path(&format!("v{index}/config.toml"))).unwrap()
     }
 
-    /// Member 0 alters the last ciphertext of its dealing, and signs the result.
+    /// Member 0 alters the last HPKE ciphertext of its dealing, and signs the result.
     fn deal_invalid_share_to_last_member(&self) {
         const SIGNATURE_BYTES: usize = 64;
-        /// The option's tag, a point and a proof follow the ciphertexts.
-        const EPHEMERAL_KEY_BYTES: usize = 1 + 48 + 64;
+        /// The header, the commitments, the proof and the 4 ciphertexts end here.
+        const CIPHERTEXT_END: usize = 49 + (4 + 3 * 48) + (4 + 3 * 96) + 176 + (4 + 4 * 80);
         self.step(0, "");
         let paths = self.list_files("channel");
         // The dealing sorts before the review.
         let dealing_path = paths.iter().min().unwrap();
         let mut bytes = fs::read(dealing_path).unwrap();
         bytes.truncate(bytes.len() - SIGNATURE_BYTES);
-        *bytes.iter_mut().nth_back(EPHEMERAL_KEY_BYTES).unwrap() ^= 1;
+        bytes[CIPHERTEXT_END - 1] ^= 1;
 
         let text = fs::read_to_string(self.get_path("m0/secret.key")).unwrap();
         let seed: Digest = text.trim().split_once(':').unwrap().1.parse().unwrap();
@@ -218,11 +227,35 @@ fn absent_member_is_reported_and_finishes_later() {
 }
 
 #[test]
-fn finish_moves_the_secret_to_the_key_file_which_still_answers_a_late_complaint() {
+fn skipped_member_that_a_dealer_cheated_finishes_without_help() {
     let workspace = Workspace::join_members();
     workspace.deal_invalid_share_to_last_member();
     workspace.step_until_idle(3, "--skip-late reviews");
-    workspace.step_until_idle(3, "--skip-late approvals");
+    let report = workspace.step_until_idle(3, "--skip-late approvals");
+    assert_eq!(report["cheaters"], json!([]));
+    assert_eq!(workspace.step(3, "")["stage"], "complete");
+    workspace.finish(3);
+}
+
+#[test]
+fn ceremony_of_release_0_3_continues_and_skips_nobody() {
+    let workspace = Workspace::extract_fixture("ceremony-v2", "--strip-components 1 undecided");
+    let report = workspace.step_until_idle(3, "--skip-late approvals");
+    assert!(
+        report["obstacle"]
+            .as_str()
+            .unwrap()
+            .contains("before 0.4.0"),
+        "{report}"
+    );
+    workspace.step(3, "");
+    assert_eq!(workspace.step_until_idle(4, "")["stage"], "complete");
+    workspace.finish(3);
+}
+
+#[test]
+fn finish_moves_the_secret_to_the_key_file_which_still_answers_a_late_complaint() {
+    let workspace = Workspace::extract_fixture("ceremony-v2", "--strip-components 1 decided");
     for index in 0..3 {
         workspace.finish(index);
         assert!(!workspace.get_path(&format!("m{index}/secret.key")).exists());
@@ -450,16 +483,7 @@ fn bad_input_names_its_cause() {
 
 #[test]
 fn version_1_ceremony_verifies_and_accepts_no_further_step() {
-    let workspace = Workspace::new();
-    let path = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/fixtures/ceremony-v1/ceremony.tar.gz"
-    );
-    let mut command = Command::new("tar");
-    command
-        .args(["--no-same-owner", "-xzf", path])
-        .current_dir(&workspace.0);
-    assert!(command.status().unwrap().success());
+    let workspace = Workspace::extract_fixture("ceremony-v1", "");
     let report = workspace
         .run_ok("verify --roster roster.json --channel channel --genesis v0/genesis.json --json");
     let report: Value = serde_json::from_str(&report).unwrap();

@@ -36,6 +36,7 @@ pub fn approve_change(
     // The operator has chosen this change, even if the member then turns out unable to approve it.
     store.withdraw_other_approval(proposed)?;
     check_own_card(store, proposed, member)?;
+    store.record_cards(proposed)?;
     let outcome = approvals.add_signature(member, signer, Some(store))?;
     if let SigningOutcome::Signed(_) = outcome {
         store.record_approval(proposed)?;

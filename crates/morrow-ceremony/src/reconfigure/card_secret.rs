@@ -137,7 +137,9 @@ impl KeyStore {
         let Some(card) = self.find_card(proposed)? else {
             return Ok(None);
         };
-        let has_stepped = self.get_ceremony_directory(proposed).exists();
+        let has_stepped = self
+            .get_ceremony_directory(proposed.compute_digest())
+            .exists();
         let can_serve = card.file.state.can_serve(proposed, has_stepped);
         ensure!(
             has_stepped || !card.file.has_unknown_use(),

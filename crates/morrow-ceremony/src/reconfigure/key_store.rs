@@ -3,6 +3,7 @@
 //! ```text
 //! approved-change.json   the change that the operator approved most recently
 //! ceremonies/CHANGE/     the messages that the member has signed for the change with that digest
+//! seen-cards/            the cards of each change that the member has approved or stepped in
 //! ```
 
 use std::os::unix::fs::MetadataExt;
@@ -153,8 +154,8 @@ impl KeyStore {
         Ok(change)
     }
 
-    pub(super) fn get_ceremony_directory(&self, proposed: &ProposedChange) -> PathBuf {
-        (self.directory.join(CEREMONY_DIRECTORY_NAME)).join(proposed.compute_digest().to_string())
+    pub(super) fn get_ceremony_directory(&self, change: Digest) -> PathBuf {
+        (self.directory.join(CEREMONY_DIRECTORY_NAME)).join(change.to_string())
     }
 
     /// Makes `proposed` the only change for which this member deals without a digest.

@@ -16,6 +16,7 @@ mod network;
 mod propose;
 mod ready;
 mod recover;
+mod seen_cards;
 mod signatures;
 mod status;
 mod step;

@@ -10,7 +10,7 @@ use super::change_file::{INCOMPLETE_MESSAGE, check_protocol_version, read_outcom
 use super::description::format_members;
 use super::signatures::SignatureSet;
 use super::{AdminSigner, KeyStore, SigningOutcome};
-use crate::report::describe_tolerance;
+use crate::report::describe_skip_cost;
 
 /// The proof that this member has stored a verified share of an approved change.
 pub struct Readiness<'a> {
@@ -111,6 +111,6 @@ pub(super) fn describe_skip_list(
     Ok(format!(
         "Skipping {} counts toward f: {}.",
         format_members(&members),
-        describe_tolerance(next.members.len(), count)
+        describe_skip_cost(next.members.len(), count)
     ))
 }

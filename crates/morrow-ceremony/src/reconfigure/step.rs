@@ -64,7 +64,9 @@ impl Session {
             anyhow::Ok((card, participant))
         };
         let recipient = card.map(create_recipient).transpose()?;
-        let directory = MemberDirectory::create(&store.get_ceremony_directory(proposed))?;
+        store.record_cards(proposed)?;
+        let directory =
+            MemberDirectory::create(&store.get_ceremony_directory(proposed.compute_digest()))?;
         directory.save_roster(&roster)?;
         let mut state = MemberState::open(directory, roster)?;
         let channel = Channel::read(channel, &mut state.message_set)?;
@@ -202,5 +204,18 @@ fn check_request(
         format_members(&absent_members),
         describe_tolerance(proposed.change.members.len(), absent_members.len())
     );
+    if !change.is_active() {
+        let mut members = store.list_reused_cards(proposed)?;
+        members.retain(|member| !request.absent_members.contains(&member.id));
+        ensure!(
+            members.is_empty(),
+            "the card of {} has already served another change, so its secret may be erased; propose the change again with new cards. If their owners are absent, pass their ids with --absent, but {}",
+            format_members(&members),
+            describe_tolerance(
+                proposed.change.members.len(),
+                members.len() + absent_members.len()
+            )
+        );
+    }
     Ok(approved_digest)
 }

@@ -15,7 +15,7 @@ use super::description::format_members;
 use super::network::RunningNetwork;
 use super::ready::{describe_skip_list, sort_members};
 use super::signatures::SignatureSet;
-use crate::report::describe_tolerance;
+use crate::report::describe_skip_cost;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -57,7 +57,7 @@ pub fn submit_change(
     ensure!(
         missing.iter().all(|member| members.contains(&member.id)),
         "{progress}. After a quorum has run `morrow reconfigure skip`, --skip-late proceeds, but {}",
-        describe_tolerance(next.change.members.len(), missing.len())
+        describe_skip_cost(next.change.members.len(), missing.len())
     );
     let mut signatures = Vec::new();
     if !members.is_empty() {

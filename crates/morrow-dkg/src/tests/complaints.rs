@@ -6,7 +6,7 @@ use super::fixture::*;
 use crate::dealing::Dealing;
 use crate::key_exchange::Disclosure;
 use crate::message::{Body, Complaint, RevealedShare, Review};
-use crate::{Message, Obstacle, Offense, Stage, StepOptions};
+use crate::{Message, Offense, Stage, StepOptions};
 
 pub fn sign_complaint(
     ceremony: &Ceremony,
@@ -47,7 +47,10 @@ fn ciphertext_that_does_not_decrypt_is_provable() {
     ];
     for change in changes {
         let (ceremony, mut message_set) = Ceremony::new(4);
-        let mut dealing = Dealing::generate(&ceremony.roster, to_index(3));
+        let Body::Dealing(dealing) = ceremony.deal_with_offset(3, &[1], 1).body else {
+            unreachable!()
+        };
+        let mut dealing = Dealing::clone(&dealing);
         change(&mut dealing);
         message_set.insert(ceremony.sign_dealing(3, dealing));
         ceremony.step_until_idle(&mut message_set, 0..3, StepOptions::default());
@@ -119,23 +122,27 @@ fn absent_member_that_a_dealer_cheated_gets_its_share_from_the_others() {
     let (ceremony, mut message_set) = Ceremony::new(7);
     let dealing = ceremony.deal_with_offset(6, &[5], 1);
     message_set.insert(dealing.clone());
-    ceremony.run_round(&mut message_set, 0..5, 0);
-    let genesis = ceremony.assert_working_key(&message_set, 0..5);
-    assert!(list_dealers(&message_set).contains(&6));
-
-    ceremony.step_until_idle(&mut message_set, 5..6, StepOptions::default());
+    let options = StepOptions {
+        skip_late_reviews: true,
+        ..StepOptions::default()
+    };
+    ceremony.step_until_idle(&mut message_set, 0..5, options);
+    ceremony.run_round(&mut message_set, 0..1, 0);
+    assert_eq!(count_messages(&message_set, "accusation"), 1);
     assert_eq!(message_set.get_progress(0).stage, Stage::Reveals);
     let share = RevealedShare {
         dealing: dealing.get_digest(),
         share: [1; 32],
     };
     message_set.insert(ceremony.sign(6, Body::Reveal(vec![share])));
-    ceremony.step_until_idle(&mut message_set, 0..4, StepOptions::default());
-    let error = ceremony.members[5].compute_share(&message_set).unwrap_err();
-    assert_eq!(error, Obstacle::MissingShare(to_index(6)));
+    ceremony.run_round(&mut message_set, 0..4, 0);
+    assert_eq!(count_messages(&message_set, "signature"), 0);
     assert_eq!(message_set.get_progress(0).late, [to_index(4)]);
 
-    ceremony.step_until_idle(&mut message_set, 4..5, StepOptions::default());
+    ceremony.run_round(&mut message_set, 0..5, 0);
+    let genesis = ceremony.assert_working_key(&message_set, 0..5);
+    assert!(list_dealers(&message_set).contains(&6));
+    ceremony.step_until_idle(&mut message_set, 5..6, StepOptions::default());
     assert_eq!(ceremony.assert_working_key(&message_set, 1..6), genesis);
     for message in message_set.messages.values() {
         if let Body::Reveal(shares) = &message.body {

@@ -14,6 +14,7 @@ use crate::dealing::{Dealing, draw_polynomial, encrypt_share};
 use crate::key_exchange::{Disclosure, EphemeralSecret};
 use crate::message::{Ballot, Body};
 use crate::transcript::Transcript;
+use crate::verifiable_encryption::VerifiableShares;
 use crate::{
     Card, FORMAT_VERSION, MemberSecret, Message, MessageSet, Offense, Participant, Roster,
     RosterFile, Round, StepOptions,
@@ -123,12 +124,16 @@ impl Ceremony {
     pub fn deal_with_offset(&self, dealer: usize, victims: &[usize], offset: i64) -> Message {
         let (roster, secret) = (&self.roster, draw_polynomial(self.roster.get_quorum()));
         let key = EphemeralSecret::generate();
-        let mut dealing = Dealing::create_with_key(roster, to_index(dealer), &secret, &key);
-        for &victim in victims {
-            let share = secret.evaluate_share(victim as u16) + Scalar::from_i64(offset);
-            dealing.shares[victim] =
-                encrypt_share(roster, to_index(dealer), to_index(victim), &key, &share);
-        }
+        let index = to_index(dealer);
+        let get_share = |member: ValidatorIndex| {
+            let offset = offset * i64::from(victims.contains(&member.as_usize()));
+            secret.evaluate_share(member.0) + Scalar::from_i64(offset)
+        };
+        let shares = (roster.iter_members())
+            .map(|member| encrypt_share(roster, index, member, &key, &get_share(member)));
+        let verifiable = Some(VerifiableShares::encrypt(roster, index, get_share));
+        let dealing =
+            Dealing::create_with_shares(roster, index, &secret, &key, shares.collect(), verifiable);
         self.sign_dealing(dealer, dealing)
     }
 

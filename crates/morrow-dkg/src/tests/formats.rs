@@ -1,7 +1,9 @@
 //! Damaged, foreign and oversized files.
 
 use super::fixture::*;
+use crate::dealing::draw_scalar;
 use crate::message::{Body, Complaint, MAX_ENTRY_COUNT, Review};
+use crate::verifiable_encryption::FullEncryption;
 use crate::{
     Card, MAX_MESSAGE_BYTES, MemberSecret, Message, MessageError, Participant, Roster, RosterError,
     RosterFile,
@@ -53,6 +55,13 @@ fn largest_honest_messages_are_within_the_limit() {
         accepted: Vec::new(),
         complaints: vec![complaint; MAX_ENTRY_COUNT],
     };
+    let (small_ceremony, _) = Ceremony::new(4);
+    let mut encryption =
+        FullEncryption::encrypt(&small_ceremony.roster, to_index(0), |_| draw_scalar());
+    encryption.ciphertexts = vec![encryption.ciphertexts[0].clone(); 300];
+    assert!(
+        dealing.as_bytes().len() + morrow_types::encode(&encryption).len() <= MAX_MESSAGE_BYTES
+    );
     for message in [dealing, ceremony.sign(0, Body::Review(review))] {
         assert!(message.as_bytes().len() <= MAX_MESSAGE_BYTES);
     }

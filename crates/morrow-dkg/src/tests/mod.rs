@@ -9,4 +9,5 @@ mod key_binding;
 pub mod random;
 mod resharing;
 mod scale;
+mod verifiable_encryption;
 mod version_1;

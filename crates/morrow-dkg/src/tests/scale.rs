@@ -44,14 +44,13 @@ fn ceremony_of_150_survives_49_absent_or_cheating_members() {
 
     ceremony.run_round(&mut message_set, honest.clone(), 0);
     let genesis = ceremony.assert_working_key(&message_set, honest.clone());
-    assert_eq!(list_cheaters(&message_set), Vec::from_iter(115..147));
+    assert_eq!(list_cheaters(&message_set), Vec::from_iter(115..150));
     assert_eq!(
         list_dealers(&message_set),
-        Vec::from_iter(honest.clone().chain(147..150))
+        Vec::from_iter(honest.chain(147..150))
     );
 
     ceremony.step_until_idle(&mut message_set, absent, StepOptions::default());
-    ceremony.step_until_idle(&mut message_set, honest, StepOptions::default());
     assert_eq!(ceremony.assert_working_key(&message_set, 14..115), genesis);
     assert_eq!(list_cheaters(&message_set), Vec::from_iter(115..150));
     assert_eq!(message_set.get_progress(0).stage, Stage::Complete);

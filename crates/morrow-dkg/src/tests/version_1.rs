@@ -8,6 +8,7 @@ use morrow_types::encode;
 use super::fixture::*;
 use crate::dealing::{Dealing, draw_polynomial};
 use crate::encryption::{DecryptionKey, EncryptedShare};
+use crate::key_exchange::EphemeralSecret;
 use crate::message::Body;
 use crate::{MemberSecret, Message, MessageSet, Offense, Roster, version_1};
 
@@ -58,7 +59,14 @@ fn complaint_blames_the_dealer_only_with_the_right_key_for_an_invalid_share() {
     let dealing = Dealing {
         shares: (0..4).map(encrypt_share).collect(),
         ephemeral_key: None,
-        ..Dealing::create(&roster, to_index(DEALER), &polynomial)
+        ..Dealing::create_with_shares(
+            &roster,
+            to_index(DEALER),
+            &polynomial,
+            &EphemeralSecret::generate(),
+            Vec::new(),
+            None,
+        )
     };
     let dealing = sign_body(DEALER, Body::Dealing(Arc::new(dealing)));
 

@@ -76,11 +76,11 @@ fn count_honest_shares(hostile_count: usize, late_count: usize) -> usize {
 }
 
 #[test]
-fn key_is_lost_only_if_hostile_and_skipped_members_exceed_f() {
+fn every_honest_member_gets_its_share_although_hostile_and_skipped_ones_exceed_f() {
     assert_eq!(count_honest_shares(1, 1), 6);
     // Signing and resharing both take 5 shares.
-    assert_eq!(count_honest_shares(2, 1), 4);
-    assert_eq!(count_honest_shares(2, 2), 3);
+    assert_eq!(count_honest_shares(2, 1), 5);
+    assert_eq!(count_honest_shares(2, 2), 5);
 }
 
 #[test]
@@ -113,14 +113,4 @@ fn key_is_stolen_only_with_a_quorum_of_one_sharing_even_if_retired_or_abandoned(
         tracker.record_shares(sharing, stolen_backups);
         assert!(tracker.has_group_secret());
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_honest_members_keep_a_quorum_of_shares_although_one_is_skipped() {
-    let share_count = count_honest_shares(2, 1);
-    assert!(
-        share_count >= get_quorum(7),
-        "known issue: {share_count} honest shares remain"
-    );
 }

@@ -5,7 +5,7 @@ use morrow_types::ChangeError;
 use super::*;
 use crate::tests::complaints::sign_complaint;
 use crate::transcript::Transcript;
-use crate::{DealingError, MessageError, Obstacle, Offense, Stage, TranscriptError};
+use crate::{DealingError, MessageError, Offense, Stage, TranscriptError};
 
 #[test]
 fn group_key_survives_growth_and_the_removal_of_every_founder() {
@@ -227,9 +227,6 @@ fn cheated_absentee_gets_its_share_and_only_the_cheater_is_exposed() {
     attempt.run_round(0..5);
     let decided = attempt.message_set.build_configuration().unwrap();
     attempt.run_round(5..7);
-    let result = attempt.ceremony.members[6].compute_share(&attempt.message_set);
-    assert_eq!(result.err(), Some(Obstacle::MissingShare(to_index(7))));
-    attempt.run_round(0..5);
     assert_eq!(*attempt.finish_attempt().configuration, decided);
     assert_eq!(risks::list_revealed_dealers(&attempt), [0].into());
 }

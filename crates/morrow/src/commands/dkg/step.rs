@@ -45,7 +45,7 @@ pub struct StepArguments {
 pub enum LateFiles {
     /// As coordinator, propose without the late dealings and reviews
     Reviews,
-    /// Sign without the late approvals. Each late member counts toward f
+    /// Verify the late members' encrypted shares, and sign without their approvals
     Approvals,
 }
 

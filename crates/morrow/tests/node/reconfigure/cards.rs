@@ -195,3 +195,24 @@ fn restored_dealer_adopts_its_dealing() {
     assert_eq!(step_after("rm -r validator-3/ceremonies"), expected);
     assert_eq!(step_after("rm c/*.dkg"), expected);
 }
+
+#[test]
+fn spare_card_of_a_cancelled_change_counts_as_absent() {
+    let network = TestNetwork::start(&[]);
+    network.run_members(3..4, "card --directory . --output 3.json --spare");
+    let approve_with_spare_card = |channel: &str| {
+        network.run_members(0..3, "card --directory . --output {id}.json");
+        network.run_script(&format!(
+            "morrow reconfigure propose --directory . --channel {channel} ?.json"
+        ));
+        network.approve_change(0..3, channel);
+    };
+    approve_with_spare_card("cancelled");
+    network.run_members(3..4, "step --channel cancelled");
+    network.change_parameters("cancellation");
+    approve_with_spare_card("retry");
+    let step = "step --channel retry --assume-current-epoch";
+    network.assert_member_failure(0, step, "(member 3) has already served another change");
+    network.run_members(0..1, &format!("{step} --absent 3"));
+    assert_eq!(network.count_dealings("retry"), 1);
+}

@@ -274,8 +274,9 @@ impl History {
         let victim = self.channels[channel_index].victim;
         // Without the rule of the package, skipping whoever seems late would exceed f faults.
         let may_skip = !self.weakenings.activates_with_any_quorum;
-        let skipped =
-            (may_skip && self.hostile_count < get_fault_count(cards.len())).then_some(victim);
+        let skipped = (self.weakenings.always_skips
+            || may_skip && self.hostile_count < get_fault_count(cards.len()))
+        .then_some(victim);
         let skips_late_files = skipped.is_some() || (may_skip && self.rng.random_bool(0.3));
         let is_victim_slow = self.rng.random_bool(0.5);
         ids.retain(|&id| Some(self.members[id].id) != skipped);

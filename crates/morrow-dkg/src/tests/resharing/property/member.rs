@@ -8,11 +8,12 @@ use morrow_types::{AdminSignature, Configuration, MemberId};
 
 use super::Weakenings;
 use super::channel::Channel;
+use crate::message::{Ballot, Body};
 use crate::message_set::get_voters;
 use crate::tests::resharing::sign_card;
 use crate::{
     CardState, LocalEpoch, MemberSecret, MessageSet, Participant, ProposedChange, ResharingCard,
-    Round, ShareStatus, StepOptions,
+    Round, SeenCards, ShareStatus, StepOptions,
 };
 
 #[derive(Clone)]
@@ -31,6 +32,7 @@ pub struct Member {
     pub stored_messages: BTreeMap<Digest, BTreeSet<Digest>>,
     pub weakenings: Weakenings,
     approved_digest: Option<Digest>,
+    seen_cards: BTreeMap<Digest, SeenCards>,
     pub local_epoch: LocalEpoch,
 }
 
@@ -44,6 +46,7 @@ impl Member {
             stored_messages: BTreeMap::new(),
             weakenings,
             approved_digest: None,
+            seen_cards: BTreeMap::new(),
             local_epoch: LocalEpoch {
                 epoch: 0,
                 is_confirmed: true,
@@ -86,6 +89,8 @@ impl Member {
             return None;
         }
         self.approved_digest = Some(proposed.compute_digest());
+        self.seen_cards
+            .insert(proposed.compute_digest(), SeenCards::new(proposed));
         Some(
             self.sign_message(
                 &proposed
@@ -100,15 +105,23 @@ impl Member {
         &mut self,
         channel: &mut Channel,
         mut visible: BTreeSet<Digest>,
-        mut options: StepOptions,
+        options: StepOptions,
     ) -> MessageSet {
         let (proposed, digest) = (&channel.proposed, channel.proposed.compute_digest());
         visible.extend(self.stored_messages.get(&digest).into_iter().flatten());
         let (mut message_set, mut messages) = (channel.build_message_set(&visible), Vec::new());
         let card_index = self.find_card(proposed);
-        if card_index.is_some_and(|index| !self.can_use_card(index, proposed)) {
+        let has_reused_card = self.seen_cards.values().any(|seen| {
+            let has_stepped = self.stored_messages.contains_key(&seen.change);
+            !seen.list_reused_cards(proposed, has_stepped).is_empty()
+        });
+        let is_pending = self.local_epoch.epoch < proposed.change.epoch;
+        if card_index.is_some_and(|index| !self.can_use_card(index, proposed))
+            || (has_reused_card && is_pending && !self.weakenings.reuses_cards)
+        {
             return message_set;
         }
+        self.seen_cards.insert(digest, SeenCards::new(proposed));
         if let Some((_, share)) = self.find_share(&proposed.current)
             && (proposed
                 .check_dealing(
@@ -128,14 +141,19 @@ impl Member {
             if let state @ CardState::Unused { .. } = &mut self.cards[index].state {
                 *state = CardState::from_change(proposed);
             }
-            options.skip_late_approvals |= self.weakenings.accepts_any_answer
-                && has_any_answer_from_everyone(&message_set, options.round);
             let participant = self.create_participant(index, &message_set);
             messages.extend(
                 participant
                     .step_until_idle(&mut message_set, options)
                     .messages,
             );
+            if self.weakenings.accepts_any_answer
+                && !get_voters(&message_set.signatures, options.round).contains(participant.index)
+                && let Some(ballot) = find_ballot_with_any_answers(&message_set, options.round)
+            {
+                messages
+                    .push(participant.sign_message(&message_set.roster, Body::Signature(ballot)));
+            }
         }
         let stored = self.stored_messages.entry(digest).or_default();
         for message in &messages {
@@ -215,13 +233,10 @@ impl Member {
 }
 
 /// The naive condition for signing, which `Weakenings::accepts_any_answer` selects.
-fn has_any_answer_from_everyone(message_set: &MessageSet, round: Round) -> bool {
-    let Some(ballot) = message_set
+fn find_ballot_with_any_answers(message_set: &MessageSet, round: Round) -> Option<Ballot> {
+    let ballot = message_set
         .iter_approved()
-        .find(|ballot| ballot.round == round)
-    else {
-        return false;
-    };
+        .find(|ballot| ballot.round == round)?;
     let transcript = &message_set.transcripts[&ballot.transcript].transcript;
     message_set
         .list_unanswered(ballot)
@@ -230,5 +245,12 @@ fn has_any_answer_from_everyone(message_set: &MessageSet, round: Round) -> bool 
             let mut exposures = message_set.get_validation().iter_exposures(transcript);
             get_voters(&message_set.approvals, round).contains(member)
                 || exposures.any(|exposure| exposure.complainers.contains(member))
+        })
+        .then_some(ballot)
+        .filter(|_| {
+            message_set
+                .get_validation()
+                .find_unrepaired(transcript)
+                .is_none()
         })
 }

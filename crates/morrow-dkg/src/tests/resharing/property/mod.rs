@@ -26,6 +26,8 @@ struct Weakenings {
     deals_for_any_change: bool,
     /// The readiness of any quorum activates a change. Waiting for every member hides the first two.
     activates_with_any_quorum: bool,
+    /// Each change skips an honest member, even if f members are hostile.
+    always_skips: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -82,6 +84,22 @@ fn key_is_neither_lost_nor_disclosed() {
 #[ignore = "takes over two hours of CPU time"]
 fn key_is_neither_lost_nor_disclosed_in_20000_seeds() {
     check_seeds(0..20_000);
+}
+
+#[test]
+fn skipping_an_honest_member_beside_f_hostile_ones_loses_no_key() {
+    let weakenings = Weakenings {
+        always_skips: true,
+        ..Weakenings::default()
+    };
+    let count_late_shares = |seed| run_history(seed, weakenings).unwrap().late_share_count;
+    assert!(
+        (0..32)
+            .into_par_iter()
+            .map(count_late_shares)
+            .sum::<usize>()
+            > 0
+    );
 }
 
 /// In this history two cancellations are missed by different members.

@@ -1,0 +1,47 @@
+//! The cards of each change that this member has approved or stepped in.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use morrow_dkg::{ProposedChange, SeenCards};
+use morrow_storage::create_directory;
+use morrow_types::EpochMember;
+
+use super::KeyStore;
+use crate::files::{format_json, load_json, replace_file};
+
+impl KeyStore {
+    pub(super) fn record_cards(&self, proposed: &ProposedChange) -> Result<()> {
+        let (directory, seen) = (
+            self.create_seen_cards_directory()?,
+            SeenCards::new(proposed),
+        );
+        let name = format!("{}.json", seen.change);
+        replace_file(&directory, &name, format_json(&seen)?.as_bytes())
+    }
+
+    /// Returns the next members whose cards may have served another change than `proposed`.
+    pub(super) fn list_reused_cards<'a>(
+        &self,
+        proposed: &'a ProposedChange,
+    ) -> Result<Vec<&'a EpochMember>> {
+        let mut members = Vec::new();
+        for entry in self.create_seen_cards_directory()?.read_dir()? {
+            let path = entry?.path();
+            if path.extension() == Some("json".as_ref()) {
+                let seen: SeenCards = load_json(&path, "list of cards", Ok)?;
+                let has_stepped = self.get_ceremony_directory(seen.change).exists();
+                members.extend(seen.list_reused_cards(proposed, has_stepped));
+            }
+        }
+        members.sort_by_key(|member| member.id);
+        members.dedup();
+        Ok(members)
+    }
+
+    fn create_seen_cards_directory(&self) -> Result<PathBuf> {
+        let directory = self.directory.join("seen-cards");
+        create_directory(&directory, 0o700)?;
+        Ok(directory)
+    }
+}
