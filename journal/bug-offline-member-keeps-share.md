@@ -1,4 +1,4 @@
-# A member that was down at its removal keeps its share
+# A member that was down at its removal kept its share
 
 A model's review of changes of members found it, and the documents of release 0.3.0 admitted it.
 Its peers refuse it, so it never learns of the handover. `morrow_retired_keys` was 0, and its status page blamed the firewall.
@@ -7,7 +7,7 @@ Its peers refuse it, so it never learns of the handover. `morrow_retired_keys` w
 
 Only a block after the handover starts an erasure, and a departed member may connect for only 50Δ.
 
-## What was narrowed
+## First step: a report
 
 The share is now reported. If no quorum is connected, and more than f authenticated members have each ended three handshakes in a row per own identity, the validator sets the metric and logs what to do.
 The status page mentions that message.
@@ -17,10 +17,18 @@ The status page mentions that message.
 | Erase on those refusals | One honest peer that was wiped is in an earlier epoch, and refuses a later member too. With f hostile peers it would destroy a current share. |
 | Admit departed identities for ever | It gives every former member, and each thief of its key, lasting access to the peer protocol. It would also not reach a machine that stays off. |
 
+## Fix
+
+The refused validator now asks each peer for a [departure notice](../docs/epochs.md#peer-access). That connection ends after TLS and one answer, so the departed identity never reaches the peer protocol.
+
+The notice is the handover that removed the member, and genesis verifies it. A share must also outlive the handover until a later block is durable. That block's header would prove it,
+but may be pruned, and the latest header would let a departed member watch the network's traffic. So a peer answers only if it has such a block, and the member waits for more than f answers.
+
 ## Cost and limits
 
-The operator must still delete the key directory. A validator that does not dial, or whose peers have all replaced their identities, sees no refusal.
+A departed member can fetch one handover every 5 s from each validator. Nothing reaches a machine that stays off. The operator must also delete the key directory of a validator that does not dial,
+or of which at most f peers still have the address and the identity key that it knows.
 
 ## Tests
 
-`member_that_was_down_at_its_removal_reports_its_share`. `known_issue_member_that_was_down_at_its_removal_erases_its_share` is expected to fail.
+`member_that_was_down_at_its_removal_erases_its_share` has the assertion that was expected to fail before. `repeated_refusals_by_more_than_f_peers_are_reported` covers the report.

@@ -170,16 +170,20 @@ impl Starter<'_> {
         let (mut bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
         control.share_copy_queues(&mut bulk);
         let (meshes, wakeup) = ([control_handle, bulk_handle.clone()], control.get_wakeup());
-        let (registry, peer_addresses) = self.spawn_connector(listeners.peer, meshes.clone())?;
+        let registry = Arc::new(Registry::new(MAX_MEMBER_IDS));
+        let snapshot = SnapshotCell::new(status, membership.clone(), registry.clone());
+        let (inputs, local_inputs) = InputSender::new(wakeup.clone());
+        let handshaker = Handshaker::new(setup.network.id, setup.keyring.roster.clone())
+            .with_departure_notices(setup.clone(), snapshot.clone(), inputs.clone());
+        let peer_addresses =
+            self.spawn_connector(listeners.peer, meshes.clone(), registry.clone(), handshaker);
         let reloader = Reloader {
             setup: setup.clone(),
             authenticator: authenticator.clone(),
             peer_addresses,
             has_failed: metrics.config_reload_failed.clone(),
         };
-        let snapshot = SnapshotCell::new(status, membership.clone(), registry.clone());
 
-        let (inputs, local_inputs) = InputSender::new(wakeup.clone());
         let reader = Reader {
             blocks: opened.reader,
             inputs: inputs.clone(),
@@ -260,20 +264,18 @@ impl Starter<'_> {
         &self,
         listener: TcpListener,
         meshes: [MeshHandle; 2],
-    ) -> Result<(Arc<Registry>, PeerAddresses)> {
-        let network = &self.setup.network;
-        let registry = Arc::new(Registry::new(MAX_MEMBER_IDS));
-
+        registry: Arc<Registry>,
+        handshaker: Handshaker,
+    ) -> PeerAddresses {
         let roster = self.setup.keyring.roster.clone();
         let connector = Connector {
-            handshaker: Handshaker::new(network.id, roster.clone()),
-            registry: registry.clone(),
+            handshaker,
+            registry,
             meshes,
             get_delay_bound: Box::new(move || roster.get_delay_bound()),
         };
         let metrics = self.metrics.get_listener_metrics("peer");
-        let addresses = connector.spawn(listener, &self.setup.config.peer.addresses, metrics);
-        Ok((registry, addresses))
+        connector.spawn(listener, &self.setup.config.peer.addresses, metrics)
     }
 
     fn spawn_http(

@@ -1,5 +1,6 @@
 //! The manager's state that a handover replaces, and what it lets each identity do.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub(super) struct Epoch {
     pub next_epochs: Vec<NextEpoch>,
     /// The members that the handover removed, while they may still connect.
     pub departed: Vec<Sender>,
+    /// The peers that have sent this member's removal, which each may do once without a request.
+    pub removal_senders: BTreeSet<Sender>,
     /// The members that have sent a message of this epoch.
     pub confirmed_members: ValidatorSet,
     /// When a block of this epoch was first known to be durable.
@@ -70,6 +73,7 @@ impl Epoch {
                 .as_ref()
                 .map_or(*genesis, |handover| handover.to_network(genesis)),
             departed: departed.map(Sender::from).collect(),
+            removal_senders: BTreeSet::new(),
             established_at: handover.is_none().then_some(Duration::ZERO),
             handover,
             keys: KeySlot::default(),

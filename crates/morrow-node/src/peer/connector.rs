@@ -113,6 +113,7 @@ impl Connector {
             for channel in [Channel::Control, Channel::Bulk] {
                 if let Err(error) = self.restore_channel(&mut dialer, peer, channel).await {
                     dialer.record_failure(&error);
+                    self.request_departure_notice(peer, address).await;
                 }
             }
             sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -133,24 +134,26 @@ impl Connector {
             stream = dialer.open_stream() => stream,
         };
         let handshake = self.handshaker.open_channel(stream, peer, channel);
-        self.complete_handshake(handshake).await
+        self.attach(self.apply_timeout(handshake).await?)
+    }
+
+    async fn request_departure_notice(&self, peer: MemberId, address: &str) {
+        if let Some(departures) = &self.handshaker.departures
+            && let Err(error) = self
+                .apply_timeout(departures.request_notice(peer, address))
+                .await
+        {
+            tracing::debug!(%peer, "received no departure notice: {error:#}");
+        }
     }
 
     async fn accept_peer(&self, socket: TcpStream) -> Result<()> {
-        self.complete_handshake(self.handshaker.accept(socket))
-            .await
+        self.attach(self.apply_timeout(self.handshaker.accept(socket)).await?)
     }
 
-    async fn complete_handshake(
-        &self,
-        handshake: impl Future<Output = Result<Connection>>,
-    ) -> Result<()> {
-        let result = timeout(
-            scale_timeout(HANDSHAKE_TIMEOUT, (self.get_delay_bound)()),
-            handshake,
-        )
-        .await;
-        self.attach(result.context("the handshake timed out")??)
+    async fn apply_timeout<T>(&self, handshake: impl Future<Output = Result<T>>) -> Result<T> {
+        let limit = scale_timeout(HANDSHAKE_TIMEOUT, (self.get_delay_bound)());
+        (timeout(limit, handshake).await).context("the handshake timed out")?
     }
 
     fn attach(&self, connection: Connection) -> Result<()> {

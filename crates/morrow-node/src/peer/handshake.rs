@@ -1,18 +1,24 @@
 //! Authenticates a connection, and checks that both ends run the same network and wire format.
 
+mod departure;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
 use morrow_types::{Channel, MemberId, WIRE_FORMAT_VERSION, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
+use self::departure::DepartureNotices;
 use super::roster::{Admission, Roster};
-use super::tls::{create_configs, decode_identity};
+use super::tls::{IdentityHint, create_configs, decode_identity};
+use crate::Setup;
+use crate::driver::InputSender;
+use crate::snapshot::SnapshotCell;
 
 const HELLO_BYTES: usize = 45;
 
@@ -46,6 +52,7 @@ pub struct Handshaker {
     network_id: Digest,
     incarnation: u64,
     pub(super) roster: Arc<Roster>,
+    pub(super) departures: Option<DepartureNotices>,
 }
 
 impl Handshaker {
@@ -56,7 +63,19 @@ impl Handshaker {
             network_id,
             incarnation: rand::random(),
             roster,
+            departures: None,
         }
+    }
+
+    /// Enables sending and requesting the notices that a member has left.
+    pub fn with_departure_notices(
+        mut self,
+        setup: Arc<Setup>,
+        snapshot: SnapshotCell,
+        inputs: InputSender,
+    ) -> Self {
+        self.departures = Some(DepartureNotices::new(setup, snapshot, inputs));
+        self
     }
 
     /// Completes the dialer's side of TLS. Fails unless the other end is validator `peer`, which
@@ -67,10 +86,13 @@ impl Handshaker {
         peer: MemberId,
     ) -> Result<TlsStream<TcpStream>> {
         let name = socket.peer_addr()?.ip().into();
-        let (config, _) = create_configs(
+        let (mut config, _) = create_configs(
             &self.roster.choose_dialer_identity(peer),
             &self.roster.list_identities(),
         )?;
+        if let Some(member) = self.roster.get_configuration().change.find_member(peer) {
+            IdentityHint::Listener.insert_key(&mut config, member.identity);
+        }
         let result = TlsConnector::from(Arc::new(config))
             .connect(name, socket)
             .await;
@@ -113,11 +135,19 @@ impl Handshaker {
 
     /// Completes the listener's side.
     pub async fn accept(&self, socket: TcpStream) -> Result<Connection> {
+        let result = LazyConfigAcceptor::new(Default::default(), socket).await;
+        let start = result.map_err(describe_tls_error)?;
+        let departed = IdentityHint::Departed.find_key(&start.client_hello());
+        if let Some((departures, identity)) = self.departures.as_ref().zip(departed) {
+            departures.send_notice(start, identity).await?;
+            bail!("the peer has left the network, and was sent the handover that removed it");
+        }
+        let expected = IdentityHint::Listener.find_key(&start.client_hello());
         let (_, config) = create_configs(
-            &self.roster.get_listener_identity(),
+            &self.roster.choose_listener_identity(expected),
             &self.roster.list_identities(),
         )?;
-        let result = TlsAcceptor::from(Arc::new(config)).accept(socket).await;
+        let result = start.into_stream(Arc::new(config)).await;
         let mut stream = result.map_err(describe_tls_error)?.into();
         let (peer, admission) = self.identify_peer(&stream)?;
         let hello = read_hello(&mut stream).await?;

@@ -197,20 +197,25 @@ impl Roster {
         self.state.borrow().table.configuration.clone()
     }
 
-    /// Fails if the current epoch lists this member, no quorum is connected, and more than f peers
-    /// refuse all its identities. One of those is honest and in another epoch. That epoch can be an
-    /// earlier one after a wipe, so this is a reason to report the share and not to erase it.
-    pub fn check_own_admission(&self) -> Result<()> {
+    /// Returns whether no quorum is connected, and more than f peers refuse all own identities.
+    pub fn is_refused(&self) -> bool {
         let state = self.state.borrow();
         let change = &state.table.configuration.change;
         let min_count = MIN_REFUSALS_PER_IDENTITY * state.own_identities.len();
         let is_refusing =
             |id: &MemberId| self.refusal_counts[id.as_usize()].load(Ordering::Relaxed) >= min_count;
+        state.is_isolated()
+            && change.iter_member_ids().filter(is_refusing).count()
+                > get_fault_count(change.members.len())
+    }
+
+    /// Fails if the current epoch lists this member, and [`Self::is_refused`] holds. One of those peers
+    /// is honest and in another epoch. That epoch can be an earlier one after a wipe, so this is a
+    /// reason to report the share and not to erase it.
+    pub fn check_own_admission(&self) -> Result<()> {
+        let change = &self.get_configuration().change;
         ensure!(
-            change.find_member(self.member).is_none()
-                || !state.is_isolated()
-                || change.iter_member_ids().filter(is_refusing).count()
-                    <= get_fault_count(change.members.len()),
+            change.find_member(self.member).is_none() || !self.is_refused(),
             "more than f members of epoch {} are reachable and refuse this validator's identity key, so it has probably missed a change. If the other members confirm its removal, delete its key directory",
             change.epoch
         );
@@ -286,8 +291,16 @@ impl Roster {
 
     /// Returns the member's identity in the current epoch, or else its newest one.
     pub fn get_listener_identity(&self) -> SigningKey {
+        self.choose_listener_identity(None)
+    }
+
+    /// Prefers the identity that the dialer has named as `expected`, which can be of a later epoch.
+    pub fn choose_listener_identity(&self, expected: Option<PublicKey>) -> SigningKey {
         let state = self.state.borrow();
-        state.own_identities[state.find_own_identity(self.member)].clone()
+        let named = (state.own_identities.iter()).find(|key| Some(key.public_key()) == expected);
+        named
+            .unwrap_or(&state.own_identities[state.find_own_identity(self.member)])
+            .clone()
     }
 
     /// During a key replacement, a peer in another epoch knows only one of the identities. Each

@@ -8,8 +8,8 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, ClientHello};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
@@ -23,6 +23,33 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 /// The DER of an Ed25519 PKCS #8 key up to the seed (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// An identity key that the dialer names in an ALPN entry, before either end is authenticated.
+#[derive(Clone, Copy)]
+pub enum IdentityHint {
+    /// The key that the dialer's epoch lists for the listener.
+    Listener,
+    /// The dialer's own key, for which it requests a departure notice.
+    Departed,
+}
+
+impl IdentityHint {
+    pub fn insert_key(self, config: &mut ClientConfig, key: PublicKey) {
+        (config.alpn_protocols).push([self.get_prefix(), &key.0].concat());
+    }
+
+    pub fn find_key(self, hello: &ClientHello<'_>) -> Option<PublicKey> {
+        let key = (hello.alpn()?).find_map(|entry| entry.strip_prefix(self.get_prefix()))?;
+        Some(PublicKey(key.try_into().ok()?))
+    }
+
+    fn get_prefix(self) -> &'static [u8] {
+        match self {
+            Self::Listener => b"morrow-listener/",
+            Self::Departed => b"morrow-departed/",
+        }
+    }
+}
 
 /// Returns the configurations with which `identity` dials and accepts any of `members`.
 pub fn create_configs(

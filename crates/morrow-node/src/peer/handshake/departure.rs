@@ -1,0 +1,139 @@
+//! Tells a validator that was down during its removal that it has left, so that it erases its share.
+//!
+//! A departed identity is never admitted to the peer protocol. It can open a connection of another
+//! kind, from which nothing is read, and on which it gets only the handover that removed it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use morrow_core::{Input, Keyring, Sender};
+use morrow_crypto::PublicKey;
+use morrow_types::{Envelope, Handover, MemberId, Message, encode, get_fault_count};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{StartHandshake, TlsConnector};
+
+use crate::Setup;
+use crate::driver::InputSender;
+use crate::lock::Mutex;
+use crate::peer::tls::{IdentityHint, create_configs};
+use crate::snapshot::SnapshotCell;
+
+/// A handover for 300 members has less than a tenth of this.
+const MAX_NOTICE_BYTES: u64 = 1 << 20;
+/// Bounds the traffic that one departed member can cause.
+const MIN_NOTICE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct DepartureNotices {
+    setup: Arc<Setup>,
+    snapshot: SnapshotCell,
+    inputs: InputSender,
+    sent_at: Mutex<BTreeMap<MemberId, Instant>>,
+    /// The peers that have proved this validator's removal.
+    witnesses: Mutex<BTreeSet<MemberId>>,
+}
+
+impl DepartureNotices {
+    pub fn new(setup: Arc<Setup>, snapshot: SnapshotCell, inputs: InputSender) -> Self {
+        Self {
+            setup,
+            snapshot,
+            inputs,
+            sent_at: Mutex::default(),
+            witnesses: Mutex::default(),
+        }
+    }
+
+    /// Sends the handover that removed `identity`, if the dialer proves that it holds that key.
+    pub async fn send_notice(
+        &self,
+        start: StartHandshake<TcpStream>,
+        identity: PublicKey,
+    ) -> Result<()> {
+        let (member, handover) =
+            (self.find_removal(identity)).context("the peer is not a departed member")?;
+        let own_identity = self.setup.keyring.roster.get_listener_identity();
+        let (_, config) = create_configs(&own_identity, &[identity])?;
+        let mut stream = start.into_stream(Arc::new(config)).await?;
+        ensure!(
+            self.reserve_notice(member),
+            "member {member} has asked twice within {MIN_NOTICE_INTERVAL:?}"
+        );
+        stream.write_all(&encode(&handover)).await?;
+        Ok(stream.shutdown().await?)
+    }
+
+    /// Asks `peer` for a notice, and leaves the network once more than f members have sent one.
+    ///
+    /// The certificate proves the removal. One honest sender shows that a later block is durable.
+    pub async fn request_notice(&self, peer: MemberId, address: &str) -> Result<()> {
+        let Setup {
+            keyring,
+            network,
+            verifier,
+            ..
+        } = &*self.setup;
+        let current = keyring.roster.get_configuration();
+        let is_needed = keyring.roster.is_refused() && !self.witnesses.lock().contains(&peer);
+        let Some(sender) = current.change.find_member(peer).filter(|_| is_needed) else {
+            return Ok(());
+        };
+        let identity = keyring.roster.choose_dialer_identity(peer);
+        let (mut config, _) = create_configs(&identity, &[sender.identity])?;
+        IdentityHint::Departed.insert_key(&mut config, identity.public_key());
+        let socket = TcpStream::connect(address).await?;
+        let name = socket.peer_addr()?.ip().into();
+        let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
+        let mut bytes = Vec::new();
+        (stream.await?.take(MAX_NOTICE_BYTES))
+            .read_to_end(&mut bytes)
+            .await?;
+        let handover: Arc<Handover> = borsh::from_slice(&bytes)?;
+        handover.verify(network, &**verifier)?;
+        ensure!(
+            handover.configuration.change.has_departed(keyring.member)
+                && handover.get_epoch() >= current.change.epoch,
+            "the handover does not remove this member"
+        );
+        self.witnesses.lock().insert(peer);
+        if self.witnesses.lock().len() > get_fault_count(current.change.members.len()) {
+            self.leave_network(sender.into(), handover);
+        }
+        Ok(())
+    }
+
+    fn leave_network(&self, from: Sender, handover: Arc<Handover>) {
+        let (keyring, configuration) = (self.setup.keyring.clone(), handover.configuration.clone());
+        tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
+        let message = Envelope {
+            epoch: handover.get_epoch() as _,
+            message: Message::Handover(handover),
+        };
+        self.inputs.send(Input::Message { from, message });
+    }
+
+    /// Returns the owner of `identity` and the first handover without it, once a later block is durable.
+    fn find_removal(&self, identity: PublicKey) -> Option<(MemberId, Arc<Handover>)> {
+        let snapshot = self.snapshot.get();
+        let handovers = &snapshot.membership.handovers;
+        let member = (handovers
+            .iter()
+            .map(|handover| &handover.configuration)
+            .rev())
+        .chain([self.setup.keyring.get_genesis()])
+        .flat_map(|configuration| &configuration.change.members)
+        .find(|member| member.identity == identity)?;
+        let handover = (handovers.iter())
+            .find(|handover| handover.configuration.change.has_departed(member.id))?;
+        (snapshot.status.durable_height > handover.certified.header.height)
+            .then(|| (member.id, handover.clone()))
+    }
+
+    fn reserve_notice(&self, member: MemberId) -> bool {
+        let mut sent_at = self.sent_at.lock();
+        sent_at.retain(|_, time| time.elapsed() < MIN_NOTICE_INTERVAL);
+        !sent_at.contains_key(&member) && sent_at.insert(member, Instant::now()).is_none()
+    }
+}
