@@ -248,11 +248,10 @@ def test_page_needs_no_recent_browser(processes: Processes, pages: list[Page]) -
     expect(pages[0].locator("#validators")).to_contain_text(NAMES[6])
 
 
-@pytest.mark.xfail(strict=True, reason="a failed majority looks like a local network fault")
 def test_failed_majority_is_not_blamed_on_this_machine(
     processes: Processes, pages: list[Page]
 ) -> None:
     processes.kill_validators([3, 4, 5, 6])
     expect(pages[0].locator("tr", has_text="disconnected")).to_have_count(4)
     expect(pages[0].locator("#headline")).not_to_have_text("This validator is starting")
-    assert find_figure(pages[0], "Problem").inner_text() != "Probably local"
+    assert find_figure(pages[0], "Problem").inner_text() == "Network-wide or a partition"

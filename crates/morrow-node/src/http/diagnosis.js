@@ -89,7 +89,9 @@ function diagnoseLocalProblem(report, validators) {
     return createDiagnosis("cut-off", "bad", "This validator appears to be cut off",
       `${failedCount} of its ${validators.length - 1} peers appear to have failed at once. Check this machine's network and firewall first. `
       + "If another bank's page shows the same, the outage is network-wide. "
-      + "If the log says that peers refuse this validator's identity key, it has missed a change of members instead.", "Probably local");
+      + "If the log says that peers refuse this validator's identity key, it has missed a change of members instead.",
+      // A peer that still answers shows that this machine has a network.
+      failedCount === validators.length - 1 ? "Probably local" : "Network-wide or a partition");
   }
   const isBehind = status.network_height > status.finalized_height || (status.is_network_height_known && !report.stall);
   if (reason && isBehind) {
