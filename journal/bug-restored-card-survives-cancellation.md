@@ -13,11 +13,17 @@ The first `step` also writes a public record to `used-cards/`, which is never er
 
 Comparing the secret with the used copy would fail once that copy is erased. Erasing every unused card at each change would destroy the spare cards that other members hold.
 
+A backup from before the first `step` that is restored to an empty directory has no record. But only spare cards need to outlive a change. An ordinary card now names the one epoch in which it is fresh,
+its file name marks it as ordinary, and any handover erases it. The epoch is signed, so nobody can present an erased card as fresh.
+
 ## Cost and limits
 
-One small file per used card. A backup from before the first `step` that is restored to an empty directory equals the files of a member that never stepped. That card stays
-until the next resharing, so the operations guide now asks for a backup after that step.
+One small file per used card. Ordinary cards must be written again if a change of parameters activates before their resharing.
+
+If the record is lost, a used spare card equals an unused one, and stays until the next resharing. So does a card of release 0.3.0, whose name does not say whether it is spare.
+Erasing either could leave an absent member without a share. The other members [refuse it in a second change](bug-skipped-members-lose-key.md#a-second-cause).
 
 ## Tests
 
-`restored_copy_of_a_used_card_serves_no_other_change_and_is_erased`. `known_issue_card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation` is expected to fail.
+`restored_copy_of_a_used_card_serves_no_other_change_and_is_erased` and `card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation`.
+`known_issue_restored_spare_card_is_erased_by_a_cancellation` is expected to fail.

@@ -20,9 +20,16 @@ quorum that answers. The test of the stored block stays, because the HTTP port i
 
 The first `step` waits for the next query, which comes every five heartbeats, and must reach `http.listen`. A step that is concurrent with the cancellation can still deal.
 
-**The forged card stays open.** A forger runs the same commands as the joiner, with the same name and address, so the two cards have the same distribution, and no test on the members' machines can separate them.
-The missing input must come from outside the channel. `approve --digest` is that input, because the digest covers the keys. A second flag for the joiner's key could be copied from the same description.
+## The forged card
+
+A forger runs the same commands as the joiner, with the same name and address, so no test on the members' machines can separate the two cards. The missing input must come from outside the channel.
+The guide asked for that, but `approve --digest` worked without it, and a flag for the joiner's key could have been copied from the change's description.
+
+`card` now prints a confirmation code, which is 128 bits of a hash of the identity key, and which no other command or file shows. `approve` refuses without the code of each card that no current key of its member has signed.
+That also covers a member that replaces both its keys. A signature by its previous identity key would have spared that member the code, but a leak of that key is the usual reason to replace it.
+
+It adds one flag to the procedure of release 0.3.0. The code is no secret, and a forger knows its own, so it does not help operators who take it from the forger.
 
 ## Tests
 
-`member_does_not_deal_on_new_blocks_without_new_answers_of_a_quorum`. `known_issue_nobody_deals_to_a_substitute_for_the_card_of_a_joiner` is expected to fail.
+`member_does_not_deal_on_new_blocks_without_new_answers_of_a_quorum` and `substitute_for_the_card_of_a_joiner_is_not_approved`.

@@ -5,6 +5,7 @@
 //! card.json
 //! roster.json
 //! messages/      bundles of the member's own messages and of those that justify them
+//! origin         the creation time of `secret.key`, which a copy of that file does not share
 //! restored       exists once the channel has held an own message that `messages/` lacked
 //! finished       the path of the validator directory, once its vote log has been created
 //! ```
@@ -13,18 +14,20 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_dkg::{Card, MemberSecret, Message, MessageSet, Participant, Roster};
 use morrow_node::{create_secret_file, read_secret_file};
 use morrow_storage::create_directory;
-use morrow_types::ValidatorIndex;
+use morrow_types::{ValidatorIndex, read_text_file};
 
 use crate::channel::Channel;
-use crate::files::{delete_file, format_json};
+use crate::files::{delete_file, format_json, replace_file};
 use crate::genesis::{load_card, load_roster};
 
 /// The name of a founder's card in its member directory.
@@ -32,6 +35,7 @@ pub const CARD_FILE_NAME: &str = "card.json";
 const SECRET_FILE_NAME: &str = "secret.key";
 const ROSTER_FILE_NAME: &str = "roster.json";
 const FINISHED_FILE_NAME: &str = "finished";
+const ORIGIN_FILE_NAME: &str = "origin";
 const RESTORED_FILE_NAME: &str = "restored";
 const MESSAGE_DIRECTORY_NAME: &str = "messages";
 const BUNDLE_EXTENSION: &str = "bundle";
@@ -75,6 +79,11 @@ impl MemberDirectory {
         let path = self.path.join(SECRET_FILE_NAME);
         if !path.exists() && !self.is_finished() {
             create_secret_file(&path, &*MemberSecret::generate().format_line())?;
+            replace_file(
+                &self.path,
+                ORIGIN_FILE_NAME,
+                self.describe_origin()?.as_bytes(),
+            )?;
         }
         self.load_secret()
     }
@@ -119,6 +128,22 @@ impl MemberDirectory {
     /// Returns whether this directory is known to be an outdated copy of the member's state.
     pub fn is_restored(&self) -> bool {
         self.path.join(RESTORED_FILE_NAME).exists()
+    }
+
+    /// Returns whether the secret is a copy of the file that `card` created. Releases before 0.4.0
+    /// recorded no origin.
+    pub fn is_copy(&self) -> Result<bool> {
+        let path = self.path.join(ORIGIN_FILE_NAME);
+        Ok(path.exists() && read_text_file(&path)?.trim() != self.describe_origin()?)
+    }
+
+    /// On a file system without creation times, the inode number takes their role.
+    fn describe_origin(&self) -> Result<String> {
+        let metadata = self.path.join(SECRET_FILE_NAME).metadata()?;
+        Ok(match metadata.created() {
+            Ok(time) => time.duration_since(UNIX_EPOCH)?.as_nanos().to_string(),
+            Err(_) => metadata.ino().to_string(),
+        })
     }
 
     pub fn mark_finished(&self, output_directory: &Path) -> Result<()> {

@@ -6,7 +6,7 @@ use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Resharing, ResharingCard, ResharingError, compute_sharing_digest};
+use crate::{Resharing, ResharingCard, ResharingError};
 
 /// A change with everything that a holder of genesis needs to check it. Not yet validated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,14 +58,13 @@ impl ProposedChange {
     /// It must precede approving and dealing. [`ChangeFile::verify`] omits it, because a late member
     /// still needs a channel whose cards have no `identity_signature`.
     pub fn check_new_keys(&self) -> Result<(), ResharingError> {
-        let sharing = compute_sharing_digest(&self.current);
         let get_keys = |member: &EpochMember| (member.identity, member.admin_key);
         for member in &self.change.members {
             if self.current.change.find_member(member.id).map(get_keys) == Some(get_keys(member)) {
                 continue;
             }
             let card = (self.find_card(member.id))
-                .filter(|card| card.sharing == sharing)
+                .filter(|card| card.is_fresh(&self.current))
                 .ok_or(ResharingError::KeysWithoutCard(member.id))?;
             if !card.is_signed_by_identity() {
                 return Err(ResharingError::UnsignedKeys(member.id));

@@ -102,12 +102,11 @@ impl Resharing {
             .zip(self.cards.iter().map(Option::as_ref))
     }
 
-    /// Returns the next members that have no card, or one from before the current sharing. Its
+    /// Returns the next members that have no card, or one that is not fresh. Its
     /// secret may be erased or stolen, so each of them counts toward f.
     pub fn list_absent_members(&self) -> Vec<&EpochMember> {
-        let sharing = compute_sharing_digest(&self.current);
         (self.iter_cards())
-            .filter(|(_, card)| card.is_none_or(|card| card.sharing != sharing))
+            .filter(|(_, card)| card.is_none_or(|card| !card.is_fresh(&self.current)))
             .map(|(member, _)| member)
             .collect()
     }

@@ -19,6 +19,10 @@ pub struct ResharingCard {
     pub member: Option<MemberId>,
     /// Whether the card's secret has been stored beside the current share since that was dealt.
     pub is_spare: bool,
+    /// The only epoch in which the card is fresh, because its secret is erased when that one ends.
+    /// `None` for a spare card, and before release 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
     /// The member's admin key in the next epoch.
     pub admin_key: PublicKey,
     /// A plain Ed25519 signature over [`Self::get_signed_bytes`].
@@ -43,6 +47,7 @@ impl ResharingCard {
             sharing: compute_sharing_digest(current),
             member,
             is_spare: false,
+            epoch: None,
             admin_key,
             admin_signature: Signature([0; 64]),
             identity_signature: None,
@@ -60,10 +65,17 @@ impl ResharingCard {
             self.admin_key,
             &self.keys,
         );
-        encode(&(
-            "morrow/v1/member-card",
-            hash_value("morrow/v1/member-card-fields", &fields),
-        ))
+        let digest = hash_value("morrow/v1/member-card-fields", &fields);
+        let digest = (self.epoch).map_or(digest, |epoch| {
+            hash_value("morrow/v1/member-card-epoch", &(digest, epoch))
+        });
+        encode(&("morrow/v1/member-card", digest))
+    }
+
+    /// Returns whether no handover up to `current` has retired the secret of this card, if it is unused.
+    pub fn is_fresh(&self, current: &Configuration) -> bool {
+        self.sharing == compute_sharing_digest(current)
+            && self.epoch.is_none_or(|epoch| epoch == current.change.epoch)
     }
 
     /// Sets `identity_signature`. `identity` is the private key of `keys.identity`.

@@ -12,6 +12,8 @@ use morrow_types::{KeyOrigin, encode};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+const FINISH_LAST_MEMBER: &str = "finish --directory m3 --channel channel --output v3";
+
 struct Workspace(TempDir);
 
 impl Workspace {
@@ -84,9 +86,10 @@ impl Workspace {
     }
 
     /// Replaces the state of member 3 with `backup`, and returns whether `finish` writes a vote log.
-    fn finish_restored_member(&self, backup: &str) -> bool {
+    fn finish_restored_member(&self, backup: &str, flags: &str) -> bool {
         self.run_script(&format!("rm -rf m3 v3; cp -Rp {backup} m3"));
-        self.finish(3);
+        self.run_ok(&format!("{FINISH_LAST_MEMBER} {flags}"));
+        Setup::load(&self.get_path("v3/config.toml")).unwrap();
         self.get_path("v3/data/votes.log").exists()
     }
 
@@ -399,24 +402,22 @@ fn restored_member_gets_no_second_vote_log() {
     // Another member's record does not count.
     workspace
         .run_script("cp -Rp m3 after-steps; cp channel/finished-000.sig channel/finished-003.sig");
-    assert!(workspace.finish_restored_member("after-steps"));
-    assert!(!workspace.finish_restored_member("after-steps"));
+    assert!(workspace.finish_restored_member("after-steps", "--validator-has-run false"));
+    assert!(!workspace.finish_restored_member("after-steps", "--validator-has-run false"));
     workspace.run_script("rm channel/finished-003.sig");
-    assert!(!workspace.finish_restored_member("before-steps"));
+    assert!(!workspace.finish_restored_member("before-steps", ""));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_member_restored_together_with_its_channel_gets_no_second_vote_log() {
+fn member_restored_together_with_its_channel_gets_no_second_vote_log() {
     let workspace = Workspace::join_members();
     workspace.step_until_idle(4, "");
     workspace.run_script("cp -Rp m3 backup; cp -R channel channel-backup");
     workspace.finish(3);
     workspace.run_script("rm -r channel; mv channel-backup channel");
-    assert!(
-        !workspace.finish_restored_member("backup"),
-        "known issue: a second vote log exists"
-    );
+    workspace.run_script("rm -r m3 v3; cp -Rp backup m3");
+    workspace.assert_failure(FINISH_LAST_MEMBER, 1, "m3 is a copy");
+    assert!(!workspace.finish_restored_member("backup", "--validator-has-run true"));
 }
 
 #[test]

@@ -55,10 +55,12 @@ impl FinishRecord {
 }
 
 /// Writes the genesis, configuration, key file and vote log of the member in `directory`.
+/// If that directory is a copy, the operator must state with `has_run` whether its validator has ever run.
 pub fn finish_ceremony(
     directory: &Path,
     channel: &Path,
     output_directory: &Path,
+    has_run: Option<bool>,
 ) -> Result<FinishedCeremony> {
     let (mut member, participant) = MemberState::load_founder(directory)?;
     let messages = Channel::read(channel, &mut member.message_set)?;
@@ -84,7 +86,14 @@ pub fn finish_ceremony(
                 output.display()
             );
             member.adopt_messages(&messages, index)?;
-            needs_recovery = member.directory.is_restored() || record.is_published(channel)?;
+            needs_recovery = member.directory.is_restored()
+                || record.is_published(channel)?
+                || has_run == Some(true);
+            ensure!(
+                needs_recovery || has_run.is_some() || !member.directory.is_copy()?,
+                "{} is a copy, so this member may have finished and voted before. Pass --validator-has-run true if its validator has ever been started, and otherwise --validator-has-run false",
+                directory.display()
+            );
             stage_validator_directory(
                 &member.message_set,
                 &participant,

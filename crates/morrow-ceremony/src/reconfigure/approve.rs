@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use morrow_dkg::{ProposedChange, compute_sharing_digest};
+use morrow_dkg::ProposedChange;
 use morrow_types::MemberId;
 
+use super::confirmation::check_confirmation_codes;
 use super::signatures::SignatureSet;
 use super::{AdminSigner, KeyStore, SigningOutcome};
 
@@ -21,12 +22,16 @@ pub enum Approver<'a> {
 pub fn approve_change(
     channel: &Path,
     proposed: &ProposedChange,
+    confirmation_codes: &[String],
     approver: Approver,
     signer: &AdminSigner,
 ) -> Result<SigningOutcome> {
     let approvals = SignatureSet::for_approvals(channel, proposed);
     let store = match approver {
-        Approver::Member(member) => return approvals.add_signature(member, signer, None),
+        Approver::Member(member) => {
+            check_confirmation_codes(proposed, confirmation_codes)?;
+            return approvals.add_signature(member, signer, None);
+        }
         Approver::Validator(store) => store,
     };
     let member = store
@@ -36,6 +41,7 @@ pub fn approve_change(
     // The operator has chosen this change, even if the member then turns out unable to approve it.
     store.withdraw_other_approval(proposed)?;
     check_own_card(store, proposed, member)?;
+    check_confirmation_codes(proposed, confirmation_codes)?;
     store.record_cards(proposed)?;
     let outcome = approvals.add_signature(member, signer, Some(store))?;
     if let SigningOutcome::Signed(_) = outcome {
@@ -47,7 +53,7 @@ pub fn approve_change(
 /// Fails if the change counts on a card of `member` that can no longer yield a share.
 fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId) -> Result<()> {
     if let Some(card) = proposed.find_card(member)
-        && card.sharing == compute_sharing_digest(&proposed.current)
+        && card.is_fresh(&proposed.current)
         && store.find_usable_card(proposed)?.is_none()
     {
         ensure!(

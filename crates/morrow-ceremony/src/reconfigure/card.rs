@@ -76,6 +76,7 @@ impl<'a> CardDraft<'a> {
             let mut card =
                 ResharingCard::new(&current, member.map(|member| member.id), admin_key, keys);
             card.is_spare = request.is_spare;
+            card.epoch = (!request.is_spare).then_some(current.change.epoch);
             card.sign_with_identity(&secret.identity);
             let signature =
                 signer.sign_message(admin_key, default_signer, &card.get_signed_bytes())?;
@@ -104,8 +105,12 @@ impl<'a> CardDraft<'a> {
         if self.card.member.is_none() {
             save_node_list(self.store, self.nodes)?;
         }
-        self.secret
-            .save(&self.store.config, CardState::Unused { epoch: self.epoch })?;
+        let (config, state) = (&self.store.config, CardState::Unused { epoch: self.epoch });
+        let mut file = self.secret.describe_file(config, state);
+        if !self.card.is_spare {
+            file.mark_ordinary();
+        }
+        self.secret.save(config, &file)?;
         Ok(self.card)
     }
 }

@@ -40,9 +40,8 @@ impl CardSecret {
         }
     }
 
-    /// Creates the file for `state`, unless it exists.
-    pub fn save(&self, config: &Config, state: CardState) -> Result<CardFile> {
-        let file = self.describe_file(config, state);
+    /// Creates `file`, unless it exists.
+    pub fn save(&self, config: &Config, file: &CardFile) -> Result<()> {
         if !file.path.exists() {
             let seed = MemberSecret::from_bytes(self.identity.to_seed().into());
             let text =
@@ -54,7 +53,7 @@ impl CardSecret {
                 &text,
             )?;
         }
-        Ok(file)
+        Ok(())
     }
 
     fn load(config: &Config, path: &Path) -> Result<Self> {
@@ -67,7 +66,7 @@ impl CardSecret {
         })
     }
 
-    fn describe_file(&self, config: &Config, state: CardState) -> CardFile {
+    pub fn describe_file(&self, config: &Config, state: CardState) -> CardFile {
         CardFile {
             path: get_card_path(config, &state, &self.decryption.derive_encryption_keys()),
             state,
@@ -92,7 +91,9 @@ impl OwnCard {
 
     /// Moves the secret to the file for `state`, which has another sealing label.
     pub fn move_secret(&self, config: &Config, state: CardState) -> Result<()> {
-        match self.secret.save(config, state)?.path == self.file.path {
+        let file = self.secret.describe_file(config, state);
+        self.secret.save(config, &file)?;
+        match file.path == self.file.path {
             true => Ok(()),
             false => delete_file(&self.file.path),
         }
@@ -117,7 +118,7 @@ impl KeyStore {
 
     /// Returns this member's card in `proposed`, whatever else that card has served.
     pub(super) fn find_card(&self, proposed: &ProposedChange) -> Result<Option<OwnCard>> {
-        Ok(self.iter_card_secrets()?.find_map(|(file, secret)| {
+        let copies = self.iter_card_secrets()?.filter_map(|(file, secret)| {
             let keys = (
                 secret.identity.public_key(),
                 &secret.decryption.derive_encryption_keys(),
@@ -129,7 +130,9 @@ impl KeyStore {
                 secret,
                 file,
             })
-        }))
+        });
+        // A restored backup can add an unused copy of a card that an earlier release has used.
+        Ok(copies.min_by_key(|card| matches!(card.file.state, CardState::Unused { .. })))
     }
 
     /// Like [`Self::find_card`], and fails if the change presents a used card as fresh.

@@ -9,7 +9,7 @@ use morrow_types::{Change, MemberId};
 
 use super::network::RunningNetwork;
 
-/// Fails if a member in `removed` reports older blocks than every member of `change` that answers.
+/// Fails if a member in `removed` may store older blocks than every member of `change` that answers.
 pub(super) fn check_history(
     network: &RunningNetwork,
     change: &Change,
@@ -22,15 +22,24 @@ pub(super) fn check_history(
             (statuses.iter()).filter(|it| it.durable_height > 0 && is_listed(it.validator_index));
         listed.map(|status| status.first_height).min()
     };
-    let first_heights = find_first_height(removed)
-        .zip(find_first_height(&Vec::from_iter(change.iter_member_ids())));
-    if let Some((start, end)) = first_heights
+    let end = find_first_height(&Vec::from_iter(change.iter_member_ids())).unwrap_or(1);
+    if let Some(start) = find_first_height(removed)
         && is_retained(start..end)
     {
         bail!(
             "only a removed member stores heights {start} to {}. Have it export an archive of them, \
              or accept their loss, and then pass --allow-history-loss",
             end - 1
+        );
+    }
+    let is_silent =
+        |id: &&MemberId| (statuses.iter()).all(|status| status.validator_index != u32::from(id.0));
+    if let Some(id) = removed.iter().find(is_silent)
+        && end > 1
+    {
+        bail!(
+            "member {id} does not answer, and may be the only one that stores heights below {end}. \
+             Have it export an archive of them, or accept their loss, and then pass --allow-history-loss"
         );
     }
     Ok(())

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard, compute_sharing_digest};
+use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard};
 use morrow_node::create_public_file;
 use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
 
@@ -68,7 +68,7 @@ pub fn propose_change(
     }
     for (card, path) in cards.iter().zip(&request.card_paths) {
         // An older card must not restore replaced keys, or readmit a departed member.
-        if card.sharing == compute_sharing_digest(&current) {
+        if card.is_fresh(&current) {
             apply_card(&mut change, card)
                 .with_context(|| format!("cannot use {}", path.display()))?;
         }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, StepOptions};
+use morrow_dkg::{DealingRefusal, LocalEpoch, Participant, ProposedChange, StepOptions};
 use morrow_types::MemberId;
 
 use super::addresses::publish_addresses;
@@ -13,6 +13,7 @@ use super::change_file::create_roster;
 use super::current_epoch::confirm_epoch;
 use super::description::format_members;
 use super::key_store::{KeyStore, LocalChange};
+use super::signatures::SignatureSet;
 use crate::channel::Channel;
 use crate::member_directory::{MemberDirectory, MemberState};
 use crate::report::{Report, describe_tolerance};
@@ -93,6 +94,10 @@ pub fn step_resharing(
     let change = store.load_change(channel_path)?;
     let proposed = &change.proposed;
     let approved_digest = check_request(store, &change, request)?;
+    if !change.is_active() {
+        SignatureSet::for_approvals(channel_path, proposed).read_quorum()?;
+        check_reused_cards(store, proposed, request)?;
+    }
     let Session {
         mut state,
         channel,
@@ -204,18 +209,24 @@ fn check_request(
         format_members(&absent_members),
         describe_tolerance(proposed.change.members.len(), absent_members.len())
     );
-    if !change.is_active() {
-        let mut members = store.list_reused_cards(proposed)?;
-        members.retain(|member| !request.absent_members.contains(&member.id));
-        ensure!(
-            members.is_empty(),
-            "the card of {} has already served another change, so its secret may be erased; propose the change again with new cards. If their owners are absent, pass their ids with --absent, but {}",
-            format_members(&members),
-            describe_tolerance(
-                proposed.change.members.len(),
-                members.len() + absent_members.len()
-            )
-        );
-    }
     Ok(approved_digest)
+}
+
+fn check_reused_cards(
+    store: &KeyStore,
+    proposed: &ProposedChange,
+    request: &StepRequest,
+) -> Result<()> {
+    let mut members = store.list_reused_cards(proposed)?;
+    members.retain(|member| !request.absent_members.contains(&member.id));
+    ensure!(
+        members.is_empty(),
+        "the card of {} has already served another change, so its secret may be erased; propose the change again with new cards. If their owners are absent, pass their ids with --absent, but {}",
+        format_members(&members),
+        describe_tolerance(
+            proposed.change.members.len(),
+            members.len() + request.absent_members.len()
+        )
+    );
+    Ok(())
 }

@@ -2,10 +2,11 @@
 //! card to a change, and the validator can erase a secret without unsealing it.
 //!
 //! ```text
-//! cards/card-EPOCH-ID.key       unused, and written in EPOCH
-//! cards/used-EPOCH-CHANGE.key   bound to the change with digest CHANGE, which starts EPOCH
-//! epochs/DIGEST/card.key        has yielded the share beside it
-//! used-cards/card-EPOCH-ID      the name to which that card was renamed
+//! cards/card-EPOCH-ID-ordinary.key  unused, and fresh only in EPOCH
+//! cards/card-EPOCH-ID.key           unused, and written in EPOCH as a spare card or by release 0.3.0
+//! cards/used-EPOCH-CHANGE.key       bound to the change with digest CHANGE, which starts EPOCH
+//! epochs/DIGEST/card.key            has yielded the share beside it
+//! used-cards/card-ID                the name to which that card was renamed
 //! ```
 //!
 //! A restored backup brings back a card's first path, so `used-cards/` takes precedence over it.
@@ -13,7 +14,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use morrow_crypto::SigningKey;
+use morrow_crypto::{Digest, SigningKey};
 use morrow_dkg::{CardState, MemberSecret};
 use morrow_types::read_text_file;
 
@@ -23,6 +24,8 @@ use crate::{Config, create_public_file, read_sealed_file};
 
 const CARD_DIRECTORY_NAME: &str = "cards";
 const USE_DIRECTORY_NAME: &str = "used-cards";
+const ORDINARY_SUFFIX: &str = "-ordinary";
+const ID_BYTES: usize = 8;
 const FINISHED_CARD_FILE_NAME: &str = "card.key";
 
 /// The file of a card's secret.
@@ -40,6 +43,39 @@ impl CardFile {
         create_public_file(&self.get_use_path(config), name.as_encoded_bytes())
     }
 
+    /// Records the use of a card that an earlier release has bound or finished without a record.
+    pub(super) fn record_earlier_use(&self, config: &Config) -> Result<()> {
+        let (epoch, change) = match &self.state {
+            CardState::Unused { .. } => return Ok(()),
+            CardState::Bound { epoch, change } => (*epoch, *change),
+            CardState::Finished(configuration) => (configuration.change.epoch, Digest::ZERO),
+        };
+        let key = self.read_secret(config, 0)?.derive_encryption_keys();
+        let [unused, bound] = [
+            CardState::Unused { epoch },
+            CardState::Bound { epoch, change },
+        ]
+        .map(|state| Self {
+            path: get_card_path(config, &state, &key),
+            state,
+        });
+        match unused.get_use_path(config).exists() {
+            true => Ok(()),
+            false => unused.record_use(config, &bound),
+        }
+    }
+
+    /// Changes `path` to that of an unused card which is not spare.
+    pub fn mark_ordinary(&mut self) {
+        self.path
+            .set_file_name(format!("{}{ORDINARY_SUFFIX}.key", self.get_stem()));
+    }
+
+    /// Returns whether no change of a later epoch relies on this unused card.
+    pub(super) fn is_ordinary(&self) -> bool {
+        self.get_stem().ends_with(ORDINARY_SUFFIX) || self.has_unknown_use()
+    }
+
     /// Returns whether this is an ordinary card of release 0.2.0, which recorded no use.
     pub fn has_unknown_use(&self) -> bool {
         let CardState::Unused { epoch } = self.state else {
@@ -52,16 +88,36 @@ impl CardFile {
 
     /// Reads the identity key, which is the second line of the file.
     pub(super) fn read_identity(&self, config: &Config) -> Result<SigningKey> {
-        let text = read_sealed_file(&self.path, config.sealing.as_ref())?;
-        let seed = (text.split(|&byte| byte == b'\n').nth(1))
-            .and_then(MemberSecret::parse_line)
-            .with_context(|| format!("{} is not a card's secret", self.path.display()))?;
-        Ok(SigningKey::from_seed(*seed.as_bytes()))
+        Ok(SigningKey::from_seed(
+            *self.read_secret(config, 1)?.as_bytes(),
+        ))
     }
 
+    fn read_secret(&self, config: &Config, line_index: usize) -> Result<MemberSecret> {
+        let text = read_sealed_file(&self.path, config.sealing.as_ref())?;
+        (text.split(|&byte| byte == b'\n').nth(line_index))
+            .and_then(MemberSecret::parse_line)
+            .with_context(|| format!("{} is not a card's secret", self.path.display()))
+    }
+
+    fn get_stem(&self) -> String {
+        self.path
+            .file_stem()
+            .unwrap_or_default()
+            .display()
+            .to_string()
+    }
+
+    /// The names of release 0.2.0 have no id.
     fn get_use_path(&self, config: &Config) -> PathBuf {
-        let directory = config.key_file.with_file_name(USE_DIRECTORY_NAME);
-        directory.join(self.path.file_stem().unwrap_or_default())
+        let (directory, stem) = (
+            config.key_file.with_file_name(USE_DIRECTORY_NAME),
+            self.get_stem(),
+        );
+        match stem.split('-').find(|field| field.len() == 2 * ID_BYTES) {
+            Some(id) => directory.join(format!("card-{id}")),
+            None => directory.join(stem),
+        }
     }
 
     fn apply_recorded_use(mut self, config: &Config) -> Result<Self> {
@@ -77,12 +133,7 @@ impl CardFile {
     pub fn get_sealing_label(&self) -> String {
         match &self.state {
             CardState::Finished(configuration) => get_share_label(configuration),
-            _ => self
-                .path
-                .file_stem()
-                .unwrap_or_default()
-                .display()
-                .to_string(),
+            _ => self.get_stem(),
         }
     }
 }
@@ -92,7 +143,7 @@ pub fn get_card_path(config: &Config, state: &CardState, encryption_key: &[u8]) 
     let directory = get_card_directory(config);
     match state {
         CardState::Unused { epoch } => {
-            let id = hex::encode(&morrow_crypto::hash_parts(&[encryption_key]).0[..8]);
+            let id = hex::encode(&morrow_crypto::hash_parts(&[encryption_key]).0[..ID_BYTES]);
             directory.join(format!("card-{epoch}-{id}.key"))
         }
         CardState::Bound { epoch, change } => directory.join(format!("used-{epoch}-{change}.key")),

@@ -16,7 +16,7 @@ use morrow_dkg::{CardState, ShareStatus};
 use morrow_types::{Configuration, EpochMember, MemberId};
 use rustix::fs::{Access, access};
 
-use super::cards::{get_card_directory, list_unfinished_cards};
+use super::cards::{get_card_directory, list_card_files, list_unfinished_cards};
 use super::shares::{
     KEY_FILE_NAME, get_epochs_directory, list_share_directories, read_configuration,
     read_first_epoch, require_configuration,
@@ -98,12 +98,14 @@ pub fn erase_retired_secrets(
         Some(share) => read_first_epoch(&share.path.with_file_name(""))?.is_some(),
         None => current.change.has_departed(member),
     };
-    let mut result = erase_cards(config, current, status).and(erase_later_shares(
-        config,
-        current,
-        status,
-        retires_undated_shares,
-    ));
+    let mut result = erase_cards(config, current, status)
+        .and(erase_relocated_shares(config, current, keys))
+        .and(erase_later_shares(
+            config,
+            current,
+            status,
+            retires_undated_shares,
+        ));
     if current.retires_sharing(genesis) {
         result = result.and(erase_genesis_share(config, genesis));
     }
@@ -136,6 +138,30 @@ fn erase_genesis_share(config: &Config, genesis: &Arc<Configuration>) -> Result<
         Ok(_) => delete_secret(path),
         Err(_) => Ok(()),
     }
+}
+
+/// Erases a retired share of a later epoch where the deletion of its directory would miss it: at
+/// `key_file`, and behind a link. Either may since hold another share, so its contents decide.
+fn erase_relocated_shares(
+    config: &Config,
+    current: &Configuration,
+    keys: &MemberKeys,
+) -> Result<()> {
+    let is_retired = |share: &&StoredShare| {
+        share.path != config.key_file && current.retires_sharing(&share.configuration)
+    };
+    process_all(keys.shares.iter().filter(is_retired), |share| {
+        let holds_share = |path: &&PathBuf| {
+            ValidatorKeys::load(path, config.sealing.as_ref())
+                .and_then(|keys| {
+                    StoredShare::new(path.to_path_buf(), share.configuration.clone(), keys)
+                })
+                .is_ok()
+        };
+        let link = Some(&share.path).filter(|path| path.is_symlink());
+        let paths = link.into_iter().chain([&config.key_file]);
+        process_all(paths.filter(holds_share), |path| delete_secret(path))
+    })
 }
 
 /// Returns whether a key file exists that no public file assigns to another sharing than `current`.
@@ -205,10 +231,18 @@ fn erase_temporary_files(config: &Config) -> Result<()> {
 }
 
 fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
+    for card in list_card_files(config)? {
+        // A card that no longer unseals must still be erased.
+        if card.state.is_retired(current, status)
+            && let Err(error) = card.record_earlier_use(config)
+        {
+            tracing::warn!("cannot record the use of a card: {error:#}");
+        }
+    }
     let mut cards = list_unfinished_cards(config)?;
     cards.retain(|card| match card.state {
-        // It may have served the change that would have started the next epoch.
-        CardState::Unused { epoch } if card.has_unknown_use() && status != ShareStatus::Missing => {
+        // A restored copy does not show whether the card has served a change of its epoch.
+        CardState::Unused { epoch } if card.is_ordinary() && status != ShareStatus::Missing => {
             epoch < current.change.epoch
         }
         _ => card.state.is_retired(current, status),

@@ -1,5 +1,7 @@
 //! What a validator's keyring erases, keeps and reports when its files are lost or restored.
 
+use std::os::unix::fs::symlink;
+
 use morrow_crypto::SigningKey;
 use morrow_dkg::{CardState, MemberSecret};
 use morrow_types::Parameters;
@@ -72,9 +74,9 @@ impl KeyDirectory {
     }
 
     fn save_card(&self, state: CardState, identity: &SigningKey) -> CardFile {
-        let path = get_card_path(&self.config, &state, &[]);
-        let line = MemberSecret::from_bytes(identity.to_seed().into()).format_line();
-        create_secret_file(&path, line.repeat(2)).unwrap();
+        let secret = MemberSecret::from_bytes(identity.to_seed().into());
+        let path = get_card_path(&self.config, &state, &secret.derive_encryption_keys());
+        create_secret_file(&path, secret.format_line().repeat(2)).unwrap();
         CardFile { path, state }
     }
 
@@ -248,4 +250,44 @@ fn ordinary_cards_of_release_0_2_are_erased_by_any_change() {
     current.change = current.create_change();
     directory.load_keyring().erase_retired_keys(&current);
     assert_eq!(paths.map(|path| path.exists()), [false, false, true]);
+}
+
+#[test]
+fn share_that_is_linked_with_key_file_is_erased_only_once_it_is_retired() {
+    for is_key_file_the_link in [true, false] {
+        let directory = KeyDirectory::create();
+        let (current, path) = directory.save_share(1);
+        let (key_file, share_path) = (&directory.config.key_file, path.join("validator.key"));
+        fs::remove_file(key_file).unwrap();
+        if is_key_file_the_link {
+            symlink(&share_path, key_file).unwrap();
+        } else {
+            fs::rename(&share_path, key_file).unwrap();
+            symlink(key_file, &share_path).unwrap();
+        }
+        let keyring = directory.load_keyring();
+        keyring.erase_retired_keys(&current);
+        assert!(share_path.exists() && key_file.exists());
+        keyring.erase_retired_keys(&directory.save_share(2).0);
+        assert!(!key_file.exists() && !keyring.has_retired_keys());
+    }
+}
+
+#[test]
+fn copy_of_a_card_that_release_0_3_used_is_erased_before_and_after_the_cancellation() {
+    for is_finished in [false, true] {
+        let (directory, identity) = (KeyDirectory::create(), deal_keys(0).1.identity);
+        let state = match is_finished {
+            true => CardState::Finished(directory.save_share(1).0.into()),
+            false => BOUND_STATE,
+        };
+        directory.save_card(state, &identity);
+        let mut current = Configuration::from_genesis(&directory.genesis);
+        current.change = current.create_change();
+        for _ in 0..2 {
+            let copy = directory.save_card(CardState::Unused { epoch: 0 }, &identity);
+            directory.load_keyring().erase_retired_keys(&current);
+            assert!(!copy.path.exists());
+        }
+    }
 }

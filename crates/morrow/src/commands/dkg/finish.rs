@@ -21,11 +21,19 @@ pub struct Arguments {
     /// The validator directory to create
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// For a restored or moved --directory: whether this member's validator has ever been started
+    #[arg(long, value_name = "BOOL")]
+    validator_has_run: Option<bool>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let output = std::path::absolute(&arguments.output)?;
-    let finished = finish_ceremony(&arguments.directory, &arguments.channel, &output)?;
+    let finished = finish_ceremony(
+        &arguments.directory,
+        &arguments.channel,
+        &output,
+        arguments.validator_has_run,
+    )?;
     if finished.needs_recovery {
         print_line(
             "Created no vote log: --directory is an outdated copy, so this member may have voted. Its validator will recover before it votes.",

@@ -23,6 +23,9 @@ pub struct Arguments {
     /// The digest of the change that you have read. Without it, nothing is signed
     #[arg(long)]
     digest: Option<Digest>,
+    /// The confirmation code of each joiner, and of each member that replaces both its keys. Get it from that member, outside the channel
+    #[arg(long, value_name = "CODE,...", value_delimiter = ',')]
+    confirm: Vec<String>,
     /// The validator's configuration file
     #[arg(long, value_name = "FILE", required_unless_present = "member")]
     config: Option<PathBuf>,
@@ -61,6 +64,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let outcome = approve_change(
         &arguments.channel,
         &proposed,
+        &arguments.confirm,
         approver,
         &arguments.signer.load_signer()?,
     )?;

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use morrow_ceremony::format_json;
-use morrow_ceremony::reconfigure::{AdminSigner, CardDraft, CardRequest, KeyStore, SigningOutcome};
+use morrow_ceremony::reconfigure::{
+    AdminSigner, CardDraft, CardRequest, KeyStore, SigningOutcome, compute_confirmation_code,
+};
 use morrow_crypto::PublicKey;
 use morrow_types::MemberId;
 
@@ -83,10 +85,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let card = draft.store_secret()?;
     file.write_all(format_json(&card)?.as_bytes())?;
     print_line(format_args!(
-        "Wrote the card of {} to {}\nidentity key: {}\nadmin key: {}",
+        "Wrote the card of {} to {}\nidentity key: {}\nadmin key: {}\nconfirmation code: {}",
         card.keys.name,
         arguments.output.display(),
         card.keys.identity,
-        card.admin_key
+        card.admin_key,
+        compute_confirmation_code(card.keys.identity)
     ))
 }

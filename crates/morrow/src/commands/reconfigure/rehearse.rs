@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use morrow_api::{NODES_FILE_NAME, NodeList};
 use morrow_ceremony::reconfigure::{
-    RunningNetwork, SkippedMembers, create_timeout_error, list_unprepared_members, load_change,
-    poll_activation, submit_change,
+    RunningNetwork, SkippedMembers, compute_confirmation_code, create_timeout_error,
+    list_unauthenticated_members, list_unprepared_members, load_change, poll_activation,
+    submit_change,
 };
 use morrow_ceremony::{format_json, replace_file};
 use morrow_node::{
@@ -225,6 +226,14 @@ impl Rehearsal {
             "reconfigure propose --directory . --channel {channel}"
         ))?;
         command.args(removed.iter().map(|id| format!("--remove={id}")));
+        // `propose` cannot know what a stopped validator retains, but its configuration is here.
+        let retention = self.find_max_retention(removed)?;
+        if !removed.is_empty()
+            && retention.is_finite()
+            && retention <= self.find_max_retention(&self.next_ids)?
+        {
+            command.arg("--allow-history-loss");
+        }
         run_command(
             command.args(
                 self.next_ids
@@ -232,14 +241,17 @@ impl Rehearsal {
                     .map(|id| format!("{channel}/card-{id}.json")),
             ),
         )?;
-        let digest = load_change(
+        let proposed = load_change(
             &self.directory.join(channel),
             &network.genesis,
             &network.verifier,
-        )?
-        .compute_digest();
+        )?;
+        let digest = proposed.compute_digest();
+        let code_flags = (list_unauthenticated_members(&proposed).into_iter())
+            .map(|member| format!(" --confirm {}", compute_confirmation_code(member.identity)));
+        let code_flags = String::from_iter(code_flags);
         self.run_members("approve", &self.current_ids, |_| {
-            format!("--directory . --channel {channel} --digest {digest}")
+            format!("--directory . --channel {channel} --digest {digest}{code_flags}")
         })?;
         let all_ids = [&self.current_ids[..], &self.joiner_ids].concat();
         // `approve` has just checked the epoch, and the data directories may be on other hosts.
@@ -252,6 +264,15 @@ impl Rehearsal {
             self.run_members(name, &self.next_ids, |_| format!("--channel {channel}"))?;
         }
         Ok(())
+    }
+
+    /// Returns the longest retention period, in hours, of the current members among `ids`.
+    fn find_max_retention(&self, ids: &[u16]) -> Result<f64> {
+        let mut ids = ids.iter().filter(|id| self.current_ids.contains(id));
+        ids.try_fold(0.0, |max_hours: f64, &id| {
+            let config = Config::load(&get_config_path(&self.directory, id))?;
+            Ok(max_hours.max(config.retention_hours.unwrap_or(f64::INFINITY)))
+        })
     }
 
     fn activate_change(&self, network: &RunningNetwork, timeout: Duration) -> Result<()> {

@@ -49,10 +49,8 @@ fn card_secrets_of_stalled_and_unproposed_attempts_are_erased() {
     wait_until("only the spare card remains", || {
         network.count_card_secrets(0) == 1
     });
-    network.read_output(
-        "reconfigure propose --directory . --channel retry 0.json 1.json 2.json 3.json",
-    );
-    assert_retry_is_refused(&network, 0, "no longer has the secret of its card");
+    let retry = "reconfigure propose --directory . --channel retry 0.json 1.json 2.json 3.json";
+    assert_failure(&network.run_client(retry), 1, "no fresh card");
 
     network.read_output("reconfigure rehearse --directory . --timeout 90");
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));

@@ -1,5 +1,7 @@
 //! A joiner connects although its own identity key, or those of the members, have changed.
 
+use rustix::process::Signal;
+
 use crate::support::TestNetwork;
 
 impl TestNetwork {
@@ -90,23 +92,56 @@ fn joiner_prepares_if_its_disk_is_filled_before_finish() {
     network.wait_for_metric(4, "morrow_voting", 1.0);
 }
 
-/// Nothing relates the keys in a joiner's card to the bank that its name stands for.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_nobody_deals_to_a_substitute_for_the_card_of_a_joiner() {
+fn substitute_for_the_card_of_a_joiner_is_not_approved() {
     let network = TestNetwork::start(&[]);
-    network.create_joiner();
-    let address = network.get_address(4, 0);
+    let write_card = || {
+        network.run_script("rm -rf validator-4");
+        network.create_joiner();
+        let address = network.get_address(4, 0);
+        let output = network.run_members(
+            4..5,
+            &format!("card --directory . --output 4.json --name joiner --address {address}"),
+        );
+        output.split_whitespace().last().unwrap().to_owned()
+    };
+    let (real_code, forged_code) = (write_card(), write_card());
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    let public_text = network.run_script(
+        "morrow reconfigure propose --directory . --channel c ?.json; cat c/change.json",
+    );
+    assert!(!public_text.contains(&forged_code));
+    let approve = format!(
+        "approve --directory . --channel c --digest {}",
+        network.read_digest("c")
+    );
+    for line in [approve.clone(), format!("{approve} --confirm {real_code}")] {
+        network.assert_member_failure(0, &line, "matches the card of joiner (member 4)");
+    }
     network.run_members(
-        4..5,
-        &format!("card --directory . --output 4.json --name joiner --address {address}"),
+        0..1,
+        &format!("{approve} --confirm {}", forged_code.to_uppercase()),
     );
-    network.run_script("mv validator-4 real-joiner");
-    network.create_joiner();
-    network.reshare_with_joiner("forged", "", "");
-    assert_eq!(
-        network.count_dealings("forged"),
-        0,
-        "known issue: the forger has a share"
-    );
+}
+
+#[test]
+fn member_that_cannot_dial_connects_after_missing_the_replacement_of_its_identity() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_members(0..3, "card --directory . --output {id}.json");
+    network.run_members(3..4, "card --directory . --output 3.json --new-identity");
+    network.run_script("morrow reconfigure propose --directory . --channel c ?.json");
+    network.approve_change(0..4, "c");
+    network.complete_resharing(0..4, "c");
+    network.stop_validator(3, Signal::TERM);
+    for command in ["finish", "ready", "skip --members 3"] {
+        network.run_members(0..4, &format!("{command} --channel c"));
+    }
+    network.read_output("reconfigure submit --directory . --channel c --skip 3 --wait 90");
+    let closed_address = network.get_address(4, 0);
+    network.edit_config(3, |config| {
+        config.peer.addresses[..3].fill(closed_address.clone())
+    });
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_metric(3, "morrow_epoch", 1.0);
+    network.wait_for_metric(3, "morrow_voting", 1.0);
 }

@@ -15,6 +15,8 @@ mod upgrade;
 
 use std::ops::Range;
 
+use morrow_ceremony::reconfigure::compute_confirmation_code;
+use morrow_dkg::ChangeFile;
 use morrow_node::ValidatorKeys;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
@@ -40,9 +42,16 @@ impl TestNetwork {
 
     pub fn approve_change(&self, ids: Range<usize>, channel: &str) {
         let digest = self.read_digest(channel);
+        let file: ChangeFile =
+            serde_json::from_slice(&self.read_file(&format!("{channel}/change.json"))).unwrap();
+        let codes =
+            (file.change.members.iter()).map(|member| compute_confirmation_code(member.identity));
+        let codes = Vec::from_iter(codes).join(",");
         self.run_members(
             ids,
-            &format!("approve --directory . --channel {channel} --digest {digest}"),
+            &format!(
+                "approve --directory . --channel {channel} --digest {digest} --confirm {codes}"
+            ),
         );
     }
 

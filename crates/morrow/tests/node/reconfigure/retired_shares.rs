@@ -14,39 +14,29 @@ fn prepare_replacement() -> TestNetwork {
     network
 }
 
-/// Starts the removed member once no peer admits it, and waits until it has noticed that.
-fn start_member_after_its_removal() -> TestNetwork {
+#[test]
+fn member_that_was_down_at_its_removal_erases_its_share() {
     let mut network = prepare_replacement();
     network.stop_validator(0, Signal::KILL);
     network.read_output(SUBMIT);
     network.read_output("reconfigure rehearse --directory . --timeout 90");
     (1..5).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 2.0));
     network.spawn(0, network.create_validator_command(0));
-    network.wait_for_log(0, "delete its key directory");
-    network
+    wait_until("the share is erased", || network.count_sharings(0) == 0);
+    // It learns of its removal, and of no later epoch.
+    network.wait_for_metric(0, "morrow_epoch", 1.0);
+    network.wait_for_metric(0, "morrow_retired_keys", 0.0);
 }
 
-#[test]
-fn member_that_was_down_at_its_removal_reports_its_share() {
-    start_member_after_its_removal().wait_for_metric(0, "morrow_retired_keys", 1.0);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_member_that_was_down_at_its_removal_erases_its_share() {
-    let network = start_member_after_its_removal();
-    assert_eq!(
-        network.count_sharings(0),
-        0,
-        "known issue: the share remains"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation() {
+/// Returns how many card secrets member 3 has after a cancellation. `flags` are those of its `card`.
+fn count_restored_cards(flags: &str) -> usize {
     let network = TestNetwork::start(&[]);
-    network.approve_refresh("cancelled");
+    network.run_members(
+        0..4,
+        &format!("card --directory . --output {{id}}.json{flags}"),
+    );
+    network.run_script("morrow reconfigure propose --directory . --channel cancelled ?.json");
+    network.approve_change(0..4, "cancelled");
     network.run_script("cp -Rp validator-3/cards backup");
     network.run_members(3..4, "step --channel cancelled --assume-current-epoch");
     network.run_script("cd validator-3; rm -r cards used-cards ceremonies; mv ../backup cards");
@@ -54,8 +44,19 @@ fn known_issue_card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancel
     network.run_script("mkdir -p validator-3/epochs/marker.retired");
     network.change_parameters("cancellation");
     wait_until("the erasure has run", || network.count_sharings(3) == 1);
+    network.count_card_secrets(3)
+}
+
+#[test]
+fn card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation() {
+    assert_eq!(count_restored_cards(""), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_restored_spare_card_is_erased_by_a_cancellation() {
     assert_eq!(
-        network.count_card_secrets(3),
+        count_restored_cards(" --spare"),
         0,
         "known issue: the secret remains"
     );

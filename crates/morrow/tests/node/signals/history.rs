@@ -64,6 +64,9 @@ fn change_that_removes_the_only_member_with_old_blocks_is_refused() {
     });
     let output = network.run_client("reconfigure rehearse --directory . --remove 4");
     assert_failure(&output, 1, "only a removed member stores heights 1 to");
+    network.stop_validator(4, rustix::process::Signal::TERM);
+    let output = network.run_client("reconfigure rehearse --directory . --remove 4");
+    assert_failure(&output, 1, "member 4 does not answer");
 }
 
 #[test]
