@@ -52,5 +52,6 @@ A member that has sent no unused card cannot be given a share: any other key of 
 `every_honest_member_gets_its_share_although_hostile_and_skipped_ones_exceed_f` has the assertion that was expected to fail before. Also
 `skipping_an_honest_member_beside_f_hostile_ones_loses_no_key`, `skipped_member_that_a_dealer_cheated_finishes_without_help`, `spare_card_of_a_cancelled_change_counts_as_absent`,
 `ceremony_of_release_0_3_continues_and_skips_nobody`, and the module `verifiable_encryption`.
+`known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card` is expected to fail.
 
 The protocol's unit tests hide 2 of 3 repetitions, because they create thousands of dealings. The tests of the command line and one unit test use the real 32 of 224.

@@ -1,7 +1,7 @@
 # The status page gave wrong diagnoses (narrowed)
 
 A model found it in release 0.3.0. A joiner that reached no peer showed no problem, and a validator with an old log called
-prepared members unprepared. The page also blames the local machine when most peers fail, and shows the old margin for a few
+prepared members unprepared. The page also blamed the local machine when most peers failed, and it shows the old margin for a few
 seconds after a quorum is lost.
 
 ## Cause
@@ -14,8 +14,10 @@ A follower's diagnosis ignored its connections, and the list of preparations ign
 A follower says when no peer is connected. An unready validator says only that it has not seen a preparation. The page uses
 neither function.
 
-The other two cases remain. One validator cannot tell a failed majority from its own isolation, and it notices a silent peer only
-after a timeout.
+One validator cannot tell a failed majority from a partition. But a peer that still answers shows that the machine has a network, so the page
+now says "Probably local" only if none does.
+
+The old margin remains. A silent peer equals a slow one until a timeout, and a shorter timeout would show failures that are none.
 
 ## Cost
 
@@ -23,5 +25,5 @@ None.
 
 ## Test
 
-`test_joiner_and_departed_member_blame_no_network` and `test_page_needs_no_recent_browser`.
-`test_failed_majority_is_not_blamed_on_this_machine` is expected to fail.
+`test_joiner_and_departed_member_blame_no_network`, `test_page_needs_no_recent_browser` and
+`test_failed_majority_is_not_blamed_on_this_machine`.

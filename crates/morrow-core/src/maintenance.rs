@@ -138,11 +138,22 @@ impl Status {
         max_count
     }
 
+    /// Returns whether the votes of `member` rely on the clocks of peers that `change` may remove or
+    /// make too few. A claim does not name those peers.
+    pub fn may_lose_clock_support(&self, change: &PackageStatus, member: MemberId) -> bool {
+        let claim = (self.peers.get(member.as_usize())).and_then(|peer| peer.claim.as_ref());
+        change.members != self.members
+            && claim.is_some_and(|claim| claim.spare_clock_count.is_some())
+    }
+
     /// Returns whether `quorum` linked validators stay in service if any one validator stops, and a
     /// quorum also remains after any pending change.
     pub fn is_safe_to_stop(&self, quorum: usize) -> bool {
         let has_spare_member = |change: &PackageStatus| {
-            change.iter_absent_members(|_| false).count() < get_fault_count(change.members.len())
+            change
+                .iter_absent_members(|member| self.may_lose_clock_support(change, member))
+                .count()
+                < get_fault_count(change.members.len())
         };
         self.members.contains(&self.index)
             && self.is_in_service(self.index)

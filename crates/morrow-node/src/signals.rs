@@ -193,7 +193,7 @@ impl Snapshot {
     /// claim to be prepared outlasts its connection, so a disconnected member counts as absent.
     fn get_next_epoch_reason(&self, change: &PackageStatus) -> Option<String> {
         let is_lost = |id: MemberId| match self.status.members.contains(&id) {
-            true => !self.is_in_service(id),
+            true => !self.is_in_service(id) || self.status.may_lose_clock_support(change, id),
             false => !self.registry.is_connected(id),
         };
         let absent = Vec::from_iter(change.iter_absent_members(is_lost).map(|id| id.0));

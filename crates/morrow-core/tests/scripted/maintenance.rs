@@ -100,6 +100,29 @@ fn split_clocks_forbid_a_stop() {
 }
 
 #[test]
+fn split_clocks_forbid_a_stop_while_a_change_removes_the_spare_clock() {
+    let mut cluster = Cluster::start_all(7);
+    wait_until_safe(&mut cluster);
+    (3..7).for_each(|index| cluster.nodes[index].clock_error_ms = -60_000);
+    cluster.run_for(25_000);
+    cluster.run_until(|cluster| cluster.get_status(0).is_safe_to_stop(5));
+    let mut status = cluster.get_status(0);
+    for (last_member, is_safe) in [(6, true), (7, false)] {
+        status.packages = vec![morrow_core::PackageStatus {
+            digest: morrow_crypto::Digest::ZERO,
+            package_digests: Vec::new(),
+            activation_ms: 0,
+            members: (0..6).chain([last_member]).map(to_member).collect(),
+            preparation: None,
+            unprepared: Vec::new(),
+            skipped: Vec::new(),
+            reported: Vec::new(),
+        }];
+        assert_eq!(status.is_safe_to_stop(5), is_safe);
+    }
+}
+
+#[test]
 fn broken_link_costs_one_validator_of_the_margin() {
     let mut cluster = Cluster::start_all(7);
     wait_until_safe(&mut cluster);

@@ -114,3 +114,19 @@ fn key_is_stolen_only_with_a_quorum_of_one_sharing_even_if_retired_or_abandoned(
         assert!(tracker.has_group_secret());
     }
 }
+
+/// Members 0 and 1 are hostile, and member 6 has sent no card.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card() {
+    let mut draft = Epoch::create(7).draft_change(0, 0);
+    draft.cards.pop();
+    let mut attempt = draft.start_attempt();
+    attempt.deal_honestly(0..5);
+    attempt.run_round(0..6);
+    let share_count = attempt.finish_attempt().shares[2..].len();
+    assert!(
+        share_count >= get_quorum(7),
+        "known issue: {share_count} honest shares remain"
+    );
+}
