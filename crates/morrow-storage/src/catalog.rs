@@ -34,8 +34,10 @@ pub(crate) struct Catalog {
     /// Whether an index file has lost some of `entries`.
     pub is_index_outdated: bool,
     pub was_damaged_at_start: bool,
-    /// The latest epoch after the first. Retention counts heights at its block interval.
+    /// The latest epoch after the first.
     pub epoch_network: Option<Network>,
+    /// By the height of each stored handover, the block interval after it.
+    pub block_intervals_ms: BTreeMap<u64, u64>,
 }
 
 impl Catalog {
@@ -52,7 +54,22 @@ impl Catalog {
             is_index_outdated: false,
             was_damaged_at_start: false,
             epoch_network: None,
+            block_intervals_ms: BTreeMap::new(),
         }
+    }
+
+    /// Adds up the intervals of the blocks after `height` up to `last_height`, each in its own epoch.
+    pub fn sum_block_intervals_ms(&self, genesis: &Network, height: u64, last_height: u64) -> u64 {
+        let epochs = self.block_intervals_ms.range(..last_height).rev();
+        let (mut total_ms, mut end) = (0_u64, last_height);
+        for (start, interval_ms) in epochs.chain([(&0, &genesis.parameters.block_interval_ms)]) {
+            let block_count = end.saturating_sub(height.max(*start));
+            (total_ms, end) = (
+                total_ms.saturating_add(block_count.saturating_mul(*interval_ms)),
+                *start,
+            );
+        }
+        total_ms
     }
 
     pub fn insert_block(&mut self, height: u64, entry: IndexEntry) {

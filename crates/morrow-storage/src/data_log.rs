@@ -360,10 +360,16 @@ impl Writer {
 pub(crate) fn follow_epoch(store: &Store, record: &EpochRecord) {
     let mut catalog = store.get_catalog_mut();
     let epoch = catalog.epoch_network.map(|network| network.get_epoch());
-    if let Some(handover) = record.get_handover()
-        && Some(handover.get_epoch()) > epoch
-    {
-        catalog.epoch_network = Some(handover.to_network(&store.network));
+    let Some(handover) = record.get_handover() else {
+        return;
+    };
+    let (network, height) = (
+        handover.to_network(&store.network),
+        handover.certified.header.height,
+    );
+    (catalog.block_intervals_ms).insert(height.0, network.parameters.block_interval_ms);
+    if Some(handover.get_epoch()) > epoch {
+        catalog.epoch_network = Some(network);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use morrow_types::{ClockState, Height};
+use morrow_types::ClockState;
 
 use crate::error::{Result, ignore_damage};
 use crate::frame::{FRAME_HEADER_BYTES, FrameKind, Location};
@@ -38,13 +38,14 @@ pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result
     };
     let clock = ClockState::decode(&store.network, lane_indexes);
     let network = store.get_catalog().epoch_network.unwrap_or(store.network);
-    let tip = (
-        Height(height),
-        clock.get_retention_time_ms(entry.timestamp_ms),
-    );
+    let (tip_height, tip_ms) = (height, clock.get_retention_time_ms(entry.timestamp_ms));
     store.find_last_block(|height| {
+        let nominal_age_ms =
+            store
+                .get_catalog()
+                .sum_block_intervals_ms(&store.network, height, tip_height);
         let is_old =
-            |block_ms| network.is_past_retention((Height(height), block_ms), tip, retention_ms);
+            |block_ms| network.is_past_retention(block_ms, tip_ms, nominal_age_ms, retention_ms);
         Ok(read_time_ms(height)?.is_some_and(is_old))
     })
 }

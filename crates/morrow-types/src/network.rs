@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 
-use crate::{EpochOrigin, Height, Parameters, ValidatorIndex, encode};
+use crate::{EpochOrigin, Parameters, ValidatorIndex, encode};
 
 /// How long before its creation time a transfer can be ordered, to allow for client clocks.
 pub const MAX_ID_LEAD_MS: u64 = 30_000;
@@ -107,17 +107,17 @@ impl Network {
         timestamp_ms.saturating_sub(self.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS)
     }
 
-    /// Returns whether `block` is older than both `retention_ms` and the duplicate window at `tip`.
-    /// Each is a height and its [retention time](crate::ClockState::get_retention_time_ms). The
-    /// blocks in between must fill the period too, so that a network that stalls ages nothing.
+    /// Returns whether `timestamp_ms` is older than both `retention_ms` and the duplicate window at `tip_ms`.
+    /// Both are [retention times](crate::ClockState::get_retention_time_ms). `nominal_age_ms`, one block
+    /// interval for each block in between, must fill the period too, so that a stall ages nothing.
     pub fn is_past_retention(
         &self,
-        block: (Height, u64),
-        tip: (Height, u64),
+        timestamp_ms: u64,
+        tip_ms: u64,
+        nominal_age_ms: u64,
         retention_ms: u64,
     ) -> bool {
-        let ((height, timestamp_ms), (tip_height, tip_ms)) = (block, tip);
-        height < tip_height.minus(retention_ms / self.parameters.block_interval_ms)
+        nominal_age_ms > retention_ms
             && timestamp_ms < tip_ms.saturating_sub(retention_ms)
             && timestamp_ms < self.get_window_start_ms(tip_ms)
     }

@@ -177,11 +177,13 @@ impl BlockSync {
         let tip_clock = &tip.clock;
         let time_ms = tip.clock.get_retention_time_ms(tip.timestamp_ms);
         self.record_old_block(tip.height, time_ms);
-        let (network, tip) = (&io.network, (tip.height, time_ms));
-        if let Some((height, _)) = self
-            .oldest_known
-            .take_if(|block| network.is_past_retention(*block, tip, retention_ms))
-        {
+        let is_old = |(height, block_ms): &mut (Height, u64)| {
+            let block_count = tip.height.0.saturating_sub(height.0);
+            let nominal_age_ms =
+                block_count.saturating_mul(io.network.parameters.block_interval_ms);
+            (io.network).is_past_retention(*block_ms, time_ms, nominal_age_ms, retention_ms)
+        };
+        if let Some((height, _)) = self.oldest_known.take_if(is_old) {
             let pinned = tip_clock.early_ranges.iter_heights(0).collect();
             self.history.expire_through(height, &pinned);
         }

@@ -1,7 +1,7 @@
 //! Pruning and free space.
 
 use morrow_storage::{Disk, DiskSpace, Lookup, Options, Resolution, SpaceLevel, StorageError};
-use morrow_types::{DataRecord, Height};
+use morrow_types::{Configuration, DataRecord, Genesis, Height};
 
 use crate::chain::*;
 
@@ -282,6 +282,23 @@ fn jump_of_block_time_ages_no_block_at_four_blocks_per_interval() {
         run_for(&mut chain, 100_000),
         Height(70_000 / interval_ms - 1)
     );
+}
+
+#[test]
+fn change_to_a_shorter_interval_does_not_stop_retention() {
+    let (disk, options) = (create_disk(), create_options(100_000));
+    let mut chain = Chain::new(create_network());
+    let genesis = Genesis::deal::<morrow_crypto::Bls>(4, 3, chain.network.parameters, [1; 32]).0;
+    let mut configuration = Configuration::from_genesis(&genesis);
+    configuration.change.epoch = 1;
+    configuration.change.parameters.block_interval_ms = 1_000;
+    let mut records = chain.add_blocks(20, 1, 10_000);
+    records.extend(chain.add_handover(configuration));
+    records.extend((0..54).map(|_| chain.add_block(1_000)));
+    write_records(&mut open_disk(&disk, options).unwrap(), &records);
+    // Block 15 is 105 s old.
+    let opened = open_disk(&disk, options).unwrap();
+    assert_eq!(opened.reader.get_first_height(), Height(15));
 }
 
 #[test]

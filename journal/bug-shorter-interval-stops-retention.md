@@ -1,0 +1,16 @@
+# A shorter block interval stopped retention
+
+Found by a model that tested the core on real processes.
+After a change from 1,000 to 100 ms, nothing was pruned for 55 s of a period of 60 s, and the oldest block reached an age of 117 s.
+
+## Cause
+
+A block is pruned only if the later ones fill the period. All of them counted with the latest epoch's interval.
+
+## Fix
+
+Each counts with the interval of its own epoch, which the stored handovers give. Catch-up still uses the current interval to decide when to stop fetching old blocks. It also requires their age, so it can only fetch more than the period.
+
+## Test
+
+`change_to_a_shorter_interval_does_not_stop_retention` in `morrow-storage`.
