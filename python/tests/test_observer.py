@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
@@ -291,3 +292,28 @@ def test_recent_block_below_the_sources_height_is_not_ready(
         assert not get_status(address).is_ready
         source.status.durable_height = height
         wait_until("the observer is ready", lambda: get_status(address).is_ready)
+
+
+def test_recent_block_without_a_ready_source_is_not_ready(
+    devnet: Devnet, mock: MockNetwork, tmp_path: Path
+) -> None:
+    source, archive = mock.validators[0], tmp_path / "archive"
+    source.streamer, source.status.is_ready = create_streamer([]), False
+    flags = [f"--data-directory={devnet.directory}/validator-0/data", f"--output={archive}"]
+    run_morrow("archive", "export", f"--genesis={devnet.directory}/genesis.json", *flags)
+    flags = [f"--node={source.node.url}", f"--import={archive}"]
+    with start_observer(devnet, tmp_path / "observer", *flags) as address:
+        wait_until("the archive is stored", lambda: get_status(address).durable_height > 0)
+        assert not get_status(address).is_ready
+        source.streamer = create_forger(get_address(devnet, 0), lambda _: None)
+        height = get_status(get_address(devnet, 0)).durable_height
+        for _ in range(2):
+            wait_until("blocks arrive", partial(has_passed, address, height + 10))
+            height = get_status(address).durable_height
+        assert not get_status(address).is_ready
+        source.status.is_ready = True
+        wait_until("the observer is ready", lambda: get_status(address).is_ready)
+
+
+def has_passed(address: str, height: int) -> bool:
+    return get_status(address).durable_height > height

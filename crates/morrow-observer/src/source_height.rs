@@ -11,7 +11,7 @@ use morrow_types::{Height, get_fault_count};
 use tokio::time::{sleep, timeout};
 
 use crate::Observer;
-use crate::download::STATUS_TIMEOUT;
+use crate::download::{RETRY_DELAY, STATUS_TIMEOUT};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time after which the sources are asked again, while the replica is not ready.
@@ -29,7 +29,11 @@ impl Observer {
                 wait_until(|| replica.blocks.get_height() > height),
             )
             .await;
-            replica.set_source_height(self.query_source_height().await);
+            let Some(source_height) = self.query_source_height().await else {
+                sleep(RETRY_DELAY).await;
+                continue;
+            };
+            replica.set_source_height(source_height);
             if timeout(QUERY_INTERVAL, wait_until(|| replica.is_ready()))
                 .await
                 .is_ok()
@@ -40,15 +44,22 @@ impl Observer {
     }
 
     /// Ignores the highest third of the claims, and at least one of several, which may be false.
-    async fn query_source_height(&self) -> Height {
+    /// Returns `None` if no source claims to be at the end of the log.
+    async fn query_source_height(&self) -> Option<Height> {
         let get_height = async |source: &Connector| {
-            let status = timeout(STATUS_TIMEOUT, source.get_status()).await;
-            Some(Height(status.ok()?.ok()?.durable_height))
+            let status = timeout(STATUS_TIMEOUT, source.get_status())
+                .await
+                .ok()?
+                .ok()?;
+            status.is_ready.then_some(Height(status.durable_height))
         };
-        let mut heights = join_all(self.get_sources().iter().map(get_height)).await;
+        let claims = join_all(self.get_sources().iter().map(get_height)).await;
+        let ignored_count = get_fault_count(claims.len()).max(1);
+        let mut heights = Vec::from_iter(claims.into_iter().flatten());
         heights.sort_unstable();
-        let ignored_count = get_fault_count(heights.len()).max(1);
-        heights[heights.len().saturating_sub(ignored_count + 1)].unwrap_or_default()
+        heights
+            .get(heights.len().saturating_sub(ignored_count + 1))
+            .copied()
     }
 }
 

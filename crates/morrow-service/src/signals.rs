@@ -1,6 +1,7 @@
 //! The signals that stop a service and reload its files.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -19,6 +20,24 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Runs `start`, which may block its thread and must be safe to abandon. SIGINT or SIGTERM meanwhile
+/// ends the process with `exit_code`. Returns its value, and a future for a later such signal.
+pub async fn run_interruptible_start<T, F: Future<Output = Result<T>>>(
+    exit_code: i32,
+    start: F,
+) -> Result<(T, Pin<Box<dyn Future<Output = ()> + Send>>)> {
+    let (stop_signal, (sender, receiver)) = (listen_for_stop_signal()?, oneshot::channel::<()>());
+    let listener = tokio::spawn(async move {
+        stop_signal.await;
+        if !sender.is_closed() {
+            std::process::exit(exit_code);
+        }
+    });
+    let value = start.await?;
+    drop(receiver);
+    Ok((value, Box::pin(async { drop(listener.await) })))
 }
 
 /// Returns once standard input is closed, which happens when the parent process dies.

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 pub use self::sink::BlockSink;
 pub use self::state::ReplicaState;
 use crate::api::{Authenticator, spawn_read_only_api};
-use crate::descriptors::reserve_descriptors;
+use crate::descriptors::{check_client_count, reserve_descriptors};
 use crate::driver::InputSender;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
@@ -119,6 +119,7 @@ impl Replica {
     /// Serves the read calls on threads of their own, until the process exits.
     pub fn serve_api(&self, config: ApiConfig, key_origin: KeyOrigin) -> Result<ReplicaApi> {
         reserve_descriptors(self.state.network.validator_count)?;
+        check_client_count(&config, self.state.network.validator_count)?;
         let authenticator = Authenticator::from_config(&config, key_origin)?;
         let listener = bind_listener("--listen", config.listen)?;
         let _runtime_guard = Box::leak(Box::new(create_api_runtime()?)).enter();

@@ -20,7 +20,8 @@ pub struct ReplicaState {
     /// The highest block that this process has synced.
     pub progress: Mutex<LogProgress>,
     pub unavailable_gaps: Mutex<Vec<RangeInclusive<Height>>>,
-    /// A height that the sources have reached. The replica is not ready below it.
+    /// A height that the sources have reached, or the maximum until one has answered. The replica
+    /// is not ready below it.
     pub source_height: Mutex<Height>,
     /// The synced handovers.
     pub membership: Mutex<Membership>,
@@ -44,7 +45,7 @@ impl ReplicaState {
             stored_height: watch::Sender::new(reader.blocks.get_height()),
             reader,
             progress: Mutex::default(),
-            source_height: Mutex::default(),
+            source_height: Mutex::new(Height(u64::MAX)),
             unavailable_gaps: Mutex::default(),
             membership: Mutex::new(membership),
             is_read_stalled: AtomicBool::new(false),

@@ -10,7 +10,7 @@ use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_serv
 use morrow_payments::{Payer, PayerConfig, StoredReceipts};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
-use morrow_service::signals::{ReloadSignal, listen_for_stop_signal};
+use morrow_service::signals::{ReloadSignal, run_interruptible_start};
 use morrow_service::sockets::bind_listener;
 use morrow_types::MemberId;
 use tokio::runtime::Handle;
@@ -72,16 +72,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn run_gateway(arguments: Arguments) -> Result<()> {
     let reload_signal = ReloadSignal::install_handler()?;
-    let credentials = arguments.load_credentials()?;
-    let key = arguments.account.read_key()?;
-    let client = arguments.connect_client().await?;
-    let record = arguments
-        .account
-        .open_record(&key, &arguments.connection)
-        .await?;
-    record
-        .set_receipt_storage(!arguments.no_stored_receipts)
-        .await?;
+    let load_files = async {
+        let credentials = arguments.load_credentials()?;
+        let key = arguments.account.read_key()?;
+        let client = arguments.connect_client().await?;
+        let record = arguments
+            .account
+            .open_record(&key, &arguments.connection)
+            .await?;
+        record
+            .set_receipt_storage(!arguments.no_stored_receipts)
+            .await?;
+        Ok((credentials, client, record))
+    };
+    let ((credentials, client, record), stop_signal) =
+        run_interruptible_start(0, load_files).await?;
     let network = *client.get_network();
     let limits = Limits {
         max_pending_count: arguments.max_pending as usize,
@@ -100,7 +105,6 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
         credentials,
     };
     let server = Server::new(create_settings(client, credentials), limits)?;
-    let stop_signal = listen_for_stop_signal()?;
     let listener = bind_listener("--listen", arguments.listen)?;
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 

@@ -7,6 +7,8 @@ use morrow_types::{Genesis, TransferId};
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::disk_shim::DiskShim;
+use crate::peer_connections::limit_open_files;
 use crate::support::*;
 
 /// The index of the observer's directory, ports and process.
@@ -237,4 +239,30 @@ fn archive_across_a_change_of_epoch_is_imported_without_a_source() {
     network.write_file("log", bytes);
     let output = network.run_client("archive verify log --genesis genesis.json");
     assert_failure(&output, 1, "a handover of the archive");
+}
+
+#[test]
+fn stop_signal_ends_a_blocked_start_cleanly() {
+    let (mut network, shim) = (TestNetwork::initialize(&[]), DiskShim::compile());
+    let line = format!("{OBSERVE} observer --listen {}", network.get_address(0, 1));
+    shim.create_trigger();
+    network.spawn(
+        0,
+        shim.inject_blocking(network.create_client_command(&line), "sync", "/observer"),
+    );
+    shim.wait_until_blocked();
+    assert!(network.stop_validator(0, Signal::TERM).success());
+}
+
+#[test]
+fn limit_on_open_files_must_cover_every_listed_client() {
+    let network = TestNetwork::initialize(&[]);
+    let line = format!(
+        "{OBSERVE} observer --listen {} --server-certificate api.pem --server-private-key api.key{}",
+        network.get_address(0, 1),
+        " --allow-client client.pem".repeat(200)
+    );
+    let mut command = limit_open_files(&network.create_client_command(&line), 1024);
+    let output = command.current_dir(&network.directory).output().unwrap();
+    assert_failure(&output, 1, "API clients: 200");
 }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use morrow_node::{Replica, ReplicaApi};
 use morrow_observer::Observer;
 use morrow_service::logging::run_with_log_queue;
-use morrow_service::signals::{ReloadSignal, listen_for_stop_signal, wait_for_closed_input};
+use morrow_service::signals::{ReloadSignal, run_interruptible_start, wait_for_closed_input};
 use morrow_types::{Height, ValidatorIndex};
 
 use self::access::AccessArguments;
@@ -61,9 +61,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let arguments = Arc::new(arguments);
     let observe = async {
         let reload_signal = ReloadSignal::install_handler()?;
-        let (replica, mut failures) =
-            Replica::open(&arguments.data_directory, &genesis, validator)?;
-        let stop_signal = listen_for_stop_signal()?;
+        let open = async { Replica::open(&arguments.data_directory, &genesis, validator) };
+        let ((replica, mut failures), stop_signal) =
+            run_interruptible_start(arguments.to_height.is_some().into(), open).await?;
         let mut api = None;
         if let Some(config) = api_config {
             let (address, height) = (config.listen, replica.blocks.get_height().0);

@@ -83,7 +83,7 @@ async fn saturated_slow_connections_stay_open() {
     assert_eq!(get_disconnect_counts(), expected);
 }
 
-fn limit_open_files(command: &Command, limit: usize) -> Command {
+pub fn limit_open_files(command: &Command, limit: usize) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-c", &format!("ulimit -n {limit} && exec \"$0\" \"$@\"")]);
     shell.arg(command.get_program()).args(command.get_args());
