@@ -12,12 +12,12 @@ The URL parser reports an invalid port as absent. Rust's runtime opens `/dev/nul
 
 ## Fix
 
-`Connector::new` refuses the port. The closed output is still open: `main` cannot tell it from a deliberate `/dev/null`, and a check before `main` needs unsafe code.
+`Connector::new` refuses the port. `main` cannot tell a closed output from a deliberate `/dev/null`, so on Linux an entry in `.init_array` records it earlier, and each write of a result then fails.
 
 ## Cost
 
-None.
+One unsafe attribute.
 
 ## Test
 
-`port_above_65535_is_refused`, and the expected failure `known_issue_closed_standard_output_is_an_error`.
+`port_above_65535_is_refused` and `closed_standard_output_is_an_error`.

@@ -1,4 +1,4 @@
-# Another local user can take the API port (open)
+# Another local user can take the API port
 
 A model that read the documents found it in release 0.3.0. While a validator without TLS is stopped, any local user can listen on
 its port and read what clients submit. Receipts cannot be forged.
@@ -9,14 +9,17 @@ A plaintext client has nothing by which to recognize its validator.
 
 ## Fix and options
 
-Not fixed, and nothing was built. A client could look up the listener's user, but validators run as a user that no node list
-names, so a default would refuse the documented installation. A signed challenge could be relayed, and older validators would not
-answer it. A Unix socket or mandatory TLS needs a change to every local client. `[api.tls]` prevents it today.
+Before it submits without TLS, a client looks up the server's user in `/proc/net/tcp`. It accepts its own user, root, `morrow` and the ids in `MORROW_SERVER_USER_IDS`, so the documented
+installation needs no change. The Rust client checks after it has connected, and also matches the accepted socket, because a listener can be closed. grpcio hides its connections, so the Python client checks before
+its calls, every 20 ms, and refuses a port without a listener.
+
+A signed challenge could be relayed, and older validators would not answer it. A Unix socket or mandatory TLS needs a change to every local client. Checking every call would also refuse `status` and
+`follow`, which send nothing secret.
 
 ## Cost
 
-None.
+Linux only. A validator or proxy under another user needs the variable. Lookups are not covered, and neither is a raw channel.
 
 ## Test
 
-`known_issue_plaintext_client_submits_to_any_listener_on_the_port` is expected to fail.
+`listener_of_another_user_gets_no_transfer`, in Rust and in Python. Both need root.

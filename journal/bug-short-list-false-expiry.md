@@ -21,6 +21,13 @@ Without a recent header, two thirds of the listed nodes decided the epoch. Those
 
 Two cases remain. A member that is cut off stays ready for two block intervals plus 30Δ, and can complete an old quorum in that time if [more than f](bug-stale-not-found-at-handover.md) of that epoch have turned hostile. And a hostile quorum of an epoch that is several changes old can deceive a client with an outdated list that reaches nobody else. No rule can prevent that: such a client receives exactly the messages of a network that never changed, in which it must believe them.
 
+The first case is narrowed. The proof used to end with the first quorum, although a slightly slower listed member knew the handover. It now waits up to 3Δ for every node that is usually prompt,
+which a hostile node can add to each proof. `slower_member_reveals_the_handover_that_a_quorum_hides` tests that in both clients.
+
+No rule in the client closes it. Demanding the claims of a whole quorum would include an honest member's. But the hostile and cut-off members here are a quorum of the old epoch, so with the shares that
+they kept they can [extend that epoch](bug-departed-members-fork.md). The cut-off member then stays ready, and itself signs that a transfer of the next epoch has expired. Every message that the client gets also
+occurs in a network that never changed and whose other members are down, where it has to accept them.
+
 ## Cost
 
 `expired` and listings need n - f listed, ready members instead of f + 1 listed ones, so a halted network gives `unknown`. Each confirmation adds a status call to every node, at most ten times a second for each client.

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
@@ -85,6 +86,7 @@ class MockValidator:
         self.call_count = 0
         self.chunk_count = 0
         self.status_count = 0
+        self.status_delay_s = 0.0
         self.server = grpc.server(ThreadPoolExecutor(16))
         handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
             "Submit": grpc.unary_unary_rpc_method_handler(self._answer_submission),
@@ -108,6 +110,7 @@ class MockValidator:
 
     def _get_status(self, request: bytes, _: grpc.ServicerContext) -> bytes:
         self.status_count += 1
+        time.sleep(self.status_delay_s)
         claim = encode_status_claim(proto.GetStatusRequest.FromString(request).nonce, self.status)
         status = proto.GetStatusResponse(signature=self._sign_claim(claim))
         status.MergeFrom(self.status)

@@ -1,5 +1,6 @@
 """A TCP proxy on loopback that can forget its connections without closing them."""
 
+import os
 import socket
 import threading
 from contextlib import suppress
@@ -21,6 +22,9 @@ class Proxy:
     def forget_connections(self) -> None:
         """The present connections stay open and carry nothing more. New ones work."""
         self._forgotten_count = self.connection_count
+
+    def set_owner(self, user_id: int) -> None:
+        os.fchown(self._listener.fileno(), user_id, -1)
 
     def close(self) -> None:
         for connection in self._sockets:

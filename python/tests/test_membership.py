@@ -1,6 +1,7 @@
 """An expiry needs the claims of the latest epoch's members."""
 
 import struct
+from contextlib import closing
 from dataclasses import astuple, replace
 from pathlib import Path
 
@@ -9,10 +10,11 @@ import pytest
 
 from fake_log import derive_bytes
 from mock_network import MockNetwork, create_responder, wait_for_cancellation
-from morrow_client import Expired, SigningKey, Unknown
+from morrow_client import Client, Expired, SigningKey, Unknown
 from morrow_client._encoding import encode_list, hash_value
 from morrow_client._membership import _decode_configuration
 from morrow_client._proto import morrow_pb2 as proto
+from proxy import Proxy
 
 EXPIRED = create_responder(proto.TransferResult(expired=proto.Expired()))
 PRUNED = create_responder(proto.TransferResult(pruned=proto.Pruned()))
@@ -108,3 +110,25 @@ def test_timeouts_follow_the_latest_epoch(mock: MockNetwork) -> None:
         return sum(it.call_count for it in mock.validators) - previous_count
 
     assert any(count_calls() == 1 for _ in range(10))
+
+
+def test_slower_member_reveals_the_handover_that_a_quorum_hides(mock: MockNetwork) -> None:
+    parameters = replace(mock.log.network.parameters, delay_bound_ms=1000)
+    mock.log.network = replace(mock.log.network, parameters=parameters)
+    enter_epoch(mock)
+    mock.set_responders(EXPIRED, EXPIRED, PRUNED)
+    for validator in mock.validators[:3]:
+        validator.status.epoch = 0
+    mock.validators[3].status_delay_s = 0.1
+    assert_no_expiry(mock)
+
+
+def test_late_nodes_delay_only_the_first_proof(mock: MockNetwork) -> None:
+    """The late validator has a second address, so that over a third of the list is late."""
+    mock.set_responders(EXPIRED)
+    mock.validators[3].status_delay_s = 4.5
+    proxy = Proxy(mock.validators[3].node)
+    nodes = [*(it.node for it in mock.validators), replace(proxy.node, index=4)]
+    with closing(proxy), Client(mock.log.network, nodes) as client:
+        for timeout_s in 60, 4:
+            assert client.submit(mock.log.create_transfer(0), timeout_s=timeout_s) == Expired()

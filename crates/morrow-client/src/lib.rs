@@ -23,6 +23,6 @@ pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
     AttemptRecord, Client, ClientConfig, ClientError, Connector, FilteredChannel, FollowConfig,
-    Follower, Lookup, NodeSurvey, Snapshot, TransferLister, claims_membership, get_first_status,
-    get_unix_ms, is_recent,
+    Follower, Lookup, NodeSurvey, SenderHistory, Snapshot, TransferLister, claims_membership,
+    get_first_status, get_unix_ms, is_recent,
 };

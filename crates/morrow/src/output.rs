@@ -3,8 +3,25 @@
 use std::fmt;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use morrow_service::logging::{escape_controls, is_json_format, write_json_error};
+
+static WAS_OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// The loader calls this before Rust's runtime, which replaces a closed descriptor with `/dev/null`.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe code runs before the runtime")]
+#[used]
+// SAFETY: the entry is a C function that ignores its arguments, cannot unwind and needs no runtime.
+#[unsafe(link_section = ".init_array")]
+static OUTPUT_CHECK: extern "C" fn() = {
+    extern "C" fn check_output() {
+        let result = std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned();
+        WAS_OUTPUT_CLOSED.store(result.is_err(), Ordering::Relaxed);
+    }
+    check_output
+};
 
 /// Arguments that parse but cannot be used together. It ends the process with exit code 2.
 #[derive(Debug)]
@@ -37,6 +54,10 @@ pub fn print_line(line: impl fmt::Display) -> anyhow::Result<()> {
 
 /// Writes `bytes` to standard output as they are.
 pub fn write_output(bytes: &[u8]) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !WAS_OUTPUT_CLOSED.load(Ordering::Relaxed),
+        "cannot write to standard output: the process was started without one"
+    );
     io::stdout().write_all(bytes).map_err(convert_write_error)
 }
 

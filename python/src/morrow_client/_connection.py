@@ -15,6 +15,7 @@ import grpc
 
 from ._encoding import check_bytes, read_text_file
 from ._proto import morrow_pb2 as proto
+from ._server_user import ServerUserCheck
 from .errors import FormatError, MorrowError, ProofError
 from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
 from .nodes import Node
@@ -55,6 +56,7 @@ class Connection:
         # Whether the suspension is only for lateness, which an honest validator can have too.
         self.is_merely_late = False
         self._create_channel, self._options = _build_channel_factory(node)
+        self.server_user_check = None if node.tls else ServerUserCheck(node.url)
         self._lock = threading.RLock()
         self._open_channels: set[grpc.Channel] = set()
         self._is_closed = False

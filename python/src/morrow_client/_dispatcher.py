@@ -15,6 +15,7 @@ from ._epoch_proof import EpochProver
 from ._proto import morrow_pb2 as proto
 from ._request_queue import MAX_PENDING_REQUESTS, RequestQueue
 from ._requests import Request, Result, RetryAction
+from ._server_user import ServerUserError
 from .errors import FormatError, ProofError
 from .outcome import Unknown, UnknownCause
 
@@ -37,7 +38,8 @@ _FAN_OUT_DELAY_FACTOR = 1 / 6
 
 @dataclass(frozen=True)
 class _Call:
-    # A plain `Future` is the proof of the current epoch, which is the last step of an expiry.
+    # A plain `Future` is the proof of the current epoch, which is the last step of an expiry,
+    # or holds the reason why no call was made.
     future: "grpc.Future[bytes] | Future[bool]"
     started_at: float
     # If set, this answer depends on the call: the proof, or the trusted validator's identity.
@@ -163,6 +165,10 @@ class Dispatcher(Generic[Result]):
             cause = UnknownCause.NO_ANSWER if is_silent else UnknownCause.UNREACHABLE
             request.last_failure = Unknown(cause, f"{connection.url}: {describe_error(error)}")
             self._suspend_connection(connection, now, is_merely_late=is_silent)
+            action = RetryAction.RETRY_LATER
+        except ServerUserError as error:
+            request.last_failure = Unknown(UnknownCause.UNREACHABLE, f"{connection.url}: {error}")
+            self._suspend_connection(connection, now, is_merely_late=False)
             action = RetryAction.RETRY_LATER
         except (DecodeError, FormatError, ProofError) as error:
             request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, f"{connection.url}: {error}")
@@ -294,6 +300,13 @@ class Dispatcher(Generic[Result]):
         else:
             future = connection.start_call("GetStatus", b"", timeout_s)
         self._add_call(pending, connection, _Call(future, now, expiry))
+
+    def _fail_call(
+        self, pending: Pending[Result], connection: Connection, error: Exception
+    ) -> None:
+        future = Future[bool]()
+        future.set_exception(error)
+        self._add_call(pending, connection, _Call(future, time.monotonic()))
 
     def _add_call(self, pending: Pending[Result], connection: Connection, call: _Call) -> None:
         pending.calls[connection] = call

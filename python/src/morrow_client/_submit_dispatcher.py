@@ -7,6 +7,7 @@ from ._connection import Connection
 from ._dispatcher import Dispatcher, Pending
 from ._epoch_proof import EpochProver
 from ._router import PREFERRED, Router
+from ._server_user import ServerUserError
 from .network import Parameters
 from .outcome import Acknowledged, Conflict, Expired, Outcome, Unknown, UnknownCause
 
@@ -166,4 +167,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             pending.failover_times.append(now)
         pending.held_since = now
         self._router.record_send(now, position)
-        self._start_call(pending, self._connections[position], now)
+        connection, network = self._connections[position], self._epochs.membership.network
+        check = None if network.is_development else connection.server_user_check
+        if check is not None and (problem := check.find_problem()):
+            self._fail_call(pending, connection, ServerUserError(problem))
+        else:
+            self._start_call(pending, connection, now)

@@ -61,6 +61,7 @@ class Network:
     validator_count: int
     parameters: Parameters
     identities: tuple[bytes, ...] = field(default=(), repr=False)
+    is_development: bool = field(default=False, repr=False, compare=False)
     verified_time: VerifiedTime = field(
         default_factory=VerifiedTime, init=False, repr=False, compare=False
     )
@@ -96,7 +97,14 @@ class Network:
         ]
         network_id = hash_value("morrow/v1/genesis", b"".join(parts))
         identities = tuple(member[-32:] for member in members)
-        return cls(network_id, polynomial[0], len(members), Parameters(**parameters), identities)
+        return cls(
+            network_id,
+            polynomial[0],
+            len(members),
+            Parameters(**parameters),
+            identities,
+            is_development=origin == "dealer",
+        )
 
     @property
     def honest_threshold(self) -> int:

@@ -25,7 +25,7 @@ use budget::RetryBudgets;
 pub use config::SubmitterConfig;
 use lag::BlockHistory;
 use link::Link;
-use morrow_api::{Answer, Inclusion};
+use morrow_api::{Answer, BusyReason, Inclusion};
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{
     CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
@@ -55,6 +55,9 @@ pub enum Input {
         tag: u64,
         answer: Answer,
     },
+    /// The driver has dropped an [`Output::Send`], because the connection was full. It counts as
+    /// `busy`, but does not show that the validator is responsive.
+    Unsent { to: ValidatorIndex, tag: u64 },
     /// The answer `expired`, which counts as the claim of `member`, if any. In [`Input::Answer`],
     /// it counts as that of `from`.
     Expiry {
@@ -367,6 +370,7 @@ impl<C> Submitter<C> {
             | Input::Disconnected(from)
             | Input::Answer { from, .. }
             | Input::Expiry { from, .. }
+            | Input::Unsent { to: from, .. }
             | Input::Receipts { from, .. }
                 if !self.configured.contains(from) => {}
             Input::Heartbeat { from, is_ready } => {
@@ -384,6 +388,9 @@ impl<C> Submitter<C> {
             Input::Answer { from, tag, answer } => {
                 self.links[from.as_usize()].last_received_at = Some(now);
                 self.handle_answer(now, from, tag, answer, Some(from));
+            }
+            Input::Unsent { to, tag } => {
+                self.handle_answer(now, to, tag, Answer::Busy(BusyReason::Overloaded), None);
             }
             Input::Expiry { from, tag, member } => {
                 self.links[from.as_usize()].last_received_at = Some(now);

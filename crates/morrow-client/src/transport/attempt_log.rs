@@ -51,6 +51,11 @@ impl AttemptLog {
         };
         match input {
             Input::Answer { from, tag, answer } => record(tag, *from, get_answer_name(answer)),
+            Input::Unsent { to, tag } => record(
+                tag,
+                *to,
+                get_answer_name(&Answer::Busy(morrow_api::BusyReason::Overloaded)),
+            ),
             Input::Expiry { from, tag, .. } => {
                 record(tag, *from, get_answer_name(&Answer::Expired))
             }

@@ -35,6 +35,9 @@ pub struct ClientConfig {
     /// live traffic, whose latency then stays bounded (journal/client-spreading.md). It is off
     /// because a batch that is submitted all at once looks like an overload, and should wait.
     pub sheds_overload: bool,
+    /// Whether to submit without TLS to a server of any local user. Set it for a development network.
+    /// Otherwise that user must be the caller, root, `morrow` or in `MORROW_SERVER_USER_IDS`.
+    pub allows_any_server_user: bool,
 }
 
 impl Default for ClientConfig {
@@ -45,6 +48,7 @@ impl Default for ClientConfig {
             timeout: None,
             max_pending_count: 1_000_000,
             sheds_overload: false,
+            allows_any_server_user: false,
         }
     }
 }
@@ -58,6 +62,7 @@ pub(super) struct Shared {
     /// The timeout that the application has set.
     pub timeout: Option<Duration>,
     pub allows_failover: bool,
+    pub allows_any_server_user: bool,
     pub epochs: Arc<EpochTracker>,
     pub block_time: Arc<BlockTimeCache>,
     capacity: Arc<Semaphore>,
@@ -151,6 +156,7 @@ impl Client {
             submitter_config,
             timeout: config.timeout,
             allows_failover: true,
+            allows_any_server_user: config.allows_any_server_user,
             block_time: Arc::default(),
             capacity: Arc::new(Semaphore::new(
                 config.max_pending_count.clamp(1, Semaphore::MAX_PERMITS),
@@ -173,6 +179,7 @@ impl Client {
             submitter_config: self.shared.submitter_config.clone(),
             timeout: self.shared.timeout,
             allows_failover: false,
+            allows_any_server_user: self.shared.allows_any_server_user,
             epochs: self.shared.epochs.clone(),
             block_time: self.shared.block_time.clone(),
             capacity: self.shared.capacity.clone(),

@@ -8,14 +8,20 @@ use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
+use hyper_util::rt::TokioIo;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
 use morrow_types::{MemberId, read_text_file};
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
+use tokio_util::io::InspectWriter;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
+use tower::util::BoxCloneService;
+use tower::{BoxError, ServiceExt};
 
 use super::hedge::run_hedged;
 use super::resolver::Resolver;
+use super::server_user::check_server_user;
 use super::{CALL_TIMEOUT, ClientError, FilteredChannel, await_response, describe_error};
 
 /// For TCP, and again for the TLS handshake. tonic keeps a socket until these end, even after the
@@ -27,6 +33,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_FRAME_BYTES: u32 = 128 * 1024;
 /// Above the bandwidth-delay product of 1 Gbit/s and 80 ms. It also bounds unread data.
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
+/// What the kernel queues for a submit stream, besides the data that is in flight.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 16 * 1024;
 /// Any access by other users, and more than reading by the group. Kubernetes mounts keys as 0440.
 const FORBIDDEN_KEY_MODE: u32 = 0o037;
 
@@ -106,14 +115,44 @@ impl Connector {
         ValidatorClient::new(self.create_channel()).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
+    /// Like [`Self::open_channel`], for transfers. The socket buffers little, and `handle_write` gets
+    /// the bytes that it takes.
+    pub(super) fn open_submit_channel(
+        &self,
+        allows_any_server_user: bool,
+        handle_write: impl Fn(&[u8]) + Clone + Send + 'static,
+    ) -> ValidatorClient<FilteredChannel> {
+        let tcp = self.create_tcp_connector();
+        let connect = move |uri: Uri| {
+            let (tcp, handle_write) = (tcp.clone(), handle_write.clone());
+            let checks_user = !allows_any_server_user && uri.scheme_str() == Some("http");
+            async move {
+                let socket = tcp.oneshot(uri).await?.into_inner();
+                if checks_user {
+                    let address = socket.peer_addr()?;
+                    tokio::task::spawn_blocking(move || check_server_user(address)).await??;
+                }
+                #[cfg(target_os = "linux")]
+                let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+                Ok::<_, BoxError>(TokioIo::new(InspectWriter::new(socket, handle_write)))
+            }
+        };
+        let channel = (self.endpoint).connect_with_connector_lazy(tower::service_fn(connect));
+        ValidatorClient::new(FilteredChannel(channel)).max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+
     pub(super) fn create_channel(&self) -> FilteredChannel {
+        FilteredChannel((self.endpoint).connect_with_connector_lazy(self.create_tcp_connector()))
+    }
+
+    fn create_tcp_connector(&self) -> BoxCloneService<Uri, TokioIo<TcpStream>, BoxError> {
         let resolver = self.resolver.clone();
         let resolve = move |name: Name| resolver.clone().resolve_host(name.as_str().to_owned());
         let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(resolve));
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        FilteredChannel(self.endpoint.connect_with_connector_lazy(tcp))
+        tcp.map_err(BoxError::from).boxed_clone()
     }
 
     pub(super) fn create_error(&self, reason: impl ToString) -> ClientError {

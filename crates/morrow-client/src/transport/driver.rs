@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_api::{ExpiryKey, MAX_MESSAGE_ENTRIES, MAX_REQUEST_BYTES, proto};
+use morrow_api::{ExpiryKey, proto};
 use morrow_crypto::PublicKey;
 use morrow_types::{Transfer, ValidatorIndex, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -22,8 +22,6 @@ use crate::{Client, Input, Outcome, Output, Statistics, Submitter, SubmitterConf
 const MAX_QUEUED_EVENTS: usize = 64;
 /// Commands handled between two flushes.
 const COMMAND_BATCH_SIZE: usize = 4096;
-/// An upper bound on the protobuf bytes around one transfer.
-const SUBMISSION_OVERHEAD_BYTES: usize = 24;
 /// Keeps a deadline within the range of `Instant`.
 const MAX_PROOF_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -68,36 +66,22 @@ struct Submission {
     has_trusted_claim: bool,
 }
 
-/// The submissions for one validator that go into its next message.
+/// The submissions for one validator that go to its stream together.
 struct Outbox {
     requests: RequestSender,
     submissions: Vec<proto::Submission>,
-    byte_count: usize,
     is_ready: bool,
 }
 
 impl Outbox {
     fn push(&mut self, tag: u64, transfer: &Transfer) {
         let transfer = transfer.to_bytes();
-        let byte_count = transfer.len() + SUBMISSION_OVERHEAD_BYTES;
-        if self.submissions.len() == MAX_MESSAGE_ENTRIES
-            || self.byte_count + byte_count > MAX_REQUEST_BYTES
-        {
-            self.flush();
-        }
         self.submissions.push(proto::Submission { tag, transfer });
-        self.byte_count += byte_count;
     }
 
     fn flush(&mut self) {
-        if !self.submissions.is_empty() {
-            let submissions = std::mem::take(&mut self.submissions);
-            self.byte_count = 0;
-            // The submitter retries what a full or closed stream loses.
-            let _ = self
-                .requests
-                .try_send(proto::SubmitStreamRequest { submissions });
-        }
+        // The submitter retries what a full or closed stream loses.
+        let _ = (self.requests).try_send(std::mem::take(&mut self.submissions));
     }
 }
 
@@ -130,11 +114,11 @@ impl Driver {
                 validator: *validator,
                 epochs: shared.epochs.clone(),
                 events: event_sender.clone(),
+                allows_any_server_user: shared.allows_any_server_user,
             };
             let outbox = Outbox {
                 requests: stream.spawn(),
                 submissions: Vec::new(),
-                byte_count: 0,
                 is_ready: false,
             };
             (*validator, outbox)

@@ -12,6 +12,7 @@ use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES};
 use morrow_crypto::PublicKey;
 use morrow_types::{Configuration, Height, Network, ValidatorIndex, get_quorum};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::headers::HeaderSource;
@@ -24,6 +25,8 @@ use super::{CALL_TIMEOUT, ClientError, Connector};
 const MIN_PROOF_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a silent node is awaited because it might prove a later epoch.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node whose latest status took this long is not awaited, or it could delay every proof.
+const MAX_STATUS_LATENCY: Duration = Duration::from_secs(1);
 /// How long one node is asked alone for a configuration, which has up to 60 kB.
 const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
@@ -33,8 +36,8 @@ pub(super) struct EpochTracker {
     /// The index of each connector of `headers`.
     indexes: Vec<ValidatorIndex>,
     targets: OnceLock<Vec<Arc<Target>>>,
-    /// `None` until a node has provided genesis or a handover.
-    latest: Mutex<Option<Arc<Configuration>>>,
+    /// With the height of its handover. `None` until a node has provided genesis or a handover.
+    latest: Mutex<Option<(Arc<Configuration>, Height)>>,
     fetch_lock: tokio::sync::Mutex<()>,
     /// The start and the result of the latest proof.
     proof: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
@@ -64,6 +67,10 @@ impl EpochTracker {
     }
 
     pub fn get_latest(&self) -> Option<Arc<Configuration>> {
+        Some(self.get_latest_with_height()?.0)
+    }
+
+    fn get_latest_with_height(&self) -> Option<(Arc<Configuration>, Height)> {
         (self.latest.lock().unwrap_or_else(PoisonError::into_inner)).clone()
     }
 
@@ -137,7 +144,10 @@ impl EpochTracker {
 
     async fn wait_for_quorum(self: &Arc<Self>) -> Result<(), String> {
         let deadline = Instant::now() + CALL_TIMEOUT;
-        let (mut results, mut reason) = (pin!(self.stream_quorum_heights()), String::new());
+        // Just after a handover, the first quorum to answer may consist of members that hide it or
+        // have missed it.
+        let results = self.stream_quorum_heights(self.get_hedge_delay().min(MAX_STATUS_LATENCY));
+        let (mut results, mut reason) = (pin!(results), String::new());
         while let Ok(Some(result)) = timeout_at(deadline, results.next()).await {
             match result {
                 Ok(_) => return Ok(()),
@@ -147,47 +157,63 @@ impl EpochTracker {
         Err(reason)
     }
 
-    /// Asks every node for a signed status, and evaluates the reports after each answer.
+    /// Asks every node for a signed status, and evaluates the reports after each answer. For up to
+    /// `grace_period`, it first awaits every node that has not recently taken longer.
     pub fn stream_quorum_heights(
         self: &Arc<Self>,
+        grace_period: Duration,
     ) -> impl Stream<Item = Result<Height, String>> + use<> {
         let (calls, mut reports) = (FuturesUnordered::new(), Vec::new());
+        // The channel closes once each awaited call has dropped its sender.
+        let (awaited_sender, mut awaited_receiver) = mpsc::channel::<()>(1);
         for (position, target) in self.get_targets().iter().cloned().enumerate() {
-            let tracker = self.clone();
-            let report = match target.get_silence() >= STATUS_TIMEOUT {
+            let (silence, latency) = (target.get_silence(), target.get_status_latency());
+            let report = match silence >= STATUS_TIMEOUT || latency >= MAX_STATUS_LATENCY {
                 true => StatusReport::Unreachable,
                 false => StatusReport::Missing,
             };
             reports.push((target.connector.listed_member, report));
+            let sender = (silence.max(latency) < grace_period).then(|| awaited_sender.clone());
+            let tracker = self.clone();
             calls.push(tokio::spawn(async move {
-                Some((position, tracker.request_report(&target).await?))
+                let _sender = sender;
+                (position, tracker.request_report(&target).await)
             }));
         }
         let quorum = StatusQuorum {
             reports,
             is_complete: false,
         };
-        let deadline = Instant::now() + STATUS_TIMEOUT;
-        stream::unfold(
+        let started_at = Instant::now();
+        let deadline = started_at + STATUS_TIMEOUT;
+        let results = stream::unfold(
             (self.clone(), calls, quorum),
             move |(tracker, mut calls, mut quorum)| async move {
                 tokio::select! {
                     biased;
                     joined = calls.next() => {
-                        if let Ok(Some((position, report))) = joined? {
-                            quorum.reports[position].1 = report;
+                        if let Ok((position, report)) = joined? {
+                            quorum.reports[position].1 = report.unwrap_or(StatusReport::Unreachable);
                         }
                         quorum.is_complete |= calls.is_empty();
                     }
                     () = sleep_until(deadline), if !quorum.is_complete => quorum.is_complete = true,
                 }
-                let result = match tracker.get_latest() {
-                    Some(latest) => quorum.find_quorum_height(&latest.change),
+                let result = match tracker.get_latest_with_height() {
+                    // This quorum need share no honest member with one of an earlier epoch.
+                    Some((latest, min_height)) => {
+                        (quorum.find_quorum_height(&latest.change)).map(|it| it.max(min_height))
+                    }
                     None => Err("no validator has signed its status".to_owned()),
                 };
                 Some((result, (tracker, calls, quorum)))
             },
-        )
+        );
+        let wait_for_grace_period = async move {
+            let _ = timeout_at(started_at + grace_period, awaited_receiver.recv()).await;
+            results
+        };
+        stream::once(wait_for_grace_period).flatten()
     }
 
     async fn request_report(&self, target: &Target) -> Option<StatusReport> {
@@ -257,7 +283,7 @@ impl EpochTracker {
             .get_configuration(epoch, network, &**verifier)
             .await?;
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
-        if latest.as_ref().is_none_or(|it| it.change.epoch < epoch) {
+        if latest.as_ref().is_none_or(|it| it.0.change.epoch < epoch) {
             *latest = Some(configuration);
         }
         Ok(())

@@ -29,13 +29,29 @@ impl Client {
         header.ok_or_else(|| result.expect_err("a search without a header has failed"))
     }
 
-    /// Returns the header at `height` from the first validator that has that block.
+    /// Returns the header at `height` from the first ready node that has that block, or else from any
+    /// node. One that is not ready may hold a block that the network has lost and replaced.
     pub async fn fetch_header(&self, height: Height) -> Option<LogHeader> {
-        let answers = self.shared.epochs.headers.ask_validators(Some(height));
-        answers
-            .filter_map(|answer| std::future::ready(answer.ok()))
-            .next()
-            .await
+        let epochs = &self.shared.epochs;
+        let mut answers = epochs.headers.hedge_requests(|connector| async move {
+            let header =
+                connector.fetch_header(Some(height), self.get_network(), self.get_verifier());
+            let (header, status) =
+                tokio::join!(header, timeout(REQUEST_TIMEOUT, connector.get_status()));
+            (
+                header.ok(),
+                status.ok().and_then(Result::ok).filter(|it| it.is_ready),
+            )
+        });
+        let (mut unready_header, mut is_pruned) = (None, false);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                (Some(header), Some(_)) => return Some(header),
+                (None, Some(status)) => is_pruned |= status.first_height > height.0,
+                (header, None) => unready_header = unready_header.or(header),
+            }
+        }
+        unready_header.filter(|_| !is_pruned)
     }
 }
 
@@ -87,13 +103,21 @@ impl HeaderSource {
         &self,
         height: Option<Height>,
     ) -> impl Stream<Item = Result<LogHeader, ClientError>> + Unpin {
+        self.hedge_requests(move |connector| {
+            connector.fetch_header(height, &self.network, &*self.verifier)
+        })
+    }
+
+    fn hedge_requests<'a, F: Future>(
+        &'a self,
+        send_request: impl Fn(&'a Connector) -> F,
+    ) -> impl Stream<Item = F::Output> + Unpin {
         let requests = FuturesUnordered::new();
         for (connector, number) in self.connectors.iter().zip(1u32..) {
+            let request = send_request(connector);
             requests.push(async move {
                 sleep(HEDGE_DELAY * number.ilog2()).await;
-                connector
-                    .fetch_header(height, &self.network, &*self.verifier)
-                    .await
+                request.await
             });
         }
         requests

@@ -31,16 +31,16 @@ const FAILOVER_DURATION: Duration = Duration::from_secs(60);
 
 /// Who states the count of every page of one range.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct CountOrigin {
+pub(super) struct CountOrigin {
     /// The identity key that has signed them.
-    signer: Option<PublicKey>,
+    pub signer: Option<PublicKey>,
     /// Whether the node reports its listed index, which suffices for the trusted validator.
-    is_identified: bool,
+    pub is_identified: bool,
 }
 
 impl CountOrigin {
     /// Pages from different origins have none: each signer may have understated another page.
-    fn merge_page(joined: &mut Option<Self>, page_origin: Self) -> Self {
+    pub fn merge_page(joined: &mut Option<Self>, page_origin: Self) -> Self {
         let is_same = joined.is_none_or(|origin| origin == page_origin);
         *joined.insert(if is_same {
             page_origin
@@ -75,6 +75,7 @@ impl TransferLister {
 
     /// Returns the verified and confirmed page from `start` on. If the log ends at `start`, the
     /// page is empty, unless `waits_for_block` is set and a block follows within about a second.
+    /// `is_last` is only the source's claim; [`Client::stream_height_bounds`] proves the end of the log.
     pub async fn list_page(
         &mut self,
         start: LogPosition,
@@ -285,7 +286,7 @@ async fn count_transfers(
     (range.start == range.end).then_some((Some(transfer_count), joined_origin?))
 }
 
-async fn request_page(
+pub(super) async fn request_page(
     epochs: &EpochTracker,
     target: &Target,
     request: proto::ListTransfersRequest,

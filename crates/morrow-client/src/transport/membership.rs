@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Configuration, Genesis, Handover, MemberId, Network, Package, encode};
+use morrow_types::{Configuration, Genesis, Handover, Height, MemberId, Network, Package, encode};
 
 use super::{Client, ClientError, Connector, await_response};
 
@@ -28,21 +28,22 @@ impl Client {
 }
 
 impl Connector {
-    /// Returns the verified configuration of `epoch`. The network id is the proof for epoch 0.
+    /// Returns the verified configuration of `epoch`, and the height of its handover. The network id
+    /// is the proof for epoch 0.
     pub(super) async fn get_configuration(
         &self,
         epoch: u64,
         network: &Network,
         verifier: &dyn CertificateVerifier,
-    ) -> Result<Arc<Configuration>, ClientError> {
+    ) -> Result<(Arc<Configuration>, Height), ClientError> {
         let configuration = if epoch == 0 {
             let response = self.request_handover(Some(epoch)).await?;
             (borsh::from_slice::<Genesis>(&response.genesis).ok())
                 .filter(|genesis| genesis.to_network().id == network.id)
-                .map(|genesis| Arc::new(Configuration::from_genesis(&genesis)))
+                .map(|genesis| (Arc::new(Configuration::from_genesis(&genesis)), Height(0)))
         } else {
             let handover = self.get_handover(Some(epoch), network, verifier).await?;
-            handover.map(|handover| handover.configuration.clone())
+            handover.map(|it| (it.configuration.clone(), it.certified.header.height))
         };
         configuration.ok_or_else(|| {
             self.create_error(format!(

@@ -18,6 +18,9 @@ mod listing;
 mod lookup;
 mod membership;
 mod resolver;
+mod send_queue;
+mod sender_history;
+mod server_user;
 mod status_quorum;
 mod stream;
 mod stream_race;
@@ -41,6 +44,7 @@ pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
 use morrow_types::{FileError, Height, MemberId, ValidatorIndex};
+pub use sender_history::SenderHistory;
 pub use survey::{NodeSurvey, claims_membership};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -14,9 +14,9 @@ use morrow_types::{Change, Height, MemberId, get_fault_count, get_quorum};
 /// What one listed node has answered.
 #[derive(Clone, Copy)]
 pub enum StatusReport {
-    /// No answer so far, or none that counts.
+    /// No answer so far.
     Missing,
-    /// No answer so far, and earlier requests have already used up its timeout.
+    /// It has had its chance: its answer does not count, or recent requests had none in time.
     Unreachable,
     Observer,
     Ready {

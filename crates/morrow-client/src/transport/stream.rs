@@ -14,14 +14,17 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
-use tokio_stream::wrappers::ReceiverStream;
+use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::epoch_tracker::EpochTracker;
+use super::send_queue::SendQueue;
 use super::{Connector, check_identity, describe_error};
 use crate::{Input, SubmitterConfig};
 
-/// Messages that await a validator's flow control. Further ones are dropped and time out.
+/// Groups of submissions that await the next stream. Further ones are dropped and time out.
 const MAX_QUEUED_REQUESTS: usize = 4096;
+/// A submission waits for a full connection for 3Δ, and at least this long.
+const MIN_SEND_TIMEOUT: Duration = Duration::from_millis(300);
 /// A stream without any message for this long is reopened on a new connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A ready validator may hold submissions without any result for this many attempt timeouts.
@@ -34,8 +37,8 @@ const HEARTBEAT_BURST_LENGTH: u32 = 1000;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
 
-pub type RequestSender = mpsc::Sender<proto::SubmitStreamRequest>;
-type RequestReceiver = mpsc::Receiver<proto::SubmitStreamRequest>;
+pub type RequestSender = mpsc::Sender<Vec<proto::Submission>>;
+type RequestReceiver = mpsc::Receiver<Vec<proto::Submission>>;
 type StreamError = Box<dyn Error + Send + Sync>;
 
 /// What a stream reports to the driver.
@@ -56,6 +59,7 @@ pub struct SubmitStream {
     pub validator: ValidatorIndex,
     pub epochs: Arc<EpochTracker>,
     pub events: mpsc::Sender<StreamEvent>,
+    pub allows_any_server_user: bool,
 }
 
 impl SubmitStream {
@@ -95,14 +99,46 @@ impl SubmitStream {
         }
     }
 
-    async fn run_stream(&self, requests: RequestReceiver) -> Result<Infallible, StreamError> {
-        let mut channel = self.connector.open_channel();
+    async fn run_stream(&self, input: RequestReceiver) -> Result<Infallible, StreamError> {
+        let (output, requests) = mpsc::unbounded_channel();
+        let mut queue = SendQueue::new(input, output);
+        let mut channel = (self.connector)
+            .open_submit_channel(self.allows_any_server_user, queue.create_write_callback());
         let unanswered_count = Arc::new(AtomicUsize::new(0));
         let counter = unanswered_count.clone();
-        let requests = ReceiverStream::new(requests).map(move |request| {
+        let requests = UnboundedReceiverStream::new(requests).map(move |request| {
             counter.fetch_add(request.submissions.len(), Ordering::SeqCst);
             request
         });
+        let responses = tokio::select! {
+            result = timeout(IDLE_TIMEOUT, channel.submit_stream(requests)) => result??.into_inner(),
+            _ = queue.forward_submissions(None) => unreachable!("max_wait is None"),
+        };
+        queue.restart_waits();
+        tokio::select! {
+            result = self.read_responses(responses, &unanswered_count) => result,
+            result = self.report_unsent(queue) => result,
+        }
+    }
+
+    async fn report_unsent(&self, mut queue: SendQueue) -> Result<Infallible, StreamError> {
+        loop {
+            let max_wait = self.epochs.get_hedge_delay().max(MIN_SEND_TIMEOUT);
+            let (tags, to) = (
+                queue.forward_submissions(Some(max_wait)).await,
+                self.validator,
+            );
+            let inputs = tags.into_iter().map(|tag| Input::Unsent { to, tag });
+            self.send_event(StreamEvent::Inputs(inputs.collect()))
+                .await?;
+        }
+    }
+
+    async fn read_responses(
+        &self,
+        mut responses: tonic::Streaming<proto::SubmitStreamResponse>,
+        unanswered_count: &AtomicUsize,
+    ) -> Result<Infallible, StreamError> {
         // Each submission has one result, which bounds the work that a validator can cause.
         let count_results = |count: usize| {
             let previous = unanswered_count.fetch_sub(count, Ordering::SeqCst);
@@ -112,8 +148,6 @@ impl SubmitStream {
                 Err("the validator sent results for no submission")
             }
         };
-        let call = channel.submit_stream(requests);
-        let mut responses = timeout(IDLE_TIMEOUT, call).await??.into_inner();
         let (mut epoch_fetches, mut heartbeat_due_at) = (JoinSet::new(), Instant::now());
         let (mut is_identified, mut is_ready, mut progress_at) = (false, false, Instant::now());
         loop {

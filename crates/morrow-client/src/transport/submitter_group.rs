@@ -65,7 +65,7 @@ impl<C> SubmitterGroup<C> {
 
     pub fn handle(&mut self, now: Duration, input: Input) {
         match input {
-            Input::Answer { tag, .. } | Input::Expiry { tag, .. } => {
+            Input::Answer { tag, .. } | Input::Expiry { tag, .. } | Input::Unsent { tag, .. } => {
                 self.forward_input(now, get_preferred(tag), input)
             }
             Input::Receipts {

@@ -1,6 +1,6 @@
 //! One validator, and the connection that its unary calls share.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use morrow_api::proto::{self, validator_client::ValidatorClient};
@@ -21,6 +21,8 @@ pub(super) struct Target {
     late_until: Mutex<Instant>,
     /// The times of the first and of the latest status request since the last answer.
     unanswered: Mutex<Option<(Instant, Instant)>>,
+    /// When the latest status arrived, and how long it took.
+    latest_status: Mutex<(Instant, Duration)>,
 }
 
 impl Target {
@@ -30,6 +32,7 @@ impl Target {
             network_id,
             channel: Mutex::new((connector.open_channel(), 0)),
             unanswered: Mutex::default(),
+            latest_status: Mutex::new((Instant::now(), Duration::ZERO)),
             late_until: Mutex::new(Instant::now()),
             connector,
         }
@@ -43,6 +46,16 @@ impl Target {
             .unwrap_or_else(PoisonError::into_inner);
         (unanswered.filter(|(_, latest)| latest.elapsed() < CALL_TIMEOUT))
             .map_or(Duration::ZERO, |(first, _)| first.elapsed())
+    }
+
+    /// Returns how long the latest status took, unless none has arrived recently.
+    pub fn get_status_latency(&self) -> Duration {
+        let (received_at, latency) = *self.lock_latest_status();
+        latency * u32::from(received_at.elapsed() < CALL_TIMEOUT)
+    }
+
+    fn lock_latest_status(&self) -> MutexGuard<'_, (Instant, Duration)> {
+        (self.latest_status.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     fn set_unanswered(&self, times: Option<(Instant, Instant)>) {
@@ -94,13 +107,17 @@ impl Target {
         &self,
         nonce: &[u8],
     ) -> Result<proto::GetStatusResponse, String> {
-        self.set_unanswered(Some((Instant::now() - self.get_silence(), Instant::now())));
+        let sent_at = Instant::now();
+        self.set_unanswered(Some((sent_at - self.get_silence(), sent_at)));
         self.send_request(|mut channel| async move {
             let nonce = nonce.to_vec().into();
             channel.get_status(proto::GetStatusRequest { nonce }).await
         })
         .await
-        .inspect(|_| self.set_unanswered(None))
+        .inspect(|_| {
+            self.set_unanswered(None);
+            *self.lock_latest_status() = (Instant::now(), sent_at.elapsed());
+        })
     }
 
     pub fn check_identity(&self, network_id: &[u8], validator_index: u32) -> Result<(), String> {

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use morrow_client::{
     Client, ClientConfig, ClientError, Connector, Lookup, Outcome, TransferLister, get_unix_ms,
 };
-use morrow_types::{Configuration, Height, LogPosition};
+use morrow_types::{Configuration, Height, LogPosition, MemberId};
 use tokio::time::{sleep, timeout};
 
 use crate::support::mock::Behavior::*;
@@ -215,11 +215,52 @@ async fn silent_addresses_delay_only_the_first_proofs() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     mock.nodes.nodes[3].url = format!("http://{}", listener.local_addr().unwrap());
     mock.nodes.nodes.push(mock.nodes.nodes[3].clone());
-    let client = create_unindexed_client(&mock, ClientConfig::default());
+    assert_quick_proofs(&mock).await;
+}
+
+async fn assert_quick_proofs(mock: &MockNetwork) {
+    let client = create_unindexed_client(mock, ClientConfig::default());
     let run_proofs = async {
         for _ in 0..20 {
             assert!(!client.has_epoch_started(1).await.unwrap());
         }
     };
     timeout(Duration::from_secs(60), run_proofs).await.unwrap();
+}
+
+/// A delay of 4 s in each proof would exceed the test's timeout.
+#[tokio::test]
+async fn late_nodes_delay_only_the_first_proof() {
+    let mut mock = MockNetwork::start(&[Honest, Honest, Honest, SlowStatus(4000)]).await;
+    mock.nodes.nodes.push(mock.nodes.nodes[3].clone());
+    assert_quick_proofs(&mock).await;
+}
+
+/// The list has only the founders, and the three that answer first are a quorum of them.
+#[tokio::test]
+async fn slower_member_reveals_the_handover_that_a_quorum_hides() {
+    let behaviors = [Lagging, Lagging, Lagging, SlowStatus(100), Pruned];
+    let mut mock = MockNetwork::start_with_delay_bound(&behaviors, 4, 1000).await;
+    mock.nodes.nodes.truncate(4);
+    let client = mock.create_client(ClientConfig::default());
+    assert!(client.has_epoch_started(1).await.unwrap());
+}
+
+/// Every ready member reports a height below the handover.
+#[tokio::test]
+async fn height_bound_is_not_below_the_verified_handover() {
+    let mock = MockNetwork::start(&[Lagging, Lagging, Lagging, Lagging, Unready]).await;
+    let expected = {
+        let mut log = mock.log.lock().unwrap();
+        let mut configuration = Configuration::from_genesis(&log.genesis);
+        configuration.change.epoch = 1;
+        log.append_block(get_unix_ms(), &[]);
+        log.certify_handover(configuration);
+        log.handover.as_ref().unwrap().certified.header.height
+    };
+    assert!(expected > Height(1));
+    let client = mock.create_client(ClientConfig::default());
+    assert!(!client.has_departed(MemberId(0), 1).await.unwrap());
+    let bounds: Vec<_> = client.stream_height_bounds().collect().await;
+    assert_eq!(bounds.into_iter().min(), Some(expected));
 }

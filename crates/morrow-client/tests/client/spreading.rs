@@ -249,13 +249,3 @@ fn spread_transfers_share_messages() {
     model.finish();
     assert!(model.message_count < model.submitted_count / 5);
 }
-
-/// As behind the client's own full link, transfers queue where nobody answers `busy`.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_overload_without_refusals_is_not_shed() {
-    let mut model = Model::with_shedding(4, true);
-    model.block_capacity = 100;
-    model.run_load(20, 200, |_| 0);
-    assert!(!model.refusals_ms.is_empty(), "known issue");
-}

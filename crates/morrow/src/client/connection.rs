@@ -12,7 +12,7 @@ use morrow_client::{
 };
 use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
-use morrow_types::{Genesis, Network, ValidatorIndex};
+use morrow_types::{Genesis, KeyOrigin, Network, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use crate::output::UsageError;
@@ -226,7 +226,7 @@ impl ConnectionArguments {
 
     /// Builds a client whose preferred validator is the one that the flags name first.
     pub async fn connect(&self, mut config: ClientConfig) -> Result<Client> {
-        let (network, verifier) = self.load_network()?;
+        let (network, verifier) = configure_client(self.load_genesis()?, &mut config);
         let Some(first_url) = self.nodes.node.first() else {
             return Ok(Client::new(
                 network,
@@ -250,12 +250,24 @@ pub fn load_network(path: &Path) -> Result<(Network, Arc<GroupVerifier>)> {
     Ok((genesis.to_network(), Arc::new(verifier)))
 }
 
+/// A development network serves every local user, so its clients accept any user's server.
+fn configure_client(
+    (genesis, verifier): (Genesis, GroupVerifier),
+    config: &mut ClientConfig,
+) -> (Network, Arc<GroupVerifier>) {
+    config.allows_any_server_user = genesis.key_origin == KeyOrigin::Dealer;
+    (genesis.to_network(), Arc::new(verifier))
+}
+
 /// Builds a client of the network in `directory`. Also returns the listed validators.
 pub fn open_directory(
     directory: &Path,
-    config: ClientConfig,
+    mut config: ClientConfig,
 ) -> Result<(Client, Vec<ValidatorIndex>)> {
-    let (network, verifier) = load_network(&directory.join(GENESIS_FILE_NAME))?;
+    let (network, verifier) = configure_client(
+        Genesis::load(&directory.join(GENESIS_FILE_NAME))?,
+        &mut config,
+    );
     let list = read_node_list(&directory.join(NODES_FILE_NAME))?;
     let validators = list.nodes.iter().map(|node| node.index).collect();
     Ok((Client::new(network, verifier, &list, config)?, validators))

@@ -1,9 +1,13 @@
 //! The client commands with addresses that refuse, hang or never resolve.
 
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rustix::process::Signal;
 
+use crate::client_support::parse_json_lines;
+use crate::peer_connections::proxy::Proxies;
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
 /// It fails only after the test's timeout.
@@ -69,8 +73,7 @@ fn status_passes_over_a_node_of_another_network() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_closed_standard_output_is_an_error() {
+fn closed_standard_output_is_an_error() {
     let network = TestNetwork::start(&[]);
     let mut shell = Command::new("sh");
     shell.args([
@@ -78,6 +81,26 @@ fn known_issue_closed_standard_output_is_an_error() {
         "\"$0\" status --directory . >&-",
         env!("CARGO_BIN_EXE_morrow"),
     ]);
-    let status = shell.current_dir(&network.directory).status().unwrap();
-    assert!(!status.success(), "known issue: the output is discarded");
+    let output = shell.current_dir(&network.directory).output().unwrap();
+    assert_failure(&output, 1, "cannot write to standard output");
+}
+
+/// The load is ten times what the four connections carry. No transfer reaches its timeout of 60 s,
+/// so each `unknown` was shed.
+#[test]
+fn excess_over_the_capacity_of_the_own_link_is_shed() {
+    let network = TestNetwork::start(&[]);
+    let (proxies, mut nodes) = (Arc::new(Proxies::default()), network.read_nodes());
+    proxies.bytes_per_second.store(100_000, Ordering::Relaxed);
+    for (index, node) in nodes.nodes.iter_mut().enumerate() {
+        node.url = format!(
+            "http://{}",
+            proxies.clone().start_proxy(network.get_address(index, 1))
+        );
+    }
+    network.write_file("nodes.json", serde_json::to_vec(&nodes).unwrap());
+    let line = "bench load --directory . --rate 1000 --memo-bytes 4000 --duration 20 --drain-timeout 1 --json";
+    let report = parse_json_lines(&network.run_client(line).stdout).remove(0);
+    assert!(report["statuses"]["unknown"].as_u64() > Some(0), "{report}");
+    assert!(report["acknowledged"].as_u64() > Some(0), "{report}");
 }

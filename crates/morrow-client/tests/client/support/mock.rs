@@ -64,6 +64,8 @@ pub enum Behavior {
     Isolated,
     /// It sends a chunk every 50 ms.
     Throttled,
+    /// It has pruned every block, and sends its status after this many milliseconds.
+    SlowStatus(u64),
 }
 
 #[derive(Clone)]
@@ -90,9 +92,17 @@ impl MockNetwork {
 
     /// The validators after the first `founder_count` join in epoch 1.
     pub async fn start_with_founders(behaviors: &[Behavior], founder_count: usize) -> Self {
+        Self::start_with_delay_bound(behaviors, founder_count, 25).await
+    }
+
+    pub async fn start_with_delay_bound(
+        behaviors: &[Behavior],
+        founder_count: usize,
+        delay_bound_ms: u64,
+    ) -> Self {
         let parameters = Parameters {
             block_interval_ms: 100,
-            delay_bound_ms: 25,
+            delay_bound_ms,
             ..Parameters::default()
         };
         let mut log = TestLog::new(founder_count, parameters);
@@ -204,7 +214,7 @@ impl MockValidator {
                 | Behavior::Replaying,
                 _,
             ) => Answer::Expired,
-            (Behavior::Pruned, _) => Answer::Pruned,
+            (Behavior::Pruned | Behavior::SlowStatus(_), _) => Answer::Pruned,
             (Behavior::Stalling, _) => Answer::NotYetKnown,
             (behavior, Some(mut receipt)) => {
                 receipt.certified.header.first_sequence += u64::from(behavior == Behavior::Forging);
@@ -402,6 +412,9 @@ impl Validator for MockValidator {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
+        if let Behavior::SlowStatus(delay_ms) = self.behavior {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
         let heartbeat = self.create_heartbeat();
         let height = match self.behavior {
             Behavior::Lagging => 1,

@@ -3,9 +3,12 @@
 use morrow_api::proto::StreamBlocksRequest;
 use morrow_client::Connector;
 use rustix::process::{Signal, Uid, geteuid};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tonic::{Code, Status};
 
 use crate::observer::OBSERVER;
+use crate::payments::Account;
 use crate::support::*;
 
 const OTHER_USER_ID: u32 = 65_534;
@@ -34,13 +37,18 @@ fn read_block_as_user(network: &TestNetwork, index: usize, user_id: Uid) -> Resu
     std::thread::scope(|scope| scope.spawn(run_as_user).join().unwrap())
 }
 
-#[test]
-fn ceremony_network_serves_only_its_own_and_listed_users() {
+fn start_rehearsal() -> TestNetwork {
     let mut network = TestNetwork::reserve();
     let mut rehearsal = create_command(&["dkg"]);
     rehearsal.args(network.create_network_command("rehearse").get_args());
     assert!(rehearsal.output().unwrap().status.success());
     network.start_validators(0..3);
+    network
+}
+
+#[test]
+fn ceremony_network_serves_only_its_own_and_listed_users() {
+    let mut network = start_rehearsal();
     network.start_observer("");
     for index in [0, OBSERVER] {
         read_block_as_user(&network, index, geteuid()).unwrap();
@@ -70,32 +78,28 @@ fn ceremony_network_serves_only_its_own_and_listed_users() {
     read_block_as_user(&network, OBSERVER, other_user).unwrap();
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_plaintext_client_submits_to_any_listener_on_the_port() {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let mut channel = morrow_client::Connector::new(&url, None)
-        .unwrap()
-        .open_channel();
-    let request = morrow_api::proto::SubmitRequest {
-        transfer: "payment".into(),
-    };
-    let receive_request = async {
-        let socket = listener.accept().await.unwrap().0;
-        h2::server::handshake(socket)
-            .await
-            .ok()?
-            .accept()
-            .await?
-            .ok()
-    };
-    let is_received = tokio::select! {
-        received = receive_request => received.is_some(),
-        _ = channel.submit(request) => false,
-    };
-    assert!(
-        !is_received,
-        "known issue: the listener has proved no identity"
-    );
+#[test]
+fn listener_of_another_user_gets_no_transfer() {
+    if !geteuid().is_root() {
+        return eprintln!("the test is skipped, because a socket of another user needs root");
+    }
+    let network = start_rehearsal();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    std::os::unix::fs::fchown(&listener, Some(OTHER_USER_ID), None).unwrap();
+    let (address, target) = (listener.local_addr().unwrap(), network.get_address(0, 1));
+    runtime.spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(&target).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+    let account = Account::generate(&network, "bank");
+    let line = format!("{} --node http://{address}", account.format_single("r1", 1));
+    let output = network.run_client(&format!("{line} --timeout 5"));
+    assert_failure(&output, 1, "MORROW_SERVER_USER_IDS=65534");
+    account.assert_paid(&network, []);
+    let mut command = network.create_client_command(&line);
+    let output = command.env("MORROW_SERVER_USER_IDS", "1, 65534").output();
+    assert!(output.unwrap().status.success());
 }

@@ -1,0 +1,135 @@
+//! Checks a sender's last transfer against the sender index, which outlasts the blocks.
+//!
+//! A validator counts zero for a pruned range in which the sender has no transfer, and refuses a
+//! pruned range in which it may have one.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use morrow_api::proto;
+use morrow_crypto::PublicKey;
+use morrow_types::{Height, LogPosition};
+use tokio::time::{Instant, timeout_at};
+use tonic::Code;
+
+use super::epoch_tracker::EpochTracker;
+use super::listing::{CountOrigin, request_page};
+use super::target::Target;
+use super::{CALL_TIMEOUT, Client, ClientError};
+
+/// The result of [`Client::check_sender_history`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SenderHistory {
+    /// f + 1 members, or the trusted one, agree with it.
+    Confirmed,
+    /// As many have another history.
+    Contradicted,
+    /// The nodes lack the blocks and the index entries that would decide it, or too few are listed.
+    Unavailable,
+}
+
+impl Client {
+    /// Checks that `sender` has a transfer in the block at `transfer_height`, and none in
+    /// `idle_heights`. That range may be empty, but the log must have reached its start.
+    pub async fn check_sender_history(
+        &self,
+        sender: PublicKey,
+        transfer_height: Option<Height>,
+        idle_heights: Range<Height>,
+    ) -> Result<SenderHistory, ClientError> {
+        let (epochs, deadline) = (&self.shared.epochs, Instant::now() + CALL_TIMEOUT);
+        let mut calls = FuturesUnordered::new();
+        for target in self.get_targets().iter().cloned() {
+            let (epochs, idle_heights) = (epochs.clone(), idle_heights.clone());
+            calls.push(tokio::spawn(timeout_at(deadline, async move {
+                let request =
+                    request_history(&epochs, &target, sender, transfer_height, idle_heights);
+                Some((target.index, request.await?))
+            })));
+        }
+        let (mut confirming, mut contradicting) = (BTreeSet::new(), BTreeSet::new());
+        let (mut unavailable_count, mut has_failure) = (0, false);
+        while let Some(joined) = calls.next().await {
+            let Ok(Ok(Some((index, (history, origin))))) = joined else {
+                has_failure = true;
+                continue;
+            };
+            let signers = match history {
+                SenderHistory::Confirmed => &mut confirming,
+                SenderHistory::Contradicted => &mut contradicting,
+                SenderHistory::Unavailable => {
+                    unavailable_count += 1;
+                    continue;
+                }
+            };
+            signers.extend(origin.signer);
+            if origin.is_identified && self.shared.submitter_config.trusted == Some(index) {
+                return Ok(history);
+            }
+            match epochs.confirm_claim(signers).await {
+                Ok(true) => return Ok(history),
+                Ok(false) | Err(ClientError::TooFewNodes { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match has_failure && unavailable_count < epochs.get_network().get_honest_threshold() {
+            true => Err(ClientError::UnconfirmedListing),
+            false => Ok(SenderHistory::Unavailable),
+        }
+    }
+}
+
+/// Returns one node's answer and who states it, or `None` after a failure that may be temporary.
+async fn request_history(
+    epochs: &EpochTracker,
+    target: &Target,
+    sender: PublicKey,
+    transfer_height: Option<Height>,
+    idle_heights: Range<Height>,
+) -> Option<(SenderHistory, CountOrigin)> {
+    let request_count = |start: LogPosition, end: Height| {
+        let range = start..LogPosition::from_height(end);
+        request_page(
+            epochs,
+            target,
+            proto::ListTransfersRequest::new(&sender, range, true),
+        )
+    };
+    if let Some(height) = transfer_height {
+        match request_count(LogPosition::from_height(height), height.plus(1)).await {
+            Ok((page, _)) if page.transfer_count > 0 => {}
+            Ok((page, origin)) if page.end.height > height => {
+                return Some((SenderHistory::Contradicted, origin));
+            }
+            Err(reason) if is_missing_block(&reason) => {}
+            _ => return None,
+        }
+    }
+    // A refusal is unsigned, so even an empty range needs one count that names the signer.
+    let end = idle_heights.end.max(idle_heights.start.plus(1));
+    let (mut next, mut joined_origin) = (LogPosition::from_height(idle_heights.start), None);
+    loop {
+        let (page, origin) = match request_count(next, end).await {
+            Err(reason) if is_missing_block(&reason) => {
+                return Some((SenderHistory::Unavailable, CountOrigin::default()));
+            }
+            result => result.ok().filter(|(page, _)| page.end > next)?,
+        };
+        let origin = CountOrigin::merge_page(&mut joined_origin, origin);
+        if page.transfer_count > 0 && !idle_heights.is_empty() {
+            return Some((SenderHistory::Contradicted, origin));
+        }
+        if page.end.height >= end {
+            return Some((SenderHistory::Confirmed, origin));
+        }
+        next = page.end;
+    }
+}
+
+/// `reason` starts with a gRPC code only if the node itself has answered.
+fn is_missing_block(reason: &str) -> bool {
+    [Code::OutOfRange, Code::Unavailable]
+        .iter()
+        .any(|code| reason.starts_with(&format!("{code:?}: block ")))
+}

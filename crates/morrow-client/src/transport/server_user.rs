@@ -1,0 +1,59 @@
+//! Keeps transfers from another local user who listens on the port of a stopped validator.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::net::{IpAddr, SocketAddr};
+
+const USER_IDS_VARIABLE: &str = "MORROW_SERVER_USER_IDS";
+/// The start of the line of `/etc/passwd` for the user of the documented installation.
+const SERVICE_USER_PREFIX: &str = "morrow:";
+/// The kernel lists listeners first, and formats only as many sockets as a read asks for.
+const READ_BYTES: usize = 1024;
+
+/// Fails if Linux shows that an untrusted user owns the server at the loopback `address`. The caller
+/// has connected, so that either the listener or the accepted socket is listed.
+pub fn check_server_user(address: SocketAddr) -> Result<(), String> {
+    let files = ["/proc/net/tcp", "/proc/net/tcp6"]
+        .into_iter()
+        .flat_map(File::open);
+    let mut rows = files.flat_map(|it| {
+        BufReader::with_capacity(READ_BYTES, it)
+            .lines()
+            .map_while(Result::ok)
+    });
+    match rows.find_map(|row| parse_owner(&row, address)) {
+        Some(user_id) if !is_trusted(user_id) => Err(format!(
+            "local user {user_id} listens on {address}, so no transfer is sent there without TLS; if that user runs the validator, set {USER_IDS_VARIABLE}={user_id}"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the user id in `row`, if that is an open socket that serves `address`.
+fn parse_owner(row: &str, address: SocketAddr) -> Option<u32> {
+    let fields = Vec::from_iter(row.split_whitespace());
+    let [_, local_address, _, _, _, _, _, user_id, _, inode, ..] = fields[..] else {
+        return None;
+    };
+    let host = local_address.strip_suffix(&format!(":{:04X}", address.port()))?;
+    let mut bytes = hex::decode(host).ok()?;
+    for word in bytes.as_chunks_mut().0 {
+        *word = u32::from_be_bytes(*word).to_ne_bytes();
+    }
+    let host = match <[u8; 4]>::try_from(bytes) {
+        Ok(bytes) => IpAddr::from(bytes),
+        Err(bytes) => IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?).to_canonical(),
+    };
+    let is_wildcard = host.is_unspecified() && (host.is_ipv6() || address.is_ipv4());
+    ((host == address.ip() || is_wildcard) && inode != "0").then(|| user_id.parse().ok())?
+}
+
+fn is_trusted(user_id: u32) -> bool {
+    let is_match = |text: &str| text.trim().parse() == Ok(user_id);
+    let is_service_user = |line: &str| {
+        line.starts_with(SERVICE_USER_PREFIX) && line.split(':').nth(2).is_some_and(is_match)
+    };
+    [0, rustix::process::geteuid().as_raw()].contains(&user_id)
+        || std::env::var(USER_IDS_VARIABLE).is_ok_and(|it| it.split(',').any(is_match))
+        || fs::read_to_string("/etc/passwd").is_ok_and(|it| it.lines().any(is_service_user))
+}

@@ -1,0 +1,91 @@
+"""Keeps transfers from another local user who listens on the port of a stopped validator."""
+
+import math
+import os
+import socket
+import struct
+import time
+from contextlib import suppress
+from functools import cache
+from ipaddress import ip_address
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from .errors import MorrowError
+
+_USER_IDS_VARIABLE = "MORROW_SERVER_USER_IDS"
+# The user of the documented installation.
+_SERVICE_USER_NAME = "morrow"
+_LISTEN_STATE = "0A"
+# gRPC reconnects without notice, so the check is repeated. A refusal can read every socket's row.
+_APPROVAL_LIFETIME_S = 0.02
+_REFUSAL_LIFETIME_S = 0.2
+
+
+class ServerUserError(MorrowError):
+    """No trusted user listens on a validator's port."""
+
+
+class ServerUserCheck:
+    """Checks the listener of one loopback URL."""
+
+    def __init__(self, url: str) -> None:
+        parts = urlsplit(url.strip())
+        self._port, host = parts.port or 0, parts.hostname or ""
+        self._hosts = ["127.0.0.1", "::1"] if host == "localhost" else [host]
+        self._result: tuple[float, str | None] = -math.inf, None
+
+    def find_problem(self) -> str | None:
+        """Returns why no transfer may be sent at present."""
+        if (now := time.monotonic()) >= self._result[0] and _has_socket_tables():
+            problem = self._inspect_listeners()
+            self._result = now + (_REFUSAL_LIFETIME_S if problem else _APPROVAL_LIFETIME_S), problem
+        return self._result[1]
+
+    def _inspect_listeners(self) -> str | None:
+        user_ids = {_find_listener_owner(host, self._port) for host in self._hosts}
+        for user_id in user_ids:
+            if user_id is not None and not _is_trusted(user_id):
+                return (
+                    f"local user {user_id} listens there, so no transfer is sent without TLS; "
+                    f"if that user runs the validator, set {_USER_IDS_VARIABLE}={user_id}"
+                )
+        return "no process listens there" if user_ids == {None} else None
+
+
+@cache
+def _has_socket_tables() -> bool:
+    """Only Linux lists its sockets, and a sandbox may hide them."""
+    with suppress(OSError), socket.create_server(("127.0.0.1", 0)) as listener:
+        return _find_listener_owner(*listener.getsockname()) is not None
+    return False
+
+
+def _find_listener_owner(host: str, port: int) -> int | None:
+    hosts, table_names = [host, "::"], ["tcp6"]
+    if ":" not in host:
+        hosts, table_names = [*hosts, str(ip_address(0)), f"::ffff:{host}"], ["tcp", "tcp6"]
+    addresses = {_format_address(it, port) for it in hosts}
+    for name in table_names:
+        with suppress(FileNotFoundError), Path("/proc/net", name).open("rb", 1024) as table:
+            for row in table:
+                fields = row.decode().split()
+                if fields[1] in addresses and fields[3] == _LISTEN_STATE:
+                    return int(fields[7])
+    return None
+
+
+def _format_address(host: str, port: int) -> str:
+    words = struct.iter_unpack("=I", ip_address(host).packed)
+    return "".join(f"{word:08X}" for (word,) in words) + f":{port:04X}"
+
+
+def _is_trusted(user_id: int) -> bool:
+    listed_ids = map(str.strip, os.environ.get(_USER_IDS_VARIABLE, "").split(","))
+    if user_id in (0, os.geteuid()) or str(user_id) in listed_ids:
+        return True
+    import pwd  # Windows lacks this module.
+
+    with suppress(KeyError):
+        return pwd.getpwnam(_SERVICE_USER_NAME).pw_uid == user_id
+    return False

@@ -1,0 +1,37 @@
+"""Without TLS, transfers go only to a server of a trusted local user."""
+
+import os
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+
+from mock_network import MockNetwork
+from morrow_client import Client, Unknown
+from proxy import Proxy
+
+OTHER_USER_ID = 65_534
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a socket of another user needs root")
+@pytest.mark.parametrize(
+    ("is_development", "user_ids", "is_refused"),
+    [(False, "", True), (False, f"1, {OTHER_USER_ID}", False), (True, "", False)],
+)
+def test_listener_of_another_user_gets_no_transfer(
+    mock: MockNetwork,
+    monkeypatch: pytest.MonkeyPatch,
+    user_ids: str,
+    *,
+    is_development: bool,
+    is_refused: bool,
+) -> None:
+    monkeypatch.setenv("MORROW_SERVER_USER_IDS", user_ids)
+    proxy = Proxy(mock.validators[0].node)
+    proxy.set_owner(OTHER_USER_ID)
+    network = replace(mock.log.network, is_development=is_development)
+    with closing(proxy), Client(network, [proxy.node]) as client:
+        outcome = client.submit(mock.log.create_transfer(0), timeout_s=2)
+    assert isinstance(outcome, Unknown)
+    assert (mock.validators[0].call_count == 0) == is_refused
+    assert (f"local user {OTHER_USER_ID}" in str(outcome)) == is_refused
