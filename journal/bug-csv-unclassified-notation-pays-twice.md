@@ -9,8 +9,11 @@ A dot or a combining mark split one word into two, which made the reference text
 
 ## Fix
 
-Words include their marks and dotted abbreviations, a long date is recognized by its shape, and integers are compared with dates and with amounts that have cents. Comparing them with every word refused `1001` after `INV-9`. `TRUE` and its translations are still different references.
+Words include their marks and dotted abbreviations, a long date is recognized by its shape, and integers are compared with dates and with amounts that have cents. Comparing them with every word refused `1001` after `INV-9`. `TRUE` and `FALSE` are now rewritings of their translations, from a model-written list, and of `1` and `0`.
+
+An entry of format 1 or 2 may lack its receiver and amount, and counted as proof that its notation was in use for every row. It now only casts doubt on other notations. While such entries
+have two convertible notations, each new receiver and amount needs one `--allow-repeat`, until `reconcile --archive` completes them.
 
 ## Test
 
-`rewriting_is_refused_in_both_directions_and_after_a_restore` in `morrow-payments`.
+`rewriting_is_refused_in_both_directions_and_after_a_restore` and `entry_without_a_fingerprint_does_not_establish_a_notation` in `morrow-payments`.

@@ -15,9 +15,12 @@ The file now records the height of the block whose timestamp it keeps. At a star
 before it advances. Each latest header and each archived one is compared too: block time increases with the height, so a lower block with a later time
 also proves the loss. The file is then refused for good, because it may also report lost payments.
 
-This narrows the bug. If the reused height is pruned before the file next runs, every retained header is consistent with both histories.
-`known_issue_lost_block_is_noticed_after_its_replacement_is_pruned` records that. A file of an earlier release has no such height until its first
-read.
+Once the reused height is pruned, every retained header is consistent with both histories. The sender index is not: it keeps the height of each sender's last
+pruned transfer. So the file also records the height of the key's last transfer, and f + 1 members must have a transfer there and none from there to the cursor.
+A signed count of zero at that height proves the loss. A refusal of the later range proves nothing, so an archive or `--skip-pruned` can lift it.
+
+Release 0.3.0 kept a timestamp without its height. The conversion assumes that it is the last block's, which is wrong only if that release stopped after a page without a header.
+`--skip-pruned` can therefore lift that mismatch too.
 
 ## Options
 
@@ -26,8 +29,10 @@ ones as paid.
 
 ## Cost
 
-One more header request for each command. After such a recovery, the file must be rebuilt with `--adopt-state`.
+One more header request for each command. After such a recovery, the file must be rebuilt with `--adopt-state`. A converted file that stays idle beyond the
+retention period needs `--skip-pruned` once if the sender index does not reach back to its last payment.
 
 ## Test
 
 `state_file_that_has_read_lost_blocks_is_refused`. It fails against the binary of release 0.3.0.
+`lost_blocks_are_noticed_after_their_heights_are_pruned` and `file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_it` cover the other cases.

@@ -1,16 +1,26 @@
 # A lost payment stays acknowledged until `reconcile`
 
-Found by a model that tested the fixes of payments and clients on real processes. **This bug is open.**
+Found by a model that tested the fixes of payments and clients on real processes.
 After all validators were restored from earlier backups, a repeated `submit` reported a payment that the log no longer had.
 
 ## Cause
 
 A repeat needs no validator, so it does not compare the state file with the log. The recovery procedure requires `reconcile`, which does.
 
-## State
+## Fix
 
-Nothing was tried yet. Always comparing would make a repeat fail while the network is unreachable.
+Before a command, a gateway or the library reports a recorded payment, it makes the comparison, unless its follower has read a new block within 3 s. A header now counts only from a ready node if one
+answers, because a stale observer still holds the lost block. The block of the latest receipt is compared too, since it can be above the cursor.
+
+## Options
+
+Failing whenever no validator answers would withhold every stored receipt in each ordinary outage, to guard against a fault that needs more than f lost disks. So a repeat
+without a reachable node still answers from the file, as it would have just before the recovery.
+
+## Cost
+
+Two header requests for each repeat, and up to 7 s while every node is silent.
 
 ## Test
 
-`known_issue_lost_payment_stays_acknowledged_until_reconcile` in `morrow` is expected to fail.
+`repeat_of_a_lost_payment_is_refused` in `morrow`.

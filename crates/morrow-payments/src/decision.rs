@@ -7,8 +7,10 @@ use morrow_types::{MAX_MEMO_BYTES, TransferId};
 use crate::id::{Tag, get_tag};
 use crate::notation::Notation;
 use crate::payment::truncate_digest;
-use crate::record::{Entry, KeyPrefix, Settlement, Tables};
-use crate::similarity::{Similarity, UNNAMED_KEY, confirm_match, format_similarity_key};
+use crate::record::{CompetingAttempt, Entry, KeyPrefix, Settlement, Tables};
+use crate::similarity::{
+    Similarity, UNNAMED_KEY, confirm_match, format_similarity_key, swap_day_and_month,
+};
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{Order, Origin, Reference};
 
@@ -102,17 +104,17 @@ pub struct Attempt {
     pub needs_proof: bool,
 }
 
-/// Like [`decide_order`], but also refuses a new notation. All rows of a file are checked before
-/// one is recorded, so a file can start several series.
+/// Like [`decide_order`], but also refuses a new notation or a swapped day and month. A spreadsheet
+/// changes all rows of a file alike, so these rules apply only before the first is recorded.
 pub fn check_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
     let decision = decide_order(tables, order)?;
     if matches!(decision, Decision::New(_))
         && order.origin == Origin::Spreadsheet
         && !order.is_repeat_allowed
-        && let Some(entry) = find_other_notation(tables, order)?
+        && let Some(refusal) = find_other_locale(tables, order)?
     {
         return Ok(Decision::Refused {
-            refusal: Refusal::OtherNotation(entry.reference),
+            refusal,
             is_final: false,
         });
     }
@@ -154,6 +156,20 @@ pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
 pub fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
     let tag = match decide_order(tables, order)? {
         Decision::New(tag) => tag,
+        Decision::Send(attempt) if !attempt.is_recorded => {
+            let contents = CompetingAttempt {
+                digest: order.payment.compute_digest(&attempt.id),
+                fingerprint: order.payment.compute_fingerprint(),
+            };
+            let attempts = tables
+                .summary
+                .competing_attempts
+                .entry(*attempt.id.as_bytes());
+            attempts
+                .or_default()
+                .insert(order.reference.0.clone(), contents);
+            return Ok(Decision::Send(attempt));
+        }
         decision => return Ok(decision),
     };
     let schedule = tables.account.schedule;
@@ -198,6 +214,13 @@ pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<R
                 entry.id,
             ))));
         }
+        // Release 0.3.0 did not record which spellings it had sent under the attempt's id.
+        Resolution::OtherSpelling { other, .. }
+            if other.settlement.is_none() && other.needs_proof =>
+        {
+            return Ok(None);
+        }
+        Resolution::OtherSpelling { other, .. } if has_competed(tables, &other, reference) => other,
         _ => return Ok(Some(ReferenceState::Absent)),
     };
     Ok(match (check_network(tables, &entry), entry.settlement) {
@@ -253,6 +276,12 @@ fn compete_for_id(tables: &Tables, other: Entry) -> Decision {
     }
 }
 
+/// Returns whether `reference` was sent under the id of `other`, and that id has no result.
+fn has_competed(tables: &Tables, other: &Entry, reference: &Reference) -> bool {
+    let attempts = tables.summary.competing_attempts.get(other.id.as_bytes());
+    other.settlement.is_none() && attempts.is_some_and(|it| it.contains_key(reference.as_str()))
+}
+
 /// An earlier release named a payment from the log after the first spelling that asked for it, so
 /// another spelling may be the true one.
 fn is_ambiguous(entry: &Entry) -> bool {
@@ -291,13 +320,8 @@ fn find_similar_payment(tables: &mut Tables, order: &Order) -> Result<Option<Ref
     let similarity = Similarity::new(&order.reference);
     let fingerprint = order.payment.compute_fingerprint();
     for rewriting in &similarity.rewritings {
-        if let Some(entry) = tables.get_entry(&tables.account.tag_key.derive_tag(rewriting))?
-            && entry.fingerprint.is_none_or(|it| it == fingerprint)
-        {
-            let guess = || Reference(rewriting.as_str().into());
-            return Ok(Some(Refusal::Similar(Some(
-                entry.reference.unwrap_or_else(guess),
-            ))));
+        if let Some(refusal) = find_rewriting(tables, fingerprint, rewriting)? {
+            return Ok(Some(refusal));
         }
     }
     // The log has no text, so any equal payment from it may be the original of such a reference.
@@ -316,19 +340,47 @@ fn find_similar_payment(tables: &mut Tables, order: &Order) -> Result<Option<Ref
     Ok(None)
 }
 
-/// Returns an equal payment whose reference may be the order's in another notation, unless an equal
-/// payment has the order's own notation.
-fn find_other_notation(tables: &mut Tables, order: &Order) -> Result<Option<Entry>> {
-    let Some(notation) = Notation::parse(&order.reference.normalize()) else {
+/// Searches for an equal payment with the normalized reference `text`.
+fn find_rewriting(tables: &mut Tables, fingerprint: i64, text: &str) -> Result<Option<Refusal>> {
+    let entry = tables.get_entry(&tables.account.tag_key.derive_tag(text))?;
+    let entry = entry.filter(|entry| entry.fingerprint.is_none_or(|it| it == fingerprint));
+    Ok(entry.map(|it| Refusal::Similar(it.reference.or_else(|| Some(Reference(text.into()))))))
+}
+
+/// Searches for an equal payment whose reference is the order's in another locale.
+fn find_other_locale(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
+    let (text, fingerprint) = (
+        order.reference.normalize(),
+        order.payment.compute_fingerprint(),
+    );
+    if let Some(entry) = find_other_notation(tables, fingerprint, &text)? {
+        return Ok(Some(Refusal::OtherNotation(entry.reference)));
+    }
+    swap_day_and_month(&text).map_or(Ok(None), |it| find_rewriting(tables, fingerprint, &it))
+}
+
+/// Returns an equal payment whose reference may be `text` in another notation, unless an equal
+/// payment has the notation of `text`.
+fn find_other_notation(tables: &mut Tables, fingerprint: i64, text: &str) -> Result<Option<Entry>> {
+    let Some(notation) = Notation::parse(text) else {
         return Ok(None);
     };
-    let fingerprint = order.payment.compute_fingerprint();
-    let mut find_key = |key: &str| find_equal_payment(tables, fingerprint, key, |_| true);
-    if find_key(&notation.key)?.is_some() {
+    if find_by_key(tables, Some(fingerprint), &notation.key, |_| true)?.is_some() {
         return Ok(None);
     }
-    let mut keys = notation.list_search_keys().into_iter();
-    keys.find_map(|key| find_key(&key).transpose()).transpose()
+    let find_other = |tables: &mut Tables, fingerprint| {
+        let is_other = |entry: &Entry| entry.iter_similarity_keys().all(|it| it != notation.key);
+        let mut keys = notation.list_search_keys().into_iter();
+        keys.find_map(|key| find_by_key(tables, fingerprint, &key, is_other).transpose())
+            .transpose()
+    };
+    let mut entry = find_other(tables, Some(fingerprint))?;
+    // An entry without a fingerprint may equal any order, so one search serves all rows.
+    if entry.is_none() && !tables.searched_notations.contains(&notation.key) {
+        entry = find_other(tables, None)?;
+        (tables.searched_notations).extend(entry.is_none().then_some(notation.key));
+    }
+    Ok(entry)
 }
 
 /// Returns an entry under the similarity key `key` that has `fingerprint` or none, and whose
@@ -339,19 +391,24 @@ fn find_equal_payment(
     key: &str,
     is_match: impl Fn(&Reference) -> bool,
 ) -> Result<Option<Entry>> {
-    let find_entry = |fingerprint| {
-        let is_candidate = |entry: &Entry| {
-            entry.fingerprint == fingerprint
-                && entry.iter_similarity_keys().any(|it| it == key)
-                && entry.reference.as_ref().is_none_or(&is_match)
-        };
-        let prefix = KeyPrefix::from_similarity_key(key, fingerprint);
-        tables.find_entry(prefix, is_candidate).transpose()
-    };
+    let is_match = |entry: &Entry| entry.reference.as_ref().is_none_or(&is_match);
     [Some(fingerprint), None]
         .into_iter()
-        .find_map(find_entry)
+        .find_map(|fingerprint| find_by_key(tables, fingerprint, key, is_match).transpose())
         .transpose()
+}
+
+fn find_by_key(
+    tables: &mut Tables,
+    fingerprint: Option<i64>,
+    key: &str,
+    is_match: impl Fn(&Entry) -> bool,
+) -> Result<Option<Entry>> {
+    tables.find_entry(KeyPrefix::from_similarity_key(key, fingerprint), |entry| {
+        entry.fingerprint == fingerprint
+            && entry.iter_similarity_keys().any(|it| it == key)
+            && is_match(entry)
+    })
 }
 
 fn hash_interrupted_payment(tables: &Tables, order: &Order) -> [u8; 12] {

@@ -169,6 +169,7 @@ impl Payer {
             (self.log.record).execute(move |tables| find_state(tables, &reference))
         };
         if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
+            self.log.check_recorded_payments().await?;
             return Ok(state);
         }
         let freshness = self.log.wait_until_fresh().await;
@@ -233,16 +234,17 @@ impl Payer {
     }
 
     /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no
-    /// other copy of the record paid in them.
-    pub async fn skip_pruned_blocks(&self) -> Result<()> {
+    /// other copy of the record paid in them, and that the network has lost no block that it has read.
+    /// Returns whether it skipped any. A node's older blocks can end at a gap, which needs another call.
+    pub async fn skip_pruned_blocks(&self) -> Result<bool> {
         let record = &self.log.record;
         let next_height = record.execute(|it| Ok(it.get_cursor().next_height)).await?;
         let height = find_first_height(&self.log.client, next_height).await?;
+        record.execute(move |it| it.skip_blocks(height)).await?;
         if height > next_height {
-            record.execute(move |it| it.skip_blocks(height)).await?;
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
         }
-        Ok(())
+        Ok(height > next_height)
     }
 
     fn is_valid(&self, receipt: &Receipt) -> bool {

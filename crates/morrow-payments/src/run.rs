@@ -164,6 +164,9 @@ impl<'a> Run<'a> {
             .record
             .execute(|tables| tables.run_cancellable(decide_all));
         let (decisions, receipts, obstacle) = job.await?.context("the job was cancelled")?;
+        if !self.has_sent && decisions.iter().any(|it| matches!(it.1, Decision::Paid(_))) {
+            self.log.check_recorded_payments().await?;
+        }
         for (index, receipt) in receipts {
             self.receipts[index] = Some(receipt);
         }

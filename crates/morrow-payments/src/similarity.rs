@@ -3,7 +3,8 @@
 //! Equal contents cannot decide that, because a recurring payment has them too, and because the
 //! spreadsheet rewrites the memo as well.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use crate::encoding::{list_decodings, list_encoding_keys};
@@ -33,6 +34,20 @@ const MONTH_PREFIXES: [&[&str]; 12] = [
     &["oct", "okt", "ott"],
     &["nov"],
     &["dec", "dez", "déc", "dic"],
+];
+
+/// Each truth value as a number, and its names in the locales of common spreadsheets.
+const BOOLEAN_NAMES: [(&str, &str); 2] = [
+    (
+        "1",
+        "TRUE WAHR VRAI VERDADERO VERDADEIRO VERO WAAR SAND SANT SANN TOSI PRAWDA PRAVDA IGAZ DOĞRU \
+         ИСТИНА ІСТИНА ΑΛΗΘΕΣ ΑΛΗΘΗΣ CERT ADEVĂRAT TÕENE TIESA PATIESS EGIAZKOA BENAR ВЯРНО ТАЧНО",
+    ),
+    (
+        "0",
+        "FALSE FALSCH FAUX FALSO ONWAAR FALSK FALSKT USANN EPÄTOSI FAŁSZ NEPRAVDA HAMIS YANLIŞ ЛОЖЬ \
+         ХИБНІСТЬ ΨΕΥΔΕΣ ΨΕΥΔΗΣ FALS VÄÄR NETIESA APLAMS FALTSUA SALAH НЕВЯРНО НЕТАЧНО",
+    ),
 ];
 
 /// How to find the references that resemble one reference, and how they find it.
@@ -76,6 +91,11 @@ impl Similarity {
         }
         if text.contains(['.', ',']) && get_regex!(r"^[0-9]+[.,][0-9]*[1-9]$").is_match(&text) {
             rewritings.extend(["0", "00"].map(|zeros| format!("{text}{zeros}")));
+        }
+        if let Some(number) = find_boolean_number(&text) {
+            for keys in [&mut rewritings, &mut stored_keys, &mut search_keys] {
+                keys.push(number.to_owned());
+            }
         }
         // 1.250 is stored under 1.25, but becomes 1250 in other locales.
         if let Ok(number @ 1000..1_000_000) = text.parse::<u32>() {
@@ -126,6 +146,25 @@ pub fn confirm_match(key: &str, earlier: &Reference, new: &Reference) -> bool {
         [Some(first), Some(second)] if key.starts_with(DATE_PREFIX) => !first.is_distinct(&second),
         _ => true,
     }
+}
+
+/// Returns the normalized `text` with its day and month exchanged, if that is another date. A date
+/// that starts with its year has one reading in every locale.
+pub fn swap_day_and_month(text: &str) -> Option<String> {
+    let date = get_regex!(r"^(0?[1-9]|1[0-2])([-/]|\. ?)(0?[1-9]|1[0-2])([^0-9].*|)$");
+    let (_, [first, separator, second, rest]) =
+        date.is_match(text).then(|| date.captures(text))??.extract();
+    (first != second).then(|| format!("{second}{separator}{first}{rest}"))
+}
+
+fn find_boolean_number(normalized: &str) -> Option<&'static str> {
+    static NUMBERS: LazyLock<BTreeMap<String, &str>> = LazyLock::new(|| {
+        let list_names = |(number, names): (_, &'static str)| {
+            names.split(' ').map(move |it| (normalize_text(it), number))
+        };
+        BOOLEAN_NAMES.into_iter().flat_map(list_names).collect()
+    });
+    NUMBERS.get(normalized).copied()
 }
 
 /// Parses the only number in `text`, without its sign or unit.

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use morrow_client::{Client, ClientError, FollowConfig, TransferLister, is_recent};
-use morrow_types::{Height, LogHeader, LogPosition, Receipt};
+use morrow_types::{Height, LogHeader, LogPosition, Network, Receipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::pruning::{check_pruned, is_pruned_anywhere};
-use super::{Failure, Head, Progress};
+use super::continuity::{check_continuity, is_refusal};
+use super::pruning::check_pruned;
+use super::{Failure, Head, MAX_UNCHECKED_GAP, Progress};
 use crate::Record;
-use crate::record::TransactionError;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The same after a failure that only the user can end.
@@ -21,8 +21,6 @@ const DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
 const BLOCK_UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// While the local clock disagrees with block time, the end of the log is fetched this often.
 const LATEST_HEIGHT_LIFETIME: Duration = Duration::from_secs(5);
-/// A network cannot be restored from backups between two pages that are this close in time.
-const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_PER_COMMIT: u64 = 256;
 
@@ -85,10 +83,7 @@ impl LogFollower {
         loop {
             if let Err(error) = self.read_next_page().await {
                 (self.next, self.advanced_at) = (None, None);
-                let needs_user = error.is::<BlockUnavailable>()
-                    || error
-                        .downcast_ref()
-                        .is_some_and(|it: &TransactionError| it.is_damage);
+                let needs_user = error.is::<BlockUnavailable>() || is_refusal(&error);
                 let message = format!("{error:#}").into();
                 // Only a committed page shows that the user has acted, so an outage must not
                 // replace a failure that blocks payments and lookups.
@@ -152,25 +147,6 @@ impl LogFollower {
             }
             _ => false,
         }
-    }
-
-    /// Fails if the log no longer has the last block that the record has read. A network that is
-    /// restored from backups uses the heights of its lost blocks again.
-    async fn check_continuity(&self) -> Result<()> {
-        let height = self
-            .record
-            .execute(|tables| Ok(tables.get_cursor().get_timestamp_height()));
-        let Some(height) = height.await? else {
-            return Ok(());
-        };
-        if let Some(header) = self.client.fetch_header(height).await {
-            return self.record.check_headers(vec![header]).await;
-        }
-        ensure!(
-            is_pruned_anywhere(&self.client, height).await,
-            "no validator has sent the header of block {height}, the last one that the state file has read"
-        );
-        Ok(())
     }
 
     /// Whole blocks prove an absence by themselves, so this needs only one validator or observer.
@@ -261,7 +237,7 @@ impl LogFollower {
             .is_some_and(|it| it.elapsed() < MAX_UNCHECKED_GAP);
         match header {
             _ if is_continued => {}
-            _ if end > start => self.check_continuity().await?,
+            _ if end > start => check_continuity(&self.client, &self.record).await?,
             Some(header) => self.record.check_headers(vec![header]).await?,
             // The log may have become shorter than the cursor, which the latest header shows.
             None => drop(self.fetch_latest_height().await?),
@@ -290,7 +266,7 @@ impl LogFollower {
         match header.filter(|header| header.height < next_height) {
             Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
             Some(header) if self.is_latest(&header, is_last).await? => {
-                let is_new = head.is_some() || is_recent(self.client.get_network(), &header);
+                let is_new = head.is_some() || self.is_recent(&header);
                 head = Some(Head {
                     header,
                     received_at,
@@ -314,8 +290,17 @@ impl LogFollower {
 
     /// One source's word is not enough, because it may be behind, or never admit to the end of the log.
     async fn is_latest(&mut self, header: &LogHeader, is_last: bool) -> Result<bool> {
-        Ok((is_last && is_recent(self.client.get_network(), header))
+        Ok((is_last && self.is_recent(header))
             || header.height >= self.fetch_latest_height().await?)
+    }
+
+    /// A change may have replaced the timing of genesis.
+    fn is_recent(&self, header: &LogHeader) -> bool {
+        let network = Network {
+            parameters: self.client.get_parameters(),
+            ..*self.client.get_network()
+        };
+        is_recent(&network, header)
     }
 
     async fn fetch_latest_height(&mut self) -> Result<Height> {

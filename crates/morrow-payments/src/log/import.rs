@@ -91,7 +91,11 @@ impl<'a> LogImport<'a> {
             for receipt in &transfers {
                 tables.settle_transfer(receipt, tables.stores_receipts())?;
             }
-            tables.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)
+            let (cursor, next_height) = (tables.get_cursor(), last.height.plus(1));
+            if (first.height..=next_height).contains(&cursor.next_height) {
+                cursor.anchors.trusted_height = next_height;
+            }
+            tables.advance_cursor(first.height, next_height, last.timestamp_ms)
         });
         commit.await?;
         self.committed_at = Instant::now();

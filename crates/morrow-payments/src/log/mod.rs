@@ -1,5 +1,6 @@
 //! Keeps the record current with the log, and lets payments and lookups wait for that.
 
+mod continuity;
 mod follower;
 mod import;
 mod pruning;
@@ -9,20 +10,27 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use continuity::search_for_lost_blocks;
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
 use morrow_client::Client;
 use morrow_types::{Height, LogHeader};
 pub use pruning::find_first_height;
 use quorum_read::QuorumReader;
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Record;
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
 const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
+/// A network cannot be restored from backups between two reads that are this close in time.
+const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
+/// The limit on the wait of a recorded payment for silent validators. A header request takes 5 s.
+const MAX_COMPARISON_WAIT: Duration = Duration::from_secs(7);
+/// For how long the result of one comparison serves other recorded payments.
+const COMPARISON_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The latest block that was the end of the log when the record reached it.
 #[derive(Clone, Copy)]
@@ -57,7 +65,9 @@ pub struct LogReader {
     /// Whether the follower stores the receipts that it finds.
     stores_receipts: bool,
     quorum_reader: QuorumReader,
-    /// The follower starts on first use, so that a repeat of paid references needs no validator.
+    /// When a comparison for recorded payments last ended without a refusal.
+    compared_at: Mutex<Option<Instant>>,
+    /// The follower starts on first use, so that a repeat of paid references reads no block.
     follower: OnceLock<(watch::Receiver<Progress>, AbortOnDropHandle<()>)>,
 }
 
@@ -69,6 +79,7 @@ impl LogReader {
             record,
             timeout,
             stores_receipts,
+            compared_at: Mutex::default(),
             follower: OnceLock::new(),
         }
     }
@@ -84,6 +95,24 @@ impl LogReader {
             )
         });
         receiver.clone()
+    }
+
+    /// Fails if the network may have lost the record's payments. They stay valid during an outage,
+    /// because their receipts were verified.
+    pub async fn check_recorded_payments(&self) -> Result<()> {
+        let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
+        if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
+            return Ok(());
+        }
+        let mut compared_at = self.compared_at.lock().await;
+        if compared_at.is_none_or(|it| it.elapsed() >= COMPARISON_LIFETIME) {
+            // The future is large and rarely needed.
+            let search = Box::pin(search_for_lost_blocks(&self.client, &self.record));
+            let result = timeout(MAX_COMPARISON_WAIT.min(self.timeout / 2), search).await;
+            result.unwrap_or(Ok(()))?;
+            *compared_at = Some(Instant::now());
+        }
+        Ok(())
     }
 
     /// Waits until `is_reached` holds. Fails at `deadline`, or once only the user can help.

@@ -1,14 +1,18 @@
 //! Finds the blocks that the listed nodes have pruned. Only a node's own report counts, because a
 //! failed request says nothing about its blocks.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
-use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
+use futures::stream::{FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use morrow_client::{Client, Connector};
 use morrow_types::Height;
+use tokio::time::timeout;
 
+const GAP_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const ADVICE: &str = "no block was skipped, because a listed node may still have it. Run the same command again, or remove a node that is gone for good from the list";
 
-/// What a node reports about its blocks.
+/// What a node reports about its blocks from some height on.
 struct Retention<'a> {
     connector: &'a Connector,
     first_height: Height,
@@ -19,7 +23,10 @@ struct Retention<'a> {
 /// Returns the lowest height from `next_height` on that a listed node stores. Fails unless every
 /// node answers, so that neither an outage nor a false report can raise the result.
 pub async fn find_first_height(client: &Client, next_height: Height) -> Result<Height> {
-    let reports: Vec<_> = query_nodes(client).try_collect().await.context(ADVICE)?;
+    let reports: Vec<_> = query_nodes(client, next_height)
+        .try_collect()
+        .await
+        .context(ADVICE)?;
     let lowest = reports
         .iter()
         .min_by_key(|it| it.first_height)
@@ -39,9 +46,9 @@ pub async fn find_first_height(client: &Client, next_height: Height) -> Result<H
     Ok(header.await.context(ADVICE)?.height)
 }
 
-/// Succeeds if some node answers, and none that does stores `height` or a lower block.
+/// Succeeds if some node answers, and none that does stores `height`.
 pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
-    let reports = query_nodes(client)
+    let reports = query_nodes(client, height)
         .collect::<Vec<_>>()
         .await
         .into_iter()
@@ -58,10 +65,10 @@ pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether any node reports that its blocks start above `height`.
+/// Returns whether any node reports that it lacks `height` and has later blocks.
 pub async fn is_pruned_anywhere(client: &Client, height: Height) -> bool {
     let is_pruned = |report: Result<Retention>| report.is_ok_and(|it| it.first_height > height);
-    let mut queries = query_nodes(client);
+    let mut queries = query_nodes(client, height);
     while let Some(report) = queries.next().await {
         if is_pruned(report) {
             return true;
@@ -70,24 +77,41 @@ pub async fn is_pruned_anywhere(client: &Client, height: Height) -> bool {
     false
 }
 
-fn query_nodes(client: &Client) -> FuturesUnordered<impl Future<Output = Result<Retention<'_>>>> {
+fn query_nodes(
+    client: &Client,
+    height: Height,
+) -> impl Stream<Item = Result<Retention<'_>>> + Unpin {
     let queries = FuturesUnordered::new();
     for connector in client.get_connectors() {
-        queries.push(query_node(client, connector));
+        queries.push(query_node(client, connector, height));
     }
-    queries
+    queries.try_filter_map(futures::future::ok)
 }
 
-async fn query_node<'a>(client: &Client, connector: &'a Connector) -> Result<Retention<'a>> {
+/// Returns `None` for a departed member whose log ends below `height`.
+async fn query_node<'a>(
+    client: &Client,
+    connector: &'a Connector,
+    height: Height,
+) -> Result<Option<Retention<'a>>> {
     let (status, network_id) = (connector.get_status().await?, client.get_network().id);
     ensure!(
         status.network_id[..] == network_id.0,
         "{} is not in network {network_id}",
         connector.get_url()
     );
-    Ok(Retention {
+    if status.participation == "departed" && status.durable_height < height.0 {
+        return Ok(None);
+    }
+    let mut first_height = Height(status.first_height);
+    // A node that was down for longer than its peers retain blocks has a gap.
+    if (status.first_height..status.durable_height).contains(&height.0) {
+        let next_height = timeout(GAP_QUERY_TIMEOUT, connector.find_next_height(height)).await;
+        first_height = next_height.ok().flatten().unwrap_or(first_height);
+    }
+    Ok(Some(Retention {
         connector,
-        first_height: Height(status.first_height),
+        first_height,
         is_complete: status.missing_block_count == 0,
-    })
+    }))
 }

@@ -1,5 +1,6 @@
 //! Tells damage to the state file from other failures.
 
+use morrow_types::Height;
 use rusqlite::{Error, ErrorCode};
 
 /// The context of every error that damage has caused.
@@ -14,6 +15,12 @@ pub struct Damaged;
     "the network has replaced blocks that the state file has read, as after a restore of all validators, so the file may lack payments and report lost ones. Remove any node that still serves the lost blocks from the list, move the file away, and pass --adopt-state once to rebuild it from the log"
 )]
 pub struct LostBlocks;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the validators cannot confirm that the log still has the blocks that the state file has read, up to height {0}. If the network has lost blocks since, as after a restore of all validators, move the file away and pass --adopt-state once. Otherwise run `morrow reconcile` with an --archive of that height, or with --skip-pruned"
+)]
+pub struct UnconfirmedCursor(pub Height);
 
 /// Returns a [`Damaged`] error with `cause`.
 pub fn create_damage_error(cause: String) -> anyhow::Error {

@@ -1,12 +1,14 @@
 //! Applies what the log shows to the entries and the cursor.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use morrow_types::{Height, Receipt, TransferId};
 
 use super::{Entry, KeyPrefix, Settlement, Tables};
-use crate::Payment;
 use crate::id::get_tag;
-use crate::similarity::UNNAMED_KEY;
+use crate::similarity::{UNNAMED_KEY, format_similarity_key};
+use crate::{Payment, Reference};
 
 impl Tables<'_> {
     /// Records that every transfer from `first_height` up to `next_height` is settled. The cursor
@@ -46,6 +48,7 @@ impl Tables<'_> {
             }
             self.get_cursor().set_heights(height, None);
         }
+        self.get_cursor().trust_read_blocks();
         Ok(())
     }
 
@@ -54,7 +57,25 @@ impl Tables<'_> {
         let (expired, remaining): (Vec<_>, _) =
             (self.list_attempts()?.into_iter()).partition(|entry| self.is_expired(entry));
         expired.iter().try_for_each(|it| self.remove_entry(it))?;
+        let ids = HashSet::<_>::from_iter(remaining.iter().map(|it| it.id.as_bytes()));
+        if self.summary.current_network == Some(self.network_number) {
+            (self.summary.competing_attempts).retain(|id, _| ids.contains(id));
+        }
         Ok(remaining)
+    }
+
+    /// Removes the attempt `entry`. A spelling that was sent under the same id takes its row.
+    pub fn forget_attempt(&mut self, entry: Entry) -> Result<()> {
+        let attempts = self.summary.competing_attempts.get_mut(entry.id.as_bytes());
+        let Some((text, attempt)) = attempts.and_then(|it| it.pop_first()) else {
+            return self.remove_entry(&entry);
+        };
+        let reference = Reference(text);
+        self.replace_entry(entry, |entry| {
+            entry.similarity_key = format_similarity_key(&reference);
+            (entry.reference, entry.is_exact) = (Some(reference), true);
+            (entry.digest, entry.fingerprint) = (attempt.digest, Some(attempt.fingerprint));
+        })
     }
 
     /// Removes the attempt with `id`, which is proven never to be ordered.
@@ -68,6 +89,11 @@ impl Tables<'_> {
     /// `is_stored`, the receipt of such a reference is kept.
     pub fn settle_transfer(&mut self, receipt: &Receipt, is_stored: bool) -> Result<bool> {
         let settlement = Settlement::from(receipt);
+        let anchors = &mut self.get_cursor().anchors;
+        if settlement.height > anchors.last_transfer_height {
+            anchors.last_transfer_height = settlement.height;
+            anchors.last_transfer_ms = receipt.certified.header.timestamp_ms;
+        }
         let (id, entry) = (settlement.id, self.find_entry_by_id(settlement.id)?);
         if entry.is_none() && !self.account.schedule.is_derived(&id) {
             let mut interrupted_ids = self.summary.interrupted_payments.values();

@@ -22,14 +22,15 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-pub(crate) use damage::TransactionError;
+pub(crate) use damage::{TransactionError, UnconfirmedCursor};
 pub use entry::Settlement;
 pub(crate) use entry::{Entry, KeyPrefix};
 use file::RecordFile;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{LogHeader, Network, Receipt};
 use network_marker::NetworkMarker;
-use summary::Summary;
+pub(crate) use summary::CompetingAttempt;
+use summary::{NetworkState, Summary};
 pub(crate) use tables::Tables;
 use tokio::sync::{oneshot, watch};
 
@@ -198,7 +199,14 @@ impl Record {
         let message = format!("reference {reference} has no attempt with an unknown result");
         let is_removed = self.execute(move |tables| match resolve_reference(tables, &reference)? {
             Resolution::Found(entry, _) if entry.settlement.is_none() => {
-                tables.remove_entry(&entry).map(|()| true)
+                tables.forget_attempt(entry).map(|()| true)
+            }
+            Resolution::OtherSpelling { other, .. } if other.settlement.is_none() => {
+                let attempts = tables
+                    .summary
+                    .competing_attempts
+                    .get_mut(other.id.as_bytes());
+                Ok(attempts.is_some_and(|it| it.remove(reference.as_str()).is_some()))
             }
             _ => Ok(false),
         });
@@ -222,28 +230,49 @@ impl Record {
     /// Removes the attempts that are proven to have expired, and returns the references whose
     /// result on this network is still unknown.
     pub async fn remove_expired_attempts(&self) -> Result<Vec<Reference>> {
-        let attempts = self
-            .execute(|tables| tables.remove_expired_attempts())
-            .await?;
-        Ok(attempts
-            .into_iter()
-            .filter_map(|entry| entry.reference)
-            .collect())
+        self.execute(|tables| {
+            let mut references = Vec::new();
+            for entry in tables.remove_expired_attempts()? {
+                let attempts = tables.summary.competing_attempts.get(entry.id.as_bytes());
+                references.extend(entry.reference);
+                references.extend(
+                    attempts
+                        .into_iter()
+                        .flatten()
+                        .map(|it| Reference(it.0.clone())),
+                );
+            }
+            Ok(references)
+        })
+        .await
     }
 
-    /// Fails if one of the certified `headers` contradicts the blocks that the file has read. Every
-    /// later transaction on this network then fails too.
+    /// Fails if one of the certified `headers` contradicts the blocks that the file has read. Unless
+    /// the error is [`UnconfirmedCursor`], every later transaction on this network then fails too.
     pub(crate) async fn check_headers(&self, headers: Vec<LogHeader>) -> Result<()> {
-        let comparison = self.execute(move |tables| {
-            headers
-                .iter()
-                .for_each(|it| tables.get_cursor().compare_header(it));
-            // An error of the job would roll the flag back.
-            Ok(tables.check_lost_blocks())
-        });
-        comparison
-            .await?
-            .map_err(|error| TransactionError::from(&error).into())
+        self.check_cursor(move |cursor| headers.iter().try_for_each(|it| cursor.compare_header(it)))
+            .await
+    }
+
+    /// Fails, as does every later transaction on this network.
+    pub(crate) async fn report_lost_blocks(&self) -> Result<()> {
+        self.check_cursor(|cursor| {
+            cursor.set_flag(summary::HAS_LOST_BLOCKS, true);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn check_cursor(
+        &self,
+        check: impl FnOnce(&mut NetworkState) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        // An error of the job would roll the flag back.
+        let job =
+            self.execute(|tables| Ok((check(tables.get_cursor()), tables.check_lost_blocks())));
+        let (result, lost_blocks_result) = job.await?;
+        lost_blocks_result.map_err(|error| TransactionError::from(&error))?;
+        result
     }
 
     /// Runs `job` atomically, before all later jobs, even if nobody awaits it. The result comes once

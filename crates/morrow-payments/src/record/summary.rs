@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{Height, LogHeader};
 use rangemap::RangeSet;
 use rusqlite::Connection;
 
-use super::damage::create_damage_error;
+use super::damage::{UnconfirmedCursor, create_damage_error};
 use super::index::IndexRoot;
 use super::network_marker::NetworkMarker;
 
@@ -22,6 +22,11 @@ pub(super) const STORES_RECEIPTS: u32 = 1;
 pub(super) const HAS_TIMESTAMP_HEIGHT: u32 = 2;
 /// A certified header has contradicted the blocks that the file has read.
 pub(super) const HAS_LOST_BLOCKS: u32 = 4;
+/// Format 4 did not record the block with `timestamp_ms`, which is assumed to be the last one read.
+pub(super) const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
+
+/// Starts a row in which the fields with `borsh(skip)` precede the others. Format 4 lacks them.
+const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -40,6 +45,9 @@ pub struct Summary {
     pub may_lack_random_ids: bool,
     /// Migrated `.pending` files: the ids of single payments without a reference, by their contents.
     pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
+    /// The spellings that were sent under the id of another spelling's attempt, by that id.
+    #[borsh(skip)]
+    pub competing_attempts: BTreeMap<[u8; 16], BTreeMap<Box<str>, CompetingAttempt>>,
     /// Present from `Record::create` until the file has a network.
     #[borsh(
         serialize_with = "morrow_types::serialize_extension",
@@ -48,7 +56,14 @@ pub struct Summary {
     pub(super) network_marker: Option<NetworkMarker>,
 }
 
+/// The fields in which a spelling's attempt differs from the entry whose id it shares.
 #[derive(BorshSerialize, BorshDeserialize)]
+pub struct CompetingAttempt {
+    pub digest: [u8; 16],
+    pub fingerprint: i64,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct NetworkState {
     pub id: Digest,
     /// The file has every payment in the blocks below this height.
@@ -61,6 +76,19 @@ pub struct NetworkState {
     pub(super) blocks_since_timestamp: u32,
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
+    #[borsh(skip)]
+    pub anchors: Anchors,
+}
+
+/// What ties the file to one history of the log after the block with `timestamp_ms` is pruned.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Anchors {
+    /// The highest block in which the file has seen a transfer of the key, or 0.
+    pub last_transfer_height: Height,
+    /// The timestamp of that block, or 0 if it is unknown.
+    pub(super) last_transfer_ms: u64,
+    /// The user has supplied or skipped the blocks below this height, so they need no confirmation.
+    pub trusted_height: Height,
 }
 
 impl NetworkState {
@@ -71,19 +99,45 @@ impl NetworkState {
     }
 
     pub(super) fn set_heights(&mut self, next_height: Height, timestamp_height: Option<Height>) {
+        if timestamp_height != self.get_timestamp_height() {
+            self.set_flag(IS_TIMESTAMP_HEIGHT_ASSUMED, false);
+        }
         let distance = timestamp_height.and_then(|it| u32::try_from(next_height.0 - it.0).ok());
         (self.next_height, self.blocks_since_timestamp) = (next_height, distance.unwrap_or(0));
         self.set_flag(HAS_TIMESTAMP_HEIGHT, distance.is_some());
     }
 
-    /// Block time increases with the height, so a certified header that is out of order with the
-    /// block of `timestamp_ms` shows that the network has replaced blocks. That is recorded for good.
-    pub fn compare_header(&mut self, header: &LogHeader) {
-        if let Some(height) = self.get_timestamp_height()
-            && header.timestamp_ms != self.timestamp_ms
-            && header.timestamp_ms.cmp(&self.timestamp_ms) != header.height.cmp(&height)
+    /// Block time increases with the height, so a certified header that is out of order with a block
+    /// that the file has read shows that the network has replaced blocks. That is recorded for good.
+    /// A mismatch with an assumed height proves nothing, and only fails this call.
+    pub fn compare_header(&mut self, header: &LogHeader) -> Result<()> {
+        let contradicts = |height, timestamp_ms| {
+            header.timestamp_ms != timestamp_ms
+                && header.timestamp_ms.cmp(&timestamp_ms) != header.height.cmp(&height)
+        };
+        let anchors = self.anchors;
+        if anchors.last_transfer_ms > 0
+            && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms)
         {
             self.set_flag(HAS_LOST_BLOCKS, true);
+        }
+        if let Some(height) = self.get_timestamp_height()
+            && contradicts(height, self.timestamp_ms)
+        {
+            ensure!(
+                !self.has_flag(IS_TIMESTAMP_HEIGHT_ASSUMED),
+                UnconfirmedCursor(height)
+            );
+            self.set_flag(HAS_LOST_BLOCKS, true);
+        }
+        Ok(())
+    }
+
+    /// Accepts the blocks below the cursor without a confirmation by the validators.
+    pub fn trust_read_blocks(&mut self) {
+        self.anchors.trusted_height = self.next_height;
+        if self.has_flag(IS_TIMESTAMP_HEIGHT_ASSUMED) {
+            self.set_heights(self.next_height, None);
         }
     }
 
@@ -111,6 +165,7 @@ impl Summary {
             current_network: None,
             may_lack_random_ids: false,
             interrupted_payments: BTreeMap::new(),
+            competing_attempts: BTreeMap::new(),
             network_marker: None,
         }
     }
@@ -123,12 +178,22 @@ impl Summary {
             let cause = "its summary has a wrong checksum, or records earlier damage";
             return Err(create_damage_error(cause.to_owned()));
         }
-        Ok(borsh::from_slice(&bytes)?)
+        let Some(fields) = bytes.strip_prefix(EXTENSION_PREFIX) else {
+            return Ok(borsh::from_slice(&bytes)?);
+        };
+        let (anchors, attempts, mut summary): (Vec<Anchors>, _, Self) = borsh::from_slice(fields)?;
+        summary.competing_attempts = attempts;
+        for (network, anchors) in summary.networks.iter_mut().zip(anchors) {
+            network.anchors = anchors;
+        }
+        Ok(summary)
     }
 
     /// Writes nothing if the row is unchanged, so that a reading transaction needs no sync.
     pub(super) fn write_row(&self, connection: &Connection) -> Result<()> {
-        let bytes = borsh::to_vec(self)?;
+        let anchors = Vec::from_iter(self.networks.iter().map(|it| it.anchors));
+        let mut bytes = EXTENSION_PREFIX.to_vec();
+        (anchors, &self.competing_attempts, self).serialize(&mut bytes)?;
         let statement =
             "UPDATE OR FAIL account SET summary = ?1, checksum = ?2 WHERE summary != ?1";
         (connection.prepare_cached(statement)?).execute((&bytes, crc32fast::hash(&bytes)))?;

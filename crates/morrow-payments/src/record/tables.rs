@@ -1,5 +1,7 @@
 //! Verified access to the entries, inside one transaction.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
 use morrow_types::Height;
@@ -9,7 +11,7 @@ use super::damage::{LostBlocks, create_damage_error};
 use super::entry::{Entry, KeyPrefix, Settlement};
 use super::index::{Index, Key};
 use super::read_ahead::ReadAhead;
-use super::summary::{HAS_LOST_BLOCKS, NetworkState, Summary};
+use super::summary::{Anchors, HAS_LOST_BLOCKS, NetworkState, Summary};
 use crate::account::Account;
 use crate::id::Tag;
 
@@ -19,6 +21,8 @@ pub struct Tables<'a> {
     pub summary: Summary,
     /// The number of the account's network.
     pub network_number: u32,
+    /// The keys of the notations that no entry without a fingerprint can be converted to.
+    pub searched_notations: HashSet<String>,
     index: &'a mut Index,
     /// What this transaction adds to `paid_count`, by network number.
     paid_count_changes: Vec<i64>,
@@ -40,6 +44,7 @@ impl<'a> Tables<'a> {
             paid_count_changes: vec![0; summary.networks.len()],
             summary,
             network_number: 0,
+            searched_notations: HashSet::new(),
             index,
             read_ahead: ReadAhead::default(),
         };
@@ -84,6 +89,7 @@ impl<'a> Tables<'a> {
                 flags: 0,
                 blocks_since_timestamp: 0,
                 unknown_id: None,
+                anchors: Anchors::default(),
             });
             self.paid_count_changes.push(0);
             let statement = "INSERT INTO networks (number, id) VALUES (?, ?)";

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use morrow_client::ClientConfig;
+use morrow_client::{Client, ClientConfig};
 use morrow_crypto::GroupVerifier;
 use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Record, Reference};
 use serde_json::json;
@@ -86,12 +86,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
-            let payer = Payer::new(client, record, PayerConfig::default());
-            if arguments.skip_pruned {
-                payer.skip_pruned_blocks().await?;
-            }
-            payer.read_log().await?;
-            return print_summary(payer.get_record(), arguments.json).await;
+            read_log(&client, &record, arguments.skip_pruned).await?;
+            return print_summary(&record, arguments.json).await;
         }
         import_archives(&record, archive, &verifier).await?;
         for path in receipt {
@@ -113,6 +109,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         results.into_iter().flatten().collect::<Result<()>>()?;
         print_summary(&record, arguments.json).await
     })
+}
+
+async fn read_log(client: &Client, record: &Record, skips_pruned: bool) -> Result<()> {
+    let create_payer = || Payer::new(client.clone(), record.clone(), PayerConfig::default());
+    if skips_pruned {
+        create_payer().skip_pruned_blocks().await?;
+    }
+    loop {
+        let payer = create_payer();
+        let result = payer.read_log().await;
+        if result.is_ok() || !skips_pruned || !payer.skip_pruned_blocks().await.unwrap_or(false) {
+            return result;
+        }
+    }
 }
 
 async fn import_archives(

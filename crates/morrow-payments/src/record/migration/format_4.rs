@@ -4,14 +4,23 @@ use anyhow::Result;
 
 use super::{restore_spelling, visit_entries};
 use crate::record::Tables;
+use crate::record::summary::IS_TIMESTAMP_HEIGHT_ASSUMED;
 use crate::similarity::format_similarity_key;
 
 /// Works in place, and keeps the cursors, because that release verified them.
 pub fn migrate_format_4(tables: &mut Tables) -> Result<()> {
     for network in &mut tables.summary.networks {
         network.flags = 0;
+        if network.timestamp_ms > 0 {
+            network.set_heights(network.next_height, Some(network.next_height.minus(1)));
+            network.set_flag(IS_TIMESTAMP_HEIGHT_ASSUMED, true);
+        }
     }
     visit_entries(tables, |tables, entry| {
+        if let Some(settlement) = entry.settlement {
+            let anchors = &mut tables.summary.networks[entry.network_number as usize].anchors;
+            anchors.last_transfer_height = anchors.last_transfer_height.max(settlement.height);
+        }
         if let Some(key) = entry.reference.as_ref().map(format_similarity_key)
             && (key != entry.similarity_key || entry.has_random_id())
         {

@@ -112,14 +112,40 @@ async fn header_that_contradicts_the_last_read_block_refuses_the_file() {
     }
 }
 
-/// The network has replaced block 100, and has since pruned every block below 200.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_lost_block_is_noticed_after_its_replacement_is_pruned() {
-    assert!(
-        is_refused_after_header(200, 3_600_000).await,
-        "known issue: no retained header contradicts the lost block"
-    );
+async fn header_that_contradicts_a_payment_above_the_cursor_refuses_the_file() {
+    let fixture = Fixture::load(4);
+    let mut header = fixture.run_transaction(|tables| {
+        let mut receipt = send_order(tables, &create_order("a", 1));
+        receipt.certified.header.height = tables.get_cursor().next_height.plus(5);
+        receipt.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 5;
+        tables.settle_transfer(&receipt, false).unwrap();
+        receipt.certified.header
+    });
+    let record = fixture.open_record().unwrap();
+    record.check_headers(vec![header]).await.unwrap();
+    header.timestamp_ms += 1;
+    assert!(record.check_headers(vec![header]).await.is_err());
+    fixture.assert_refused("has replaced blocks");
+}
+
+#[tokio::test]
+async fn file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_it() {
+    let fixture = Fixture::load(4);
+    let mut header = fixture.run_transaction(|tables| LogHeader {
+        timestamp_ms: tables.get_cursor().timestamp_ms,
+        ..create_header(tables.get_cursor().next_height.minus(1))
+    });
+    let record = fixture.open_record().unwrap();
+    record.check_headers(vec![header]).await.unwrap();
+    header.timestamp_ms += 1;
+    let error = record.check_headers(vec![header]).await.unwrap_err();
+    assert!(error.to_string().contains("--skip-pruned"), "{error}");
+    record
+        .execute(|it| it.skip_blocks(Height(1)))
+        .await
+        .unwrap();
+    record.check_headers(vec![header]).await.unwrap();
 }
 
 /// The untouched files of a new key equal those of a snapshot that has been rolled back.

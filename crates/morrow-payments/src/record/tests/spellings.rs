@@ -161,3 +161,28 @@ async fn payment_of_unknown_spelling_is_given_to_no_reference_until_it_is_named(
         });
     }
 }
+
+#[tokio::test]
+async fn spelling_that_shares_an_id_stays_unknown_after_its_blocks_are_skipped() {
+    for [forgotten, remaining] in [["inv-a", "INV-A"], ["INV-A", "inv-a"]] {
+        let fixture = Fixture::load(4);
+        fixture.run_transaction(|tables| {
+            send_order(tables, &create_order("inv-a", 1));
+            let order = create_order("INV-A", 2);
+            send_order(tables, &order);
+            let state = decision::find_state(tables, &order.reference).unwrap();
+            assert_eq!(state, Some(crate::ReferenceState::Attempted));
+            tables.skip_blocks(Height(1000)).unwrap();
+        });
+        let (record, reference) = (fixture.open_record().unwrap(), Reference(remaining.into()));
+        assert_eq!(record.remove_expired_attempts().await.unwrap().len(), 2);
+        record
+            .forget_attempt(Reference(forgotten.into()))
+            .await
+            .unwrap();
+        let unknown = record.remove_expired_attempts().await.unwrap();
+        assert_eq!(unknown, std::slice::from_ref(&reference));
+        let state = record.execute(move |tables| decision::find_state(tables, &reference));
+        assert_eq!(state.await.unwrap(), None);
+    }
+}

@@ -25,6 +25,11 @@ sty-27|sty.27|styczeń 2027|Jan-27
 2027-02-05|5 февраля 2027 г.|5 de fevereiro de 2027|٢٠٢٧/٠٢/٠٥
 1001|1 001,00 zł|CHF 1'001.00|27-Sep-02
 1.5%|1.50%
+1/5/2027|5/1/2027
+02.12.27 14:30|12.02.27 14:30
+03-04|04-03
+TRUE|WAHR|VRAI|ИСТИНА|DOĞRU|1
+false|FALSCH|YANLIŞ|0
 CHF 1000|CHF 1'000.00
 Mensilità|MensilitÃ
 Müller-1|M√ºller-1|MĂĽller-1|MÃƒÂ¼ller-1|M¸ller-1|M?ller-1|Muller-1|M眉ller-1
@@ -38,6 +43,9 @@ INV-9|INV-10|PO-10|INV-1001|1001|998|100000|INV-2027-0001|a
 RENT-2027-01|2027-01|RENT-2027-02|2027-02|2027-10
 1/5/2027|1/12/2027|10/1/2027
 Jan-27|Feb-27|Mar-27
+01.01.2027|01.02.2027|01.03.2027|13.01.2027
+2027-01-02|2027-02-01
+TRUE|FALSCH|2
 Miete Januar 2027|Miete Februar 2027|Miete März 2027
 2027/99|2027/100|2027/7
 39999|40000|46389|46419
@@ -154,11 +162,35 @@ fn format_4_keeps_its_payments_receipts_and_cursor_and_gains_their_keys() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_swapped_day_and_month_is_paid_again() {
-    let decision = run_on_empty_record(&Fixture::load(4), |tables| {
-        pay_order(tables, &create_row("1/5/2027", 1));
-        describe_decision(tables, &create_row("5/1/2027", 1))
+fn dates_with_swapped_fields_are_paid_in_one_file() {
+    let rows = ["1/5/2027", "5/1/2027"].map(|text| create_row(text, 1));
+    assert!(crate::find_similar_pair(&Vec::from_iter(&rows)).is_none());
+    run_on_empty_record(&Fixture::load(4), |tables| {
+        assert_eq!(
+            rows.each_ref().map(|row| describe_decision(tables, row)),
+            ["new"; 2]
+        );
+        rows.iter().for_each(|row| drop(pay_order(tables, row)));
     });
-    assert_ne!(decision, "new", "known issue");
+}
+
+#[test]
+fn entry_without_a_fingerprint_does_not_establish_a_notation() {
+    for has_fingerprint in [true, false] {
+        run_on_empty_record(&Fixture::load(4), |tables| {
+            let pay_row = |tables: &mut Tables, text, amount, has_fingerprint: bool| {
+                pay_order(tables, &create_row(text, amount));
+                let entry = tables.get_entry(&tables.account.tag_key.derive_tag(text));
+                let edit =
+                    |it: &mut Entry| it.fingerprint = it.fingerprint.filter(|_| has_fingerprint);
+                tables.replace_entry(entry.unwrap().unwrap(), edit).unwrap();
+            };
+            pay_row(tables, "lut.26", 2, false);
+            let row = create_row("lut.27", 1);
+            pay_row(tables, "02.2027", 1, has_fingerprint);
+            assert!(describe_decision(tables, &row).contains("another notation"));
+            let unrelated = describe_decision(tables, &create_row("lut.28", 2));
+            assert_eq!(unrelated == "new", has_fingerprint);
+        });
+    }
 }

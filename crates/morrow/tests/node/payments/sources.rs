@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use morrow_client::get_unix_ms;
 use rustix::process::Signal;
 
-use super::Account;
+use super::{Account, SHORT_LIFETIME, wait_for_time};
 use crate::peer_connections::proxy::Proxies;
-use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure};
+use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
 
 #[test]
 fn block_that_takes_longer_than_a_round_of_downloads_is_read() {
@@ -32,7 +33,7 @@ fn block_that_takes_longer_than_a_round_of_downloads_is_read() {
 
 #[test]
 fn state_file_that_has_read_lost_blocks_is_refused() {
-    let mut network = start_with_backups();
+    let mut network = start_with_backups(&[]);
     let [behind, ahead] = ["behind", "ahead"].map(|name| Account::generate(&network, name));
     let height = network.run_json(&behind.format_single("r1", 1))[0]["height"]
         .as_u64()
@@ -52,8 +53,8 @@ fn state_file_that_has_read_lost_blocks_is_refused() {
     behind.assert_paid(&network, [1]);
 }
 
-fn start_with_backups() -> TestNetwork {
-    let mut network = TestNetwork::initialize(&[]);
+fn start_with_backups(flags: &[&str]) -> TestNetwork {
+    let mut network = TestNetwork::initialize(flags);
     network.run_script("for path in validator-*; do cp -a $path/data $path/backup; done");
     network.start_validators(0..VALIDATOR_COUNT);
     network
@@ -75,13 +76,82 @@ fn restore_backups(network: &mut TestNetwork) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_lost_payment_stays_acknowledged_until_reconcile() {
-    let mut network = start_with_backups();
-    let account = Account::generate(&network, "bank");
-    let height = network.run_json(&account.format_single("r1", 1))[0]["height"].take();
+fn repeat_of_a_lost_payment_is_refused() {
+    let mut network = start_with_backups(&[]);
+    let [early, late] = ["early", "late"].map(|name| Account::generate(&network, name));
+    network.read_blocks(0, 50);
+    network.run_json(&early.format_single("r1", 1));
+    let height = network.run_json(&late.write_rows(&network, [1]))[0]["height"].take();
     restore_backups(&mut network);
+    let output = network.run_client(&early.format_single("r1", 1));
+    assert_failure(&output, 1, "has replaced blocks");
     network.read_blocks(0, height.as_u64().unwrap());
-    let output = network.run_client(&account.format_single("r1", 1));
-    assert!(!output.status.success(), "known issue");
+    let output = network.run_client(&late.write_rows(&network, [1]));
+    assert_failure(&output, 1, "has replaced blocks");
+}
+
+#[test]
+fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
+    let mut network = start_with_backups(&SHORT_LIFETIME);
+    let [lost, copied, unused, idle] =
+        ["lost", "copied", "unused", "idle"].map(|name| Account::generate(&network, name));
+    let format_copy_command = |line: String| line + " --state copy.state --adopt-state";
+    network.run_json(&lost.format_single("r1", 1));
+    network.read_blocks(0, 100);
+    for account in [&copied, &unused] {
+        network.run_json(&account.format_command("reconcile", ""));
+    }
+    let lost_height = network.get_metric(0, "morrow_durable_height") as u64;
+    restore_backups(&mut network);
+    network.run_json(&format_copy_command(copied.format_single("r1", 1)));
+    let paid_height = network.run_json(&idle.format_single("r1", 1))[0]["height"].take();
+    let height = lost_height.max(paid_height.as_u64().unwrap()) + 20;
+    network.read_blocks(0, height);
+    prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    for (account, expected) in [(&copied, "--skip-pruned"), (&lost, "has replaced blocks")] {
+        assert_failure(
+            &network.run_client(&account.format_single("r1", 1)),
+            1,
+            expected,
+        );
+    }
+    for account in [&unused, &idle] {
+        network.run_json(&account.write_rows(&network, [1, 2]));
+    }
+    network.run_json(&copied.format_command("reconcile", "--skip-pruned"));
+    network.run_json(&copied.format_single("r2", 2));
+}
+
+#[test]
+fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let backup = account.read_state();
+    network.read_blocks(3, 5);
+    network.stop_validator(3, Signal::TERM);
+    let height = network.run_json(&account.format_single("r1", 1))[0]["height"].take();
+    account.restore_state(&backup);
+    prune_blocks(&mut network, 3, height.as_u64().unwrap());
+    network.start_validators(3..4);
+    let output = network.run_client(&account.format_single("r2", 2));
+    assert_failure(&output, 1, "--skip-pruned");
+    network.run_json(&account.format_command("reconcile", "--skip-pruned"));
+    network.run_json(&account.format_single("r2", 2));
+}
+
+/// Makes the first `validator_count` validators prune every block up to `height`.
+fn prune_blocks(network: &mut TestNetwork, validator_count: usize, height: u64) {
+    // Retention keeps the duplicate window, which is 40 s here, and is applied at a start.
+    wait_for_time(get_unix_ms() + 45_000);
+    for index in 0..validator_count {
+        network.stop_validator(index, Signal::TERM);
+        network.edit_config(index, |it| it.retention_hours = "0.001".parse().ok());
+    }
+    network.start_validators(0..validator_count);
+    for index in 0..validator_count {
+        let command = format!("status --directory . --validator {index}");
+        wait_until("the blocks are pruned", || {
+            network.run_json(&command)[0]["first_height"].as_u64() > Some(height)
+        });
+    }
 }

@@ -1,0 +1,71 @@
+//! Compares what the record has read with today's log. A network that is restored from backups uses
+//! the heights of its lost blocks again.
+
+use anyhow::{Result, bail, ensure};
+use morrow_client::{Client, SenderHistory};
+use morrow_types::Height;
+
+use super::pruning::is_pruned_anywhere;
+use crate::Record;
+use crate::record::{TransactionError, UnconfirmedCursor};
+
+/// Fails unless the log still has the last block and the last transfer that `record` has read.
+pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
+    let cursor = record.execute(|it| Ok(it.get_cursor().clone())).await?;
+    let (next_height, timestamp_height) = (cursor.next_height, cursor.get_timestamp_height());
+    let trusted_height = cursor.anchors.trusted_height.max(Height(1));
+    let transfer_height =
+        Some(cursor.anchors.last_transfer_height).filter(|it| *it >= trusted_height);
+    let mut is_confirmed = next_height <= trusted_height;
+    if let Some(height) = timestamp_height {
+        is_confirmed |= compare_block(client, record, height).await?;
+    }
+    // A receipt can arrive before the cursor has reached its block.
+    if let Some(height) = transfer_height.filter(|it| Some(*it) > timestamp_height) {
+        is_confirmed &= compare_block(client, record, height).await?;
+    }
+    if is_confirmed {
+        return Ok(());
+    }
+    let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
+    let history = client.check_sender_history(record.get_sender(), transfer_height, idle_heights);
+    match history.await? {
+        SenderHistory::Confirmed => Ok(()),
+        SenderHistory::Contradicted => record.report_lost_blocks().await,
+        SenderHistory::Unavailable => bail!(UnconfirmedCursor(next_height.minus(1))),
+    }
+}
+
+/// Like [`check_continuity`], but succeeds if the validators do not answer.
+pub async fn search_for_lost_blocks(client: &Client, record: &Record) -> Result<()> {
+    // While the log is shorter than the record, only its latest header shows the loss.
+    let compare_latest = async {
+        record
+            .check_headers(vec![client.fetch_latest_header().await?])
+            .await
+    };
+    let find_refusal = async { compare_latest.await.err().filter(is_refusal) };
+    let error = tokio::select! {
+        Some(error) = find_refusal => Some(error),
+        result = check_continuity(client, record) => result.err().filter(is_refusal),
+    };
+    error.map_or(Ok(()), Err)
+}
+
+/// Returns whether `error` shows that the record must not be used until the user acts.
+pub fn is_refusal(error: &anyhow::Error) -> bool {
+    error.is::<UnconfirmedCursor>()
+        || (error.downcast_ref()).is_some_and(|it: &TransactionError| it.is_damage)
+}
+
+/// Returns false if the block at `height` is pruned.
+async fn compare_block(client: &Client, record: &Record, height: Height) -> Result<bool> {
+    if let Some(header) = client.fetch_header(height).await {
+        return record.check_headers(vec![header]).await.map(|()| true);
+    }
+    ensure!(
+        is_pruned_anywhere(client, height).await,
+        "no validator has sent the header of block {height}, which the state file has read"
+    );
+    Ok(false)
+}
