@@ -70,6 +70,8 @@ pub struct Payer {
     stores_receipts: bool,
     /// The result of the first wait for the end of the log.
     catch_up: OnceCell<Result<(), String>>,
+    /// For how long reading the log was stalled. It counts toward the timeout of the next payments.
+    stall_ms: AtomicU64,
     /// The highest block in which this payer has paid.
     paid_height: AtomicU64,
     fetch_permits: Semaphore,
@@ -86,6 +88,7 @@ impl Payer {
             stores_receipts: config.stored_receipts != StoredReceipts::None,
             submissions: Submissions::default(),
             catch_up: OnceCell::new(),
+            stall_ms: AtomicU64::new(0),
             paid_height: AtomicU64::new(0),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             verifier: Mutex::new(client.create_receipt_verifier()),
@@ -130,7 +133,10 @@ impl Payer {
     /// cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
-        run.pay_orders(Instant::now() + self.log.timeout).await?;
+        let stall = Duration::from_millis(self.stall_ms.load(Ordering::Relaxed));
+        run.pay_orders(Instant::now() + self.log.timeout.saturating_sub(stall))
+            .await?;
+        self.stall_ms.store(0, Ordering::Relaxed);
         for status in &run.statuses {
             if let Some(PaymentStatus::Paid {
                 settlement,
@@ -214,10 +220,12 @@ impl Payer {
 
     /// Reads the log up to the latest block.
     pub async fn read_log(&self) -> Result<()> {
-        (self
-            .log
-            .wait_while_advancing(self.log.timeout, |it| it.head.is_some()))
-        .await
+        let stall = (self.log)
+            .wait_while_advancing(self.log.timeout, |it| it.head.is_some())
+            .await?;
+        self.stall_ms
+            .store(stall.as_millis() as u64, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Reads the log past the payments of [`Self::pay_orders`]. A command does this before it exits,
@@ -231,6 +239,7 @@ impl Payer {
         self.log
             .wait_while_advancing(self.get_max_block_gap(), is_past)
             .await
+            .map(drop)
     }
 
     /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no

@@ -161,13 +161,17 @@ impl LogFollower {
             ..FollowConfig::new(height)
         });
         let deadline = Instant::now() + DOWNLOAD_DURATION;
-        let mut first_height = height;
+        let (mut first_height, mut uncommitted_header) = (height, None);
         loop {
             // A block may take any time, so only another way forward discards a partial one.
             let result = tokio::select! {
                 result = blocks.next_block() => result,
                 result = self.wait_until_download_is_needless(first_height) => return result,
             };
+            if let (Err(_), Some(header)) = (&result, uncommitted_header) {
+                self.commit_page(create_block_page(header, Vec::new(), first_height, false))
+                    .await?;
+            }
             let block = match result {
                 Ok(block) => block.context("the block stream ended")?,
                 Err(error) if height <= self.fetch_latest_header().await?.height => {
@@ -185,6 +189,7 @@ impl LogFollower {
             let is_last = header.height >= latest.height;
             height = header.height.plus(1);
             let is_overdue = Instant::now() >= deadline;
+            uncommitted_header = Some(header);
             // A commit takes longer than an empty block, so those share one.
             if is_last
                 || is_overdue
@@ -193,7 +198,7 @@ impl LogFollower {
             {
                 self.commit_page(create_block_page(header, receipts, first_height, is_last))
                     .await?;
-                first_height = height;
+                (first_height, uncommitted_header) = (height, None);
             }
             if is_overdue {
                 return Ok(());

@@ -133,19 +133,20 @@ impl LogReader {
     }
 
     /// Like [`Self::wait_until`], but fails only once the record has not advanced for `timeout`.
+    /// Returns the longest time without an advance.
     pub async fn wait_while_advancing(
         &self,
         timeout: Duration,
         is_reached: impl Fn(&Progress) -> bool,
-    ) -> Result<()> {
-        let mut next_height = Height(0);
+    ) -> Result<Duration> {
+        let (mut next_height, mut max_wait) = (Height(0), Duration::ZERO);
         loop {
+            let started_at = Instant::now();
             let has_advanced = |it: &Progress| is_reached(it) || it.next_height > next_height;
-            let progress = self
-                .wait_until(Instant::now() + timeout, has_advanced)
-                .await?;
+            let progress = self.wait_until(started_at + timeout, has_advanced).await?;
+            max_wait = max_wait.max(started_at.elapsed());
             if is_reached(&progress) {
-                return Ok(());
+                return Ok(max_wait);
             }
             next_height = progress.next_height;
         }

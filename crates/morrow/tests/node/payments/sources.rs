@@ -155,3 +155,22 @@ fn prune_blocks(network: &mut TestNetwork, validator_count: usize, height: u64) 
         });
     }
 }
+
+/// With a timeout of its own for the payment, the command would take over 75 s.
+#[test]
+fn wait_for_the_log_counts_toward_the_timeout() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.read_blocks(0, 1);
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    let mut command =
+        network.create_client_command(&(account.format_single("r1", 1) + " --timeout 45"));
+    let started_ms = get_unix_ms();
+    let submission = std::thread::spawn(move || command.output().unwrap());
+    wait_for_time(started_ms + 31_000);
+    network.spawn(0, network.create_validator_command(0));
+    assert_failure(&submission.join().unwrap(), 1, "is unknown");
+    assert!(get_unix_ms() < started_ms + 72_000);
+}
