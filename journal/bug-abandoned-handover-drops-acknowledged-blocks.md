@@ -19,6 +19,8 @@ would be exact, but peers can have pruned that block.
 
 A validator that misses changes which replace nearly all members of a recovered epoch needs an empty data directory.
 
+The rule in `bug-pruned-gap-hides-abandoned-blocks.md` has since replaced this fix, and removed its cost.
+
 ## Test
 
 `handover_of_one_member_does_not_end_a_recovered_epoch` in `crates/morrow-core/tests/scripted/recovery.rs`.

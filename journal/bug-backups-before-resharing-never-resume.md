@@ -23,7 +23,7 @@ through a directory. The group key never changes, so the certificate verifies ag
 
 ## Cost
 
-One more command. Changes of parameters since the resharing are lost with their blocks. The test covers one resharing among the same members; backups that precede several changes were not run.
+One more command. Changes of parameters since the resharing are lost with their blocks. The test covers one resharing among the same members. One run on real processes also resumed from backups that preceded two changes, which replaced a member and added another.
 
 ## Test
 

@@ -29,6 +29,8 @@ One more round trip before a jump. Backfilled blocks are stored in order. A vali
 
 One case remains, by reasoning. If peers have pruned the gap and the epoch has changed since the recovery, nothing shows that the old tip was abandoned.
 
+The rule in `bug-pruned-gap-hides-abandoned-blocks.md` has since replaced the refusal to jump, and closed the remaining case.
+
 ## Test
 
 `holder_of_an_abandoned_branch_never_jumps_to_the_current_one`, `next_block_must_extend_the_log_before_a_jump`, `repair_stores_no_block_of_an_abandoned_branch` and `backfill_takes_no_block_of_an_abandoned_branch` in `crates/morrow-core/tests/scripted/recovery.rs`.

@@ -9,9 +9,10 @@ The clocks stepped 140 s ahead, and three of four validators then resumed from b
 
 ## Fix
 
-Within one epoch, a header whose view precedes the validator's recovery no longer counts as a replacement, whatever its time.
+The first fix let views overrule timestamps within one epoch. The returning validator then kept running until block time had passed its own. And if both branches had a change of epoch,
+the three recovered validators still exited, which a later run on real processes confirmed.
 
-**Two cases stay open, by reading.** The returning validator does not exit until block time has passed its own. And after a change of epoch only the timestamps remain, so the recovered validators can still exit.
+Timestamps no longer choose a branch. A validator exits only if [f + 1 members are on another one](bug-pruned-gap-hides-abandoned-blocks.md).
 
 ## Test
 

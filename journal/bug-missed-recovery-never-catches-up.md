@@ -1,6 +1,6 @@
 # A validator that missed a recovery cannot pass a pruned gap
 
-Found by a model that tested the fixes of recovery. It is open.
+Found by a model that tested the fixes of recovery.
 
 ## How it showed
 
@@ -10,11 +10,11 @@ An intact validator was down during a recovery, and until its peers had pruned t
 
 The fix in `bug-jump-hides-divergence.md` refuses every jump across a recovery. Without the pruned headers, the validator cannot tell whether its own last blocks were abandoned.
 
-## Options
+## Fix
 
-Allowing the jump restores wrong answers, which are worse than a validator that stays unready. Peers could instead store the height of each recovery, and f + 1 of them could confirm that
-none is below the validator's tip. That was not tried. With an empty data directory the validator catches up, so export an archive of its history first.
+Each block now [lists the height of every recovery](bug-pruned-gap-hides-abandoned-blocks.md). The validator jumps if none of those that it missed is below its tip, and exits otherwise.
+Allowing every jump would have restored the wrong answers.
 
 ## Test
 
-`known_issue_validator_that_missed_a_recovery_passes_a_pruned_gap` in `crates/morrow-core/tests/scripted/recovery.rs`.
+`validator_that_missed_a_recovery_passes_a_pruned_gap` in `crates/morrow-core/tests/scripted/recovery.rs`.

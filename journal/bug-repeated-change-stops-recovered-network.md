@@ -21,6 +21,8 @@ Counting f + 1 peers for each height needs no times, but does not tell which dow
 
 One more kind of record in the vote log. By reasoning, the rule favors the abandoned branch for as long as its block time, if it ran ahead of the clocks, exceeds that of the new one.
 
+The rule in `bug-pruned-gap-hides-abandoned-blocks.md` has since replaced the comparison of times.
+
 ## Test
 
 `recorded_recovery_protects_views_that_both_branches_use` in `crates/morrow-core/tests/scripted/recovery.rs`. That cluster has one epoch, so the test reuses views by a rollback.

@@ -12,13 +12,29 @@ The recovery view follows from the restored state alone, so both recoveries use 
 
 ## Fix
 
-Timestamps now distinguish the branches, as `bug-repeated-change-stops-recovered-network.md` describes, so only the returning validator exits.
+Only the returning validator exits, because [f + 1 members are on another branch](bug-pruned-gap-hides-abandoned-blocks.md). The first fix used timestamps for that.
+
+Its finalization could still be the highest, and then stalled blocks. An epoch that both branches enter reuses views in the same way. So after a recovery, a consensus certificate from a peer
+counts only once f + 1 validators have sent a vote or a certificate for its subject in this run (`tally/witnesses.rs`). A current certificate has f + 1 honest signers, whose votes arrive within Δ.
+For a certificate that it lacks, a validator asks every peer, and a signer that lacks it too answers with its vote.
+
+One replayed vote of the earlier branch also made its signer believe that it had lost state. Except at the start of a run, that now takes f + 1 reporters in a recovered network.
+
+## Options
+
+- A recovery view from the wall clock needs agreement on a time, has too few bits beside the height, and does nothing for a reused epoch.
+- Ignoring the peers whose header conflicts stops an honest holder, but a hostile one can send a current header.
+- Accepting one witness after a long stall would have saved the requests to all peers. A hostile member could then replay at every power cut.
+
+## Cost
+
+After a recovery, each vote costs a lookup in a set, and a validator that is behind needs f + 1 peers to learn the current view. A network without a recovery has the rule only at a start.
 
 ## What remains
 
-Its finalization can still be the highest, and then stalls blocks until the members use `--discard-above-height`. A recovery view that depends on the wall clock would avoid that.
-But validators could then vote for two nearby views, and the later notarization could abandon blocks that follow the earlier one, so it was not built.
+By reading: in reused views, honest validators have signed votes on both branches. A hostile member that kept the old ones can present both as evidence, and can make a validator that it
+answers at a start recover as after a lost disk. Only a signing domain for each branch would prevent that.
 
 ## Test
 
-`log_of_an_earlier_restore_stops_only_its_holder` and `known_issue_second_restore_of_one_backup_survives_a_replay` in `crates/morrow-core/tests/scripted/recovery.rs`.
+`second_restore_of_one_backup_survives_a_replay`, `replayed_vote_of_an_earlier_restore_causes_no_state_loss` and `recovered_network_resumes_from_certificates_that_one_validator_holds` in `crates/morrow-core/tests/scripted/recovery.rs`.

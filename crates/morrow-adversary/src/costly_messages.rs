@@ -293,14 +293,15 @@ impl MessageFactory<'_> {
     }
 
     /// Returns a header that would prove the recipient's latest blocks to be abandoned.
-    fn forge_recovered_header(&self) -> Arc<CertifiedHeader> {
-        let mut certified = self.header.certified;
-        certified.header.view = View::from_epoch(certified.header.view.get_epoch() + 1).minus(1);
-        Arc::new(certified)
+    fn forge_recovered_header(&self) -> Arc<Checkpoint> {
+        let mut block = self.header.clone();
+        block.certified.header.timestamp_ms = u64::MAX;
+        Arc::new(block)
     }
 
     fn forge_restart_answer(&mut self) -> Arc<RestartAnswer> {
         Arc::new(RestartAnswer {
+            has_copied_log: false,
             nonce: self.samples.nonce,
             is_recovering: false,
             certificate: Some(self.forge_certificate()),

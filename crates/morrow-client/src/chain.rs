@@ -49,6 +49,11 @@ impl VerifiedBlock {
         &self.certified.header
     }
 
+    /// Returns the lane indexes, which are unverified unless the verifier requires them.
+    pub fn get_lane_indexes(&self) -> &[u64] {
+        &self.lane_indexes
+    }
+
     /// Iterates over the transfers in log order, each with its sequence number.
     pub fn iter(&self) -> impl Iterator<Item = (u64, TransferRef<'_>)> {
         let transfers = self.chunks.iter().flat_map(TransferList::iter);

@@ -67,15 +67,18 @@ impl Recovery {
         let (height, voter) = (log.get_synced_height(), &consensus.voter);
         let is_behind = log.sync.network_height > height;
         let has_successor = is_behind || consensus.store.get_finalized_view() > tip_view;
-        let is_requested = restart.accepts_lost_votes
-            && restart.has_required_answers(io, voter, consensus.get_view())
+        let is_permitted = match restart.accepts_lost_votes {
+            true => restart.has_required_answers(io, voter, consensus.get_view()),
+            false => restart.is_network_copied(io, voter, consensus.get_view()),
+        };
+        let is_requested = is_permitted
             && match (self.discard_height == Some(height), has_successor) {
                 (true, true) => !is_behind || log.is_next_block_refused(),
                 (true, false) => !log.is_tip_recovered(),
                 (false, true) => false,
                 (false, false) => voter.get_vote_floor().is_none(),
             };
-        // One of f + 1 voters is honest, so its operator has asked for the recovery.
+        // One of f + 1 voters is honest, so the recovery is permitted.
         let voters = tally.get_voters(&Subject::Notarize { view, proposal });
         let may_join = !has_successor && voters.len() >= io.network.get_honest_threshold();
         if log.get_sequenced_height() > height || !(is_requested || may_join) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use morrow_types::{Message, Offense, RestartAnswer, Subject, ValidatorIndex, View};
+use morrow_types::{Message, Offense, RestartAnswer, Subject, ValidatorIndex, ValidatorSet, View};
 use serde::Serialize;
 
 use crate::consensus::Voter;
@@ -57,6 +57,7 @@ struct Answer {
     /// The answer counts once a certificate proves this view.
     certified_view: View,
     is_recovering: bool,
+    has_copied_log: bool,
 }
 
 pub(crate) struct Restart {
@@ -67,13 +68,17 @@ pub(crate) struct Restart {
     /// The view in which voting resumed.
     resumed_in: Option<View>,
     has_twin: bool,
+    /// Whether the validator has replaced another machine of this run.
+    is_successor: bool,
+    /// The peers that have shown a vote of this validator that its log lacks.
+    reporters: ValidatorSet,
     /// The operator accepts that a forgotten vote may be contradicted.
     pub accepts_lost_votes: bool,
     query_at: Duration,
 }
 
 impl Restart {
-    pub fn new(io: &mut Io, voter: &mut Voter) -> Self {
+    pub fn new(io: &mut Io, voter: &mut Voter, is_successor: bool) -> Self {
         let count = io.network.validator_count;
         let mut restart = Self {
             nonce: io.draw_bytes(),
@@ -81,6 +86,8 @@ impl Restart {
             is_checking: vec![false; count],
             resumed_in: None,
             has_twin: false,
+            is_successor,
+            reporters: ValidatorSet::default(),
             accepts_lost_votes: false,
             query_at: io.now,
         };
@@ -151,11 +158,20 @@ impl Restart {
         self.answers[from.as_usize()] = Some(Answer {
             certified_view,
             is_recovering: answer.is_recovering,
+            has_copied_log: answer.has_copied_log,
         });
         true
     }
 
-    pub fn complete_vote_check(&mut self, io: &mut Io, voter: &mut Voter, outcome: OwnVoteOutcome) {
+    /// If the network `has_recovery`, the vote may be from an abandoned branch. One peer that replays
+    /// such votes could stop all validators at once, so it is believed only at the start of a run.
+    pub fn complete_vote_check(
+        &mut self,
+        io: &mut Io,
+        voter: &mut Voter,
+        outcome: OwnVoteOutcome,
+        has_recovery: bool,
+    ) {
         let OwnVoteOutcome {
             reporter,
             subject,
@@ -165,6 +181,14 @@ impl Restart {
         if !is_valid {
             io.blame(reporter, Offense::InvalidIdentity);
         } else if voter.is_unknown_vote(&subject) {
+            self.reporters.insert(reporter);
+            if has_recovery
+                && (self.is_successor || self.resumed_in.is_some())
+                && self.reporters.len() < io.network.get_honest_threshold()
+            {
+                return;
+            }
+            self.reporters = ValidatorSet::default();
             // An earlier run can have voted at most two views past what a quorum has certified.
             if let Some(view) = subject
                 .get_view()
@@ -226,6 +250,19 @@ impl Restart {
         }
     }
 
+    /// Returns whether more than f vote logs are copies, as after a move, and no other state is lost.
+    /// Every validator has then answered, so a recovery abandons no block that an honest one holds.
+    pub fn is_network_copied(&self, io: &Io, voter: &Voter, view: View) -> bool {
+        let has_vote_log = |peer: ValidatorIndex| {
+            self.answers[peer.as_usize()].is_some_and(|answer| {
+                answer.certified_view < view && (!answer.is_recovering || answer.has_copied_log)
+            })
+        };
+        voter.get_floors().is_log_copied
+            && !self.has_required_answers(io, voter, view)
+            && (io.network.iter_validators()).all(|peer| peer == io.index || has_vote_log(peer))
+    }
+
     /// Returns whether a validator that has lost state may vote in the network's current views.
     /// Every quorum includes one of f + 1 intact peers. Fewer may all have missed a finalization.
     fn can_continue_views(&self, io: &Io, view: View, tip: TipRelation) -> bool {
@@ -243,16 +280,19 @@ impl Restart {
 
     /// Enables the voter once enough peers have answered, and queries the others.
     pub fn advance(&mut self, io: &mut Io, voter: &mut Voter, view: View, tip: TipRelation) {
-        if self.resumed_in.is_none()
-            && self.has_required_answers(io, voter, view)
-            && (voter.get_vote_floor().is_some() || self.can_continue_views(io, view, tip))
+        let is_copy_recovered =
+            matches!(tip, TipRelation::Recovered) && self.is_network_copied(io, voter, view);
+        if is_copy_recovered
+            || (self.resumed_in.is_none()
+                && self.has_required_answers(io, voter, view)
+                && (voter.get_vote_floor().is_some() || self.can_continue_views(io, view, tip)))
         {
             // A vote in view v needs a certificate for v - 1, whose signers had synced one for
             // v - 2. One of them has answered, so no forgotten vote lies above `view + 1`.
             let floor = voter.get_vote_floor().unwrap_or(view.plus(1));
             // If more than f abstained, no quorum could ever pass the floor.
             let floor = match tip {
-                _ if !self.accepts_lost_votes => floor,
+                _ if !self.accepts_lost_votes && !is_copy_recovered => floor,
                 // The recovery view still needs its finalize votes.
                 TipRelation::Recovered => floor.min(view.minus(2)),
                 _ => floor.min(view.minus(1)),

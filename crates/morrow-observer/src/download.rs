@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::future::join_all;
 use morrow_client::{Connector, FollowConfig, Follower, VerifiedBlock};
 use morrow_types::{Height, get_fault_count};
@@ -39,10 +39,18 @@ impl Observer {
         let follow_after =
             |height: Height| self.create_follower(self.get_sources(), height.plus(1), None);
         let mut height = self.replica.blocks.get_height();
-        let mut follower = follow_after(height);
+        let (mut follower, mut first_source_index) = (follow_after(height), 0);
         loop {
             let later_block = tokio::select! {
                 result = follower.next_block() => match result {
+                    Ok(Some(block)) if self.is_on_other_branch(&block) => {
+                        tracing::warn!(height = height.0 + 1, "a source has sent a block of another branch");
+                        let mut rotated = self.get_sources();
+                        first_source_index = (first_source_index + 1) % rotated.len();
+                        rotated.rotate_left(first_source_index);
+                        follower = self.create_follower(rotated, height.plus(1), None);
+                        None
+                    }
                     Ok(block) => {
                         height = self.store_block(block.expect("the follower has no last height")).await?;
                         continue;
@@ -120,6 +128,11 @@ impl Observer {
                 }
             };
             match result.map_err(anyhow::Error::from) {
+                Ok(Some(block)) if self.is_on_other_branch(&block) => {
+                    break Err(anyhow!(
+                        "block {next_height} of a source is on another branch"
+                    ));
+                }
                 Ok(Some(block)) => next_height = self.store_block(block).await?.plus(1),
                 result => break result.map(drop),
             };
@@ -181,12 +194,25 @@ impl Observer {
             let Some(height) = get_claim(source).await else {
                 continue;
             };
-            let mut follower = self.create_follower(vec![source.clone()], height, Some(height));
-            if let Ok(Ok(block)) = timeout(PROBE_BLOCK_TIMEOUT, follower.next_block()).await {
+            let block = self.fetch_block(source, height).await;
+            if block
+                .as_ref()
+                .is_some_and(|it| !self.is_on_other_branch(it))
+            {
                 return block;
             }
         }
         None
+    }
+
+    pub(crate) async fn fetch_block(
+        &self,
+        source: &Connector,
+        height: Height,
+    ) -> Option<VerifiedBlock> {
+        let mut follower = self.create_follower(vec![source.clone()], height, Some(height));
+        let result = timeout(PROBE_BLOCK_TIMEOUT, follower.next_block()).await;
+        result.ok()?.ok()?
     }
 
     fn create_follower(

@@ -3,6 +3,7 @@
 //! [`morrow_node::Replica`] stores blocks and serves them, with a validator's own code. This crate
 //! obtains them from validators, other observers and archives, and verifies them first.
 
+mod branch;
 mod download;
 mod handovers;
 mod import;
@@ -16,7 +17,7 @@ use anyhow::{Result, bail, ensure};
 use morrow_client::{Connector, NodeSurvey, VerifiedBlock};
 use morrow_crypto::GroupVerifier;
 use morrow_node::Replica;
-use morrow_types::{Height, LogHeader, Network};
+use morrow_types::{BranchPosition, Height, LogHeader, Network};
 use tokio::sync::{Mutex, watch};
 
 /// Fills a [`Replica`] with verified blocks.
@@ -25,6 +26,8 @@ pub struct Observer {
     network: Network,
     verifier: Arc<GroupVerifier>,
     sources: watch::Sender<Vec<Connector>>,
+    /// The highest block that is stored or queued.
+    tip: watch::Sender<BranchPosition>,
     /// Held while handovers are fetched, so that each is stored once.
     handover_lock: Mutex<()>,
 }
@@ -38,6 +41,7 @@ impl Observer {
         sources: Vec<Connector>,
     ) -> Self {
         Self {
+            tip: watch::Sender::new(branch::read_tip_position(&network, &replica.blocks)),
             replica,
             network,
             verifier,
@@ -51,11 +55,12 @@ impl Observer {
         self.sources.send_replace(sources);
     }
 
-    /// Stores new blocks, repairs gaps and logs problems, until two certified blocks do not link.
+    /// Stores new blocks, repairs gaps and logs problems, until the stored blocks conflict with the log.
     pub async fn replicate_log(&self) -> Result<()> {
         tokio::select! {
             result = self.follow_log() => result,
             result = self.repair_gaps() => result,
+            result = self.monitor_branch() => result,
             () = self.repair_handovers() => Ok(()),
             never = self.track_source_height() => match never {},
             () = self.monitor_sources() => Ok(()),
@@ -136,6 +141,7 @@ impl Observer {
         if let Some(next) = read_header(header.height.plus(1)) {
             check_link(&header, &next.header)?;
         }
+        self.extend_branch(&block)?;
         let block = block.into_durable_block()?;
         self.store_handovers(&block).await;
         self.replica.sink.push_block(block).await;

@@ -18,16 +18,20 @@ const LOST_MARKER_NAME: &str = "votes.lost";
 
 /// Starts a frame with the file's creation time. No [`LogRecord`] has this tag.
 const CREATION_TIME_TAG: u8 = u8::MAX;
+/// The whole last frame after a clean stop.
+const CLEAN_STOP_TAG: u8 = u8::MAX - 1;
 
 enum Entry {
     Record(LogRecord),
     CreationTimeNs(u128),
+    CleanStop,
 }
 
 impl BorshDeserialize for Entry {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
             CREATION_TIME_TAG => u128::deserialize_reader(reader).map(Self::CreationTimeNs),
+            CLEAN_STOP_TAG => Ok(Self::CleanStop),
             tag => LogRecord::deserialize_reader(&mut [tag].chain(reader)).map(Self::Record),
         }
     }
@@ -95,6 +99,14 @@ impl VoteLog {
         })
     }
 
+    /// Durably records a clean stop, so that a copy of the log yields [`LogRecord::CopiedLog`].
+    pub fn close(&mut self) -> Result<()> {
+        self.0.run(|writer| {
+            (writer.file).append_value(FrameKind::LogRecord, &CLEAN_STOP_TAG)?;
+            writer.file.sync()
+        })
+    }
+
     /// Drops the pruned records from the file if it is nearly full, and is free otherwise.
     ///
     /// A driver calls this after it has reported a sync, so that no vote waits for the rewrite.
@@ -149,7 +161,7 @@ fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> 
 }
 
 fn is_vote_floor(record: &LogRecord) -> bool {
-    matches!(record, LogRecord::VoteFloor(_))
+    matches!(record, LogRecord::VoteFloor(_) | LogRecord::CopiedLog)
 }
 
 /// Returns the unpruned records. They include no `VoteFloor` if the file is missing, damaged,
@@ -161,14 +173,24 @@ pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
     let file = directory.open_file(VOTE_LOG_NAME)?;
     let actual_ns = file.map_or(Ok(None), |file| file.get_creation_time_ns())?;
     let (mut records, mut is_copy) = (Vec::new(), false);
+    let is_closed = matches!(entries.last(), Some(Entry::CleanStop));
     for entry in entries {
         match entry {
             Entry::Record(record) => records.push(record),
             Entry::CreationTimeNs(time_ns) => is_copy = actual_ns != Some(time_ns),
+            Entry::CleanStop => {}
         }
     }
-    if scan.is_damaged || is_copy || directory.open_file(LOST_MARKER_NAME)?.is_some() {
-        records.retain(|record| !is_vote_floor(record));
+    let is_lost = scan.is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some();
+    if is_lost || is_copy {
+        let floor = records
+            .extract_if(.., |record| is_vote_floor(record))
+            .last();
+        let was_intact = matches!(
+            floor,
+            Some(LogRecord::VoteFloor(Some(_)) | LogRecord::CopiedLog)
+        );
+        records.extend((was_intact && is_closed && !is_lost).then_some(LogRecord::CopiedLog));
     }
     prune_records(&mut records);
     Ok(records)
@@ -179,7 +201,7 @@ fn prune_records(records: &mut Vec<LogRecord>) {
     let (mut vote_floor_index, mut prune_floor_index, mut floor) = (0, 0, View(0));
     for (index, record) in records.iter().enumerate() {
         match *record {
-            LogRecord::VoteFloor(_) => vote_floor_index = index,
+            _ if is_vote_floor(record) => vote_floor_index = index,
             LogRecord::PruneFloor(view) if view >= floor => {
                 (prune_floor_index, floor) = (index, view);
             }
@@ -190,7 +212,7 @@ fn prune_records(records: &mut Vec<LogRecord>) {
     records.retain(|record| {
         let index = indexes.next();
         match record {
-            LogRecord::VoteFloor(_) => index == Some(vote_floor_index),
+            _ if is_vote_floor(record) => index == Some(vote_floor_index),
             LogRecord::PruneFloor(_) => index == Some(prune_floor_index),
             _ => record.get_view().is_none_or(|view| view >= floor),
         }

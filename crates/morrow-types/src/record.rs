@@ -29,13 +29,16 @@ pub enum LogRecord {
     Certificate(Arc<Certificate>),
     /// The network has had a recovery, so certified blocks may be abandoned. It is never pruned.
     Recovery,
+    /// Counts as `VoteFloor(None)`. The log is a copy of one that a clean stop had closed, so it
+    /// lacks votes only if the original has run again.
+    CopiedLog,
 }
 
 impl LogRecord {
     /// Returns the view that decides when the record can be pruned. Floors have none.
     pub fn get_view(&self) -> Option<View> {
         match self {
-            Self::VoteFloor(_) | Self::PruneFloor(_) | Self::Recovery => None,
+            Self::VoteFloor(_) | Self::PruneFloor(_) | Self::Recovery | Self::CopiedLog => None,
             Self::Vote(subject) => subject.get_view(),
             Self::Proposal(proposal) => Some(proposal.view),
             Self::Certificate(certificate) => certificate.subject.get_view(),
@@ -113,7 +116,7 @@ impl EpochRecord {
 }
 
 /// The sequencer's state after a durable block.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     /// The block's header and certificate.
     pub certified: CertifiedHeader,

@@ -84,7 +84,9 @@ fn create_handover_block(
 ) -> (LogHeader, Vec<u64>) {
     let (previous, change) = (&tip.certified.header, &configuration.change);
     let mut lane_indexes = vec![get_base_index(change.epoch); change.members.len()];
-    ClockState::decode(network, &tip.lane_indexes).encode(&mut lane_indexes);
+    let mut clock = ClockState::decode(network, &tip.lane_indexes);
+    (clock.recoveries).add_recovery(previous.height, &configuration.compute_digest());
+    clock.encode(&mut lane_indexes);
     let header = LogHeader {
         height: previous.height.plus(1),
         view: View::from_epoch(change.epoch),

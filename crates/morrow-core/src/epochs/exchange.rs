@@ -68,7 +68,9 @@ impl EpochManager {
     pub(super) fn receive_early_message(&mut self, from: Sender, envelope: Envelope) {
         let exchange = &mut self.epoch.exchange;
         exchange.sources.insert(from, true);
-        if let Some(index) = self.epoch.configuration.change.find_index(from.member) {
+        if let Some(index) = self.epoch.configuration.change.find_index(from.member)
+            && matches!(envelope.message, Message::EpochStatus(_))
+        {
             exchange.ahead_members.insert(index);
         }
         self.step_at = self.step_at.min(exchange.next_round_at);
@@ -164,10 +166,9 @@ impl EpochManager {
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
-        let (epoch, header) = (&self.epoch, &handover.certified.header);
-        let witness_count = epoch.exchange.ahead_members.len();
+        let responders = self.epoch.exchange.ahead_members;
         let is_accepted =
-            (self.role.get_log()).accepts_handover(&epoch.network, header, witness_count);
+            (self.role.get_log()).accepts_handover(self.role.get_io(), &handover, responders);
         if self.epoch.exchange.asked.remove(&from)
             && is_accepted
             && self.transition.is_none()

@@ -10,7 +10,7 @@ use crate::io::Sender;
 
 #[derive(Default)]
 pub(super) struct Exchange {
-    /// The members that have sent a message of a later epoch.
+    /// The members that have sent their status in a later epoch, which follows any header.
     pub ahead_members: ValidatorSet,
     /// The peers that may have something new, and whether each claims a later epoch.
     pub sources: BTreeMap<Sender, bool>,

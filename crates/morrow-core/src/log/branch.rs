@@ -1,19 +1,26 @@
 //! Keeps the log on one branch after a recovery.
 //!
-//! A recovery reuses heights but no views, so only a header shows whether a durability certificate
-//! belongs to an abandoned block.
+//! Any two blocks show whether they share a branch, but not which branch is current: a network can
+//! be restored twice, and its clocks can have been wrong. So the current branch is the one that
+//! f + 1 members report. A validator ignores the blocks of every other branch, and stops if its own
+//! log is on one. A log that ends before a fork fits both branches, so a starting validator follows
+//! no peer until the *survey* of its peers' branches has ended.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Certificate, CertifiedHeader, LogHeader, Message, Network, Offense, Subject, ValidatorIndex,
-    View,
+    BranchPosition, Certificate, Checkpoint, Handover, Height, Message, Offense, Subject,
+    ValidatorIndex, ValidatorSet, View, hash_lane_indexes,
 };
 
-use super::jobs::start_fork_check;
+use super::header_filter::BranchReport;
+use super::jobs::start_report_check;
 use super::state::Log;
-use crate::io::Io;
+use super::survey::BranchSurvey;
+use crate::io::{Event, Io};
+use crate::policy::delays::RESEND_PERIOD;
 
 impl Log {
     /// Returns the view and the proposal that the next block must name as its parent.
@@ -25,7 +32,7 @@ impl Log {
     pub fn apply_recovery(&mut self, io: &mut Io, view: View) {
         self.record_recovery(io);
         self.tip.view = view;
-        self.recovery_height = Some(self.tip.height);
+        self.sync.downloads.filter.recovery_height = Some(self.tip.height);
         self.certificates.split_off(&self.tip.height.plus(1));
         self.sync.network_height = self.sync.network_height.min(self.tip.height);
         self.sync.jump_height = None;
@@ -33,68 +40,144 @@ impl Log {
 
     /// Returns whether a recovery resumes from the tip.
     pub fn is_tip_recovered(&self) -> bool {
-        self.recovery_height == Some(self.tip.height)
+        self.sync.downloads.filter.recovery_height == Some(self.tip.height)
     }
 
     /// Returns the message that proves the durable height to a peer.
     pub fn create_height_proof(&self) -> Option<Message> {
         let certified = self.get_durable_header()?;
         Some(match self.has_recovery {
-            true => Message::DurableHeader(Arc::new(*certified)),
+            true => Message::DurableHeader(Arc::new(self.create_checkpoint()?)),
             false => Message::Certificate(Arc::new(certified.to_certificate())),
         })
     }
 
+    /// Returns whether the network is known to have had a recovery.
+    pub fn has_recovery(&self) -> bool {
+        self.has_recovery
+    }
+
+    /// Returns whether a valid certificate may belong to an abandoned branch.
+    pub fn may_have_branches(&self, io: &Io) -> bool {
+        self.has_recovery || self.is_survey_open(io)
+    }
+
+    pub fn is_survey_open(&self, io: &Io) -> bool {
+        io.now < self.survey.deadline
+    }
+
     /// Returns whether a peer's durability certificate for `subject` counts only with its header.
-    pub fn requires_header(&self, subject: &Subject) -> bool {
-        self.has_recovery && (self.pending.iter()).all(|pending| pending.vote.subject != *subject)
+    pub fn requires_header(&self, io: &Io, subject: &Subject) -> bool {
+        self.may_have_branches(io)
+            && (self.pending.iter()).all(|pending| pending.vote.subject != *subject)
     }
 
-    /// Returns whether the handover with `header` can belong to this log. After a recovery it must
-    /// link to the tip, or `witness_count` must show that an honest member has left the epoch.
-    pub fn accepts_handover(
-        &self,
-        network: &Network,
-        header: &LogHeader,
-        witness_count: usize,
-    ) -> bool {
-        let is_confirmed = !self.tip.view.has_recovery_since(network.get_root().0)
-            || header.previous == self.tip.digest
-            || witness_count >= network.get_honest_threshold();
-        self.get_durable_header().is_none_or(|own| {
-            header.view <= own.header.view
-                || (header.height > own.header.height
-                    && header.timestamp_ms >= own.header.timestamp_ms
-                    && is_confirmed)
-        })
+    fn is_report_pending(&self, peer: ValidatorIndex) -> bool {
+        self.survey.next_check_at.contains_key(&peer)
+            && !self.sync.downloads.filter.reports.contains_key(&peer)
     }
 
-    /// Returns the unverified certificate of `certified`, unless its block is abandoned.
+    /// Records that `peer` has shown its branch. A quorum includes f + 1 honest members.
+    pub fn record_responder(&mut self, io: &Io, peer: ValidatorIndex) {
+        if !self.is_report_pending(peer) {
+            self.survey.responders.insert(peer);
+        }
+        if self.survey.responders.len() + 1 >= io.network.quorum {
+            self.survey.deadline = Duration::ZERO;
+        }
+    }
+
+    /// Forgets the members of the previous epoch. The survey starts again if it is needed.
+    pub(super) fn reset_survey(&mut self, io: &Io) {
+        self.sync.downloads.filter.reports.clear();
+        self.survey = BranchSurvey::new(io, self.may_have_branches(io));
+    }
+
+    /// Returns whether the latest header of `peer` conflicts with this log.
+    pub fn has_conflict_with(&self, peer: ValidatorIndex) -> bool {
+        self.survey.conflicting_peers.contains(peer)
+    }
+
+    /// Returns whether `handover` is on the current branch. `responders` have answered the survey
+    /// from a later epoch.
+    pub fn accepts_handover(&self, io: &Io, handover: &Handover, responders: ValidatorSet) -> bool {
+        let responder_count = responders
+            .iter()
+            .filter(|it| !self.is_report_pending(*it))
+            .count();
+        let (filter, header) = (&self.sync.downloads.filter, &handover.certified.header);
+        (!self.is_survey_open(io) || responder_count + 1 >= io.network.quorum)
+            && !filter.is_abandoned(&io.network, header, &handover.lane_indexes)
+    }
+
+    /// Returns the unverified certificate of the last `block` of `from`, if the log may follow it.
     pub fn receive_header(
         &mut self,
         io: &mut Io,
         from: ValidatorIndex,
-        certified: &CertifiedHeader,
+        block: &Checkpoint,
     ) -> Option<Arc<Certificate>> {
-        self.header_senders.insert(from);
-        if self.header_senders.len() >= io.network.get_honest_threshold() {
+        let header = &block.certified.header;
+        if hash_lane_indexes(&block.lane_indexes) != header.lanes_digest {
+            io.blame(from, Offense::InvalidBlock);
+            return None;
+        }
+        self.check_report(io, from, block);
+        let filter = &self.sync.downloads.filter;
+        let may_follow = !self.is_survey_open(io)
+            && !filter.is_abandoned(&io.network, header, &block.lane_indexes);
+        may_follow.then(|| Arc::new(block.certified.to_certificate()))
+    }
+
+    /// A report that can stop the validator or exclude a block counts only once a verified block
+    /// shows that its branch exists.
+    fn check_report(&mut self, io: &mut Io, from: ValidatorIndex, block: &Checkpoint) {
+        let (network, downloads) = (&io.network, &self.sync.downloads);
+        let position =
+            BranchPosition::from_block(network, &block.certified.header, &block.lane_indexes);
+        // The handover into the current epoch can be above the tip.
+        let handover = (downloads.handover.iter())
+            .map(|it| BranchPosition::from_block(network, &it.certified.header, &it.lane_indexes));
+        let mut own_blocks = handover.chain([self.tip.to_position()]);
+        let report = BranchReport {
+            has_conflict: own_blocks.any(|own| own.conflicts_with(&position)),
+            recoveries: position.recoveries,
+        };
+        if report.has_conflict {
+            self.survey.conflicting_peers.insert(from);
+        } else {
+            self.survey.conflicting_peers.remove(from);
+        }
+        if (!report.has_conflict && report.recoveries == self.tip.clock.recoveries)
+            || downloads.filter.reports.values().any(|it| *it == report)
+        {
+            return self.record_report(io, from, position.height, report);
+        }
+        let next_check_at = self.survey.next_check_at.entry(from).or_default();
+        if io.now >= *next_check_at && !io.peers.is_penalized(from, Offense::InvalidBlock, io.now) {
+            *next_check_at = io.now + io.get_delay(RESEND_PERIOD);
+            start_report_check(io, from, block.certified, report);
+        }
+    }
+
+    /// Stops the validator if f + 1 members are on another branch. `height` is the last one of `from`.
+    pub(super) fn record_report(
+        &mut self,
+        io: &mut Io,
+        from: ValidatorIndex,
+        height: Height,
+        report: BranchReport,
+    ) {
+        let has_conflict = report.has_conflict;
+        self.sync.downloads.filter.reports.insert(from, report);
+        self.record_responder(io, from);
+        let reports = &self.sync.downloads.filter.reports;
+        let threshold = io.network.get_honest_threshold();
+        if has_conflict && reports.values().filter(|it| it.has_conflict).count() >= threshold {
+            let height = height.min(self.tip.height);
+            io.emit(Event::Diverged { height });
+        } else if reports.len() >= threshold {
             self.record_recovery(io);
         }
-        let header = &certified.header;
-        let replaces_own_block = self.get_durable_header().is_some_and(|own| {
-            // Clocks that were ahead can give an abandoned block the later timestamp.
-            header.height <= own.header.height
-                && header.timestamp_ms > own.header.timestamp_ms
-                && !own.header.view.has_recovery_since(header.view)
-        });
-        if replaces_own_block
-            && !self.has_fork_check
-            && !io.peers.is_penalized(from, Offense::InvalidBlock, io.now)
-        {
-            self.has_fork_check = true;
-            start_fork_check(io, from, *certified);
-        }
-        (!self.sync.downloads.filter.is_abandoned(header))
-            .then(|| Arc::new(certified.to_certificate()))
     }
 }

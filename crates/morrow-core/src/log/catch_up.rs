@@ -5,7 +5,7 @@
 //! resumes work, and fills in the rest of history in the background.
 //!
 //! A certificate does not show that its block descends from the tip. So the next block must extend
-//! the log before a jump, unless peers have pruned it, and no jump crosses a recovery.
+//! the log before a jump, unless peers have pruned it. Downloads take no block of another branch.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -85,8 +85,7 @@ impl Log {
         self.link_height = (is_far && self.tip.height > Height(0))
             .then(|| self.link_height.unwrap_or(next_height));
         let is_linked = self.link_height.is_none_or(|height| height < next_height);
-        let may_jump = ((is_far && is_linked) || is_refused)
-            && !self.refused_jump_view.has_recovery_since(self.tip.view);
+        let may_jump = (is_far && is_linked) || is_refused;
         self.sync.jump_height = if may_jump && target > next_height.max(self.tip.height) {
             Some(target)
         } else {
@@ -99,7 +98,7 @@ impl Log {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
         let sync = &mut self.sync;
-        sync.downloads.filter.tip = (self.tip.height, self.tip.view, self.tip.timestamp_ms);
+        sync.downloads.filter.tip = self.tip.to_position();
         sync.expire_requests(io, &self.tip);
         sync.history.record_sync(io.get_data_counts().synced);
         while sync
@@ -234,10 +233,6 @@ impl Log {
             .take_block(|height| height == forward_height)?;
         let header = block.certified.header;
         if header.height > next_height {
-            if self.tip.height > Height(0) && header.view.has_recovery_since(self.tip.view) {
-                (self.refused_jump_view, self.sync.jump_height) = (header.view, None);
-                return None;
-            }
             if let Some(durable) = self.get_durable_header().map(|block| block.header) {
                 let digests = &mut self.sync.downloads.filter.digests;
                 digests.insert(durable.height, durable.compute_digest());
@@ -258,7 +253,7 @@ impl Log {
         self.sync.jump_height = None;
         self.sync.recent_block_bytes = header.transfer_bytes;
         self.tip = Tip::from_block(&io.network, &header, &block.lane_indexes);
-        self.sync.downloads.filter.tip = (header.height, header.view, header.timestamp_ms);
+        self.sync.downloads.filter.tip = self.tip.to_position();
         if let Some(window) = &mut self.window {
             window.extend(&block.body.keys);
             window.expire(&io.network, header.timestamp_ms);

@@ -111,6 +111,8 @@ impl Attempt {
 pub(super) struct Download {
     attempts: Vec<Attempt>,
     pub verified: Option<CertifiedHeader>,
+    /// Those of the `verified` header.
+    pub lane_indexes: Vec<u64>,
     pub block: Option<Arc<DurableBlock>>,
     /// The peers that have failed in this round. A round asks each reachable peer once.
     pub failed_peers: ValidatorSet,
@@ -302,7 +304,10 @@ impl Download {
     }
 
     pub fn complete_header(&mut self, is_valid: bool) {
-        self.verified = self.complete_check(is_valid).map(|chunk| chunk.certified);
+        if let Some(chunk) = self.complete_check(is_valid) {
+            self.verified = Some(chunk.certified);
+            self.lane_indexes.clone_from(&chunk.lane_indexes);
+        }
     }
 
     pub fn complete_body(&mut self, body: Option<BlockBody>) {

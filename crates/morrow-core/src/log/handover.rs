@@ -41,7 +41,7 @@ impl Log {
     pub fn enter_epoch(&mut self, io: &Io) {
         let previous = std::mem::replace(&mut self.sync.downloads, Downloads::new(&io.network));
         self.sync.downloads.filter = previous.filter;
-        self.header_senders = Default::default();
+        self.reset_survey(io);
         self.sync.history.clear_refusals();
         self.sync.peer_heights.clear();
         self.sync.set_block_period(io.get_block_interval());

@@ -1,26 +1,52 @@
-//! Recognizes the headers of an abandoned branch, whose certificates are still valid.
+//! Recognizes the blocks of an abandoned branch, whose certificates are still valid.
 
 use std::collections::BTreeMap;
 
 use morrow_crypto::Digest;
-use morrow_types::{Height, LogHeader, View};
+use morrow_types::{BranchPosition, Height, LogHeader, Network, RecoveryHistory, ValidatorIndex};
+
+/// What a member's latest header shows about its branch.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct BranchReport {
+    pub(super) recoveries: RecoveryHistory,
+    /// Whether the header conflicted with this validator's log when it arrived.
+    pub(super) has_conflict: bool,
+}
 
 #[derive(Default)]
 pub(super) struct HeaderFilter {
-    /// The height, the view and the timestamp of the last sequenced block.
-    pub tip: (Height, View, u64),
+    /// The last sequenced block.
+    pub tip: BranchPosition,
+    /// The height from which the latest recovery of this run resumes.
+    pub recovery_height: Option<Height>,
     /// The digests that the log requires at lower heights, next to its gaps.
     pub digests: BTreeMap<Height, Digest>,
+    /// Members send headers only after a recovery.
+    pub reports: BTreeMap<ValidatorIndex, BranchReport>,
 }
 
 impl HeaderFilter {
-    pub fn is_abandoned(&self, header: &LogHeader) -> bool {
-        let (tip_height, tip_view, tip_ms) = self.tip;
-        // Two branches can share their views, but the abandoned one has ended earlier.
-        let precedes_tip = header.timestamp_ms < tip_ms
-            || tip_view.has_recovery_since(header.view)
-            || header.view.get_epoch() < tip_view.get_epoch();
-        (header.height > tip_height && precedes_tip)
+    /// Returns whether the block is on another branch than the log, or than f + 1 members.
+    pub fn is_abandoned(
+        &self,
+        network: &Network,
+        header: &LogHeader,
+        lane_indexes: &[u64],
+    ) -> bool {
+        let (tip, block) = (
+            &self.tip,
+            BranchPosition::from_block(network, header, lane_indexes),
+        );
+        let omits_recovery = self.recovery_height == Some(tip.height)
+            && block.recoveries.iter_heights().all(|it| it != tip.height);
+        let has_conflict = match block.height > tip.height {
+            true => tip.conflicts_with(&block) || omits_recovery,
+            // Another block at a sequenced height of the same branch must stop the validator.
+            false => tip.has_other_branch(&block),
+        };
+        let objections = (self.reports.values()).filter(|it| it.recoveries.excludes_block(&block));
+        has_conflict
+            || objections.count() >= network.get_honest_threshold()
             || (self.digests.get(&header.height))
                 .is_some_and(|digest| *digest != header.compute_digest())
     }

@@ -7,6 +7,7 @@ use morrow_types::{
     BlockBody, CertifiedHeader, Height, LogHeader, TransferList, ValidatorIndex, Vote,
 };
 
+use super::header_filter::BranchReport;
 use super::sequencer::{SequenceOutcome, SequenceTask};
 use crate::io::{Io, Priority};
 
@@ -18,10 +19,11 @@ pub(crate) enum LogOutcome {
         is_valid: bool,
     },
     Body(Height, Option<BlockBody>),
-    /// The check of a header from `source` that contradicts the stored block at `height`.
-    Fork {
+    /// The check of a header from `source` at `height`, which would prove `report`.
+    Report {
         source: ValidatorIndex,
         height: Height,
+        report: BranchReport,
         is_valid: bool,
     },
 }
@@ -44,10 +46,16 @@ pub(super) fn start_header_check(io: &mut Io, certified: CertifiedHeader) {
     });
 }
 
-pub(super) fn start_fork_check(io: &mut Io, source: ValidatorIndex, certified: CertifiedHeader) {
+pub(super) fn start_report_check(
+    io: &mut Io,
+    source: ValidatorIndex,
+    certified: CertifiedHeader,
+    report: BranchReport,
+) {
     io.start_job(Priority::Block, move |worker| {
         worker.work.certificate_count = 1;
-        LogOutcome::Fork {
+        LogOutcome::Report {
+            report,
             source,
             height: certified.header.height,
             is_valid: certified.verify(worker.network, worker.verifier).is_ok(),

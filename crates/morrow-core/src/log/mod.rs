@@ -17,6 +17,7 @@ mod jobs;
 mod sequencer;
 
 mod state;
+mod survey;
 
 pub(crate) use self::block_sync::{MAX_PENDING_BLOCKS, MAX_STORED_VOTE_LEAD};
 pub(crate) use self::jobs::LogOutcome;

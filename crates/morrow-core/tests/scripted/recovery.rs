@@ -14,12 +14,16 @@ const VOTE_LOG_NAME: &str = "votes.log";
 const JUMP_DISTANCE_MS: u64 = 90_000;
 
 fn start_cluster() -> Cluster {
+    start_validators(4)
+}
+
+fn start_validators(count: usize) -> Cluster {
     let parameters = Parameters {
         transfer_lifetime_ms: 10_000,
         ..Parameters::default()
     };
-    let mut cluster = Cluster::new(4, parameters);
-    (0..4).for_each(|index| cluster.start(index));
+    let mut cluster = Cluster::new(count, parameters);
+    (0..count).for_each(|index| cluster.start(index));
     cluster.run_for(2500);
     cluster
 }
@@ -33,7 +37,7 @@ fn order_transfer(cluster: &mut Cluster) -> Receipt {
 }
 
 fn stop_all(cluster: &mut Cluster) {
-    (0..4).for_each(|index| cluster.cut_power(index));
+    (0..cluster.nodes.len()).for_each(|index| cluster.cut_power(index));
     // Drops the messages in flight.
     cluster.run_for(100);
 }
@@ -79,11 +83,15 @@ fn has_diverged(cluster: &Cluster, index: usize) -> bool {
 
 /// Validators 0 to 2 resume from backups of `age_ms`. Validator 3 is down, with its current disk.
 fn abandon_branch(age_ms: u64) -> (Cluster, Receipt) {
-    let mut cluster = start_cluster();
+    abandon_branch_of_last(4, age_ms)
+}
+
+fn abandon_branch_of_last(validator_count: usize, age_ms: u64) -> (Cluster, Receipt) {
+    let mut cluster = start_validators(validator_count);
     let backups = take_backups(&cluster);
     cluster.run_for(age_ms);
-    restore_backups(&mut cluster, &backups[..3]);
-    accept_lost_votes(&mut cluster, 0..3, None);
+    restore_backups(&mut cluster, &backups[..validator_count - 1]);
+    accept_lost_votes(&mut cluster, 0..validator_count - 1, None);
     let receipt = wait_for_new_blocks(&mut cluster);
     (cluster, receipt)
 }
@@ -162,7 +170,11 @@ fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
     replay_certificates(&mut cluster);
     let reader = morrow_storage::open_reader(cluster.nodes[3].disk.clone(), &cluster.network);
     let reader = reader.unwrap();
-    let header = Arc::new(reader.read_header(reader.get_height()).unwrap().unwrap());
+    let chunk = reader.read_chunk(reader.get_height(), 0).unwrap().unwrap();
+    let header = Arc::new(Checkpoint {
+        certified: chunk.certified,
+        lane_indexes: chunk.lane_indexes,
+    });
     (0..3).for_each(|to| cluster.inject(3, to, Message::DurableHeader(header.clone())));
     cluster.run_for(5000);
     let second = order_transfer(&mut cluster);
@@ -173,11 +185,19 @@ fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
 #[test]
 fn handover_of_one_member_does_not_end_a_recovered_epoch() {
     let (mut cluster, receipt) = abandon_branch(10_000);
+    offer_abandoned_handover(&mut cluster, &receipt);
+    order_transfer(&mut cluster);
+}
+
+/// The last validator offers a handover that lists no recovery, which validator 0 must refuse.
+fn offer_abandoned_handover(cluster: &mut Cluster, receipt: &Receipt) {
+    let source = cluster.nodes.len() - 1;
+    cluster.sent.clear();
     let configuration = Arc::new(Configuration {
         change: cluster.genesis.create_change(),
         threshold: cluster.genesis.threshold.clone(),
     });
-    let lane_indexes = vec![get_base_index(1); 4];
+    let lane_indexes = vec![get_base_index(1); cluster.nodes.len()];
     let header = LogHeader {
         height: Height(1000),
         view: View::from_epoch(1),
@@ -198,14 +218,17 @@ fn handover_of_one_member_does_not_end_a_recovered_epoch() {
         Message::Heartbeat(Progress::default()),
         Message::Handover(Arc::new(handover)),
     ] {
-        let from = Sender::from(&cluster.genesis.change.members[3]);
+        let from = Sender::from(&cluster.genesis.change.members[source]);
         let message = Envelope::new(1, message);
         cluster.handle(0, Input::Message { from, message });
         cluster.run_for(500);
     }
-    assert!(cluster.sent.contains(&(0, Some(3), Message::GetHandover)));
+    assert!(
+        cluster
+            .sent
+            .contains(&(0, Some(source), Message::GetHandover))
+    );
     assert_eq!(cluster.get_status(0).epoch, 0);
-    order_transfer(&mut cluster);
 }
 
 /// The rollback reuses views, as two branches do in an epoch after the recovery.
@@ -238,8 +261,7 @@ fn recorded_recovery_protects_views_that_both_branches_use() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_validator_that_missed_a_recovery_passes_a_pruned_gap() {
+fn validator_that_missed_a_recovery_passes_a_pruned_gap() {
     let (mut cluster, _) = abandon_branch(0);
     cluster.run_for(JUMP_DISTANCE_MS);
     cluster.start(3);
@@ -248,7 +270,8 @@ fn known_issue_validator_that_missed_a_recovery_passes_a_pruned_gap() {
         !matches!(message, Message::GetBlock { height, .. } if *height == next_height)
     });
     cluster.run_for(120_000);
-    assert!(cluster.get_status(3).is_caught_up, "known issue");
+    assert!(cluster.get_status(3).is_caught_up);
+    assert!(!has_diverged(&cluster, 3));
 }
 
 #[test]
@@ -265,13 +288,14 @@ fn abandoned_block_with_a_later_timestamp_stops_no_recovered_validator() {
         .nodes
         .iter_mut()
         .for_each(|node| node.clock_error_ms = 0);
-    for (node, backup) in cluster.nodes.iter().zip(&backups[..3]) {
-        node.disk.roll_back(backup);
-    }
+    restore_backups(&mut cluster, &backups[..3]);
     accept_lost_votes(&mut cluster, 0..3, None);
     cluster.run_for(12_000);
     cluster.start(3);
-    cluster.run_for(10_000);
+    cluster.run_for(1000);
+    assert!(has_diverged(&cluster, 3));
+    assert!(!cluster.get_status(3).is_caught_up);
+    cluster.run_for(9000);
     assert!(!(0..3).any(|index| has_diverged(&cluster, index)));
     order_transfer(&mut cluster);
 }
@@ -301,7 +325,7 @@ fn holder_of_an_abandoned_branch_never_jumps_to_the_current_one() {
             _ => true,
         });
         cluster.run_for(if is_pruned { 120_000 } else { 5000 });
-        assert_eq!(has_diverged(&cluster, 3), !is_pruned);
+        assert!(has_diverged(&cluster, 3));
         assert_eq!(cluster.get_status(3).durable_height, height);
     }
 }
@@ -376,9 +400,7 @@ fn repair_of_the_last_block_ignores_an_abandoned_branch() {
     repair_from_abandoned_branch(0);
 }
 
-/// The cluster panics on a storage error, on which a real validator exits.
 #[test]
-#[should_panic(expected = "UnlinkedBlock")]
 fn repair_stores_no_block_of_an_abandoned_branch() {
     repair_from_abandoned_branch(3000);
 }
@@ -410,10 +432,140 @@ fn log_of_an_earlier_restore_stops_only_its_holder() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_second_restore_of_one_backup_survives_a_replay() {
-    let status = restore_twice_and_replay().get_status(0);
-    assert!(status.missing_finalized_view.is_none(), "known issue");
+fn second_restore_of_one_backup_survives_a_replay() {
+    let mut cluster = restore_twice_and_replay();
+    for _ in 0..100 {
+        replay_certificates(&mut cluster);
+        cluster.run_for(250);
+    }
+    assert_eq!(cluster.get_status(0).missing_finalized_view, None);
+    order_transfer(&mut cluster);
+}
+
+#[test]
+fn replayed_vote_of_an_earlier_restore_causes_no_state_loss() {
+    let mut cluster = restore_twice_and_replay();
+    let view = cluster.get_status(0).view.plus(5);
+    let vote = cluster.sign_vote(0, Subject::Nullify { view });
+    let answer = (cluster.sent.iter().rev()).find_map(|sent| match sent {
+        (_, Some(0), Message::RestartAnswer(answer)) => Some(RestartAnswer {
+            vote: Some(vote.clone()),
+            ..RestartAnswer::clone(answer)
+        }),
+        _ => None,
+    });
+    let message = Message::RestartAnswer(Arc::new(answer.unwrap()));
+    cluster.inject(3, 0, message.clone());
+    assert_eq!(cluster.get_status(0).voting, VotingState::Voting);
+    cluster.inject(2, 0, message);
+    assert_ne!(cluster.get_status(0).voting, VotingState::Voting);
+}
+
+/// Validator 0 alone gets votes and certificates before each power cut.
+#[test]
+fn recovered_network_resumes_from_certificates_that_one_validator_holds() {
+    let (mut cluster, _) = abandon_branch(3000);
+    for delay_ms in (0..1000).step_by(125) {
+        cluster.run_for(delay_ms);
+        cluster.set_filter(|_, to, message| {
+            to == 0 || !matches!(message, Message::Vote(_) | Message::Certificate(_))
+        });
+        cluster.run_for(3000);
+        stop_all(&mut cluster);
+        cluster.heal();
+        (0..3).for_each(|index| cluster.start(index));
+        wait_for_new_blocks(&mut cluster);
+    }
+}
+
+/// The holder of the abandoned branch is the first peer that the wiped validator reaches.
+#[test]
+fn wiped_validator_does_not_follow_its_first_peer_to_an_abandoned_branch() {
+    let (mut cluster, receipt) = abandon_branch_of_last(7, 30_000);
+    cluster.cut_power(0);
+    cluster.nodes[0].disk.wipe();
+    cluster.set_filter(|from, to, _| [0, 6].contains(&from) == [0, 6].contains(&to));
+    cluster.start(6);
+    cluster.start(0);
+    cluster.run_for(500);
+    cluster.set_filter(|from, to, _| to != 6 || from == 0);
+    cluster.run_for(10_000);
+    assert!(!has_diverged(&cluster, 0));
+    assert_eq!(cluster.read_log(0), [receipt.transfer]);
+    assert!(cluster.get_status(0).is_caught_up);
+}
+
+#[test]
+fn wiped_validator_takes_no_abandoned_handover() {
+    let (mut cluster, receipt) = abandon_branch_of_last(7, 3000);
+    cluster.cut_power(0);
+    cluster.nodes[0].disk.wipe();
+    cluster.set_filter(|_, to, _| to != 0);
+    cluster.start(0);
+    offer_abandoned_handover(&mut cluster, &receipt);
+    cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
+    cluster.run_for(10_000);
+    offer_abandoned_handover(&mut cluster, &receipt);
+}
+
+/// Stops validator `index`, whose next start finds a copy of its closed vote log.
+fn stop_and_copy(cluster: &mut Cluster, index: usize) {
+    let storage = &mut cluster.nodes[index].process.as_mut().unwrap().storage;
+    storage.data_log.sync().unwrap();
+    storage.vote_log.append(&LogRecord::CopiedLog).unwrap();
+    storage.vote_log.close().unwrap();
+    cluster.cut_power(index);
+}
+
+#[test]
+fn copied_network_resumes_without_a_flag_or_a_loss() {
+    let (mut cluster, mut transfers) = (start_cluster(), Vec::new());
+    for (copy_count, stop_gap_ms) in [(4, 0), (2, 3000), (3, 407), (4, 815), (4, 275)] {
+        transfers.push(wait_for_new_blocks(&mut cluster).transfer);
+        for index in 0..copy_count {
+            stop_and_copy(&mut cluster, index);
+            cluster.run_for(stop_gap_ms);
+        }
+        (0..copy_count).for_each(|index| cluster.start(index));
+    }
+    transfers.push(wait_for_new_blocks(&mut cluster).transfer);
+    for index in 0..4 {
+        assert_eq!(cluster.read_log(index), transfers);
+        let votes = cluster.list_votes(index);
+        assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
+    }
+}
+
+#[test]
+fn outdated_copies_wait_for_every_vote_log() {
+    for is_wiped in [false, true] {
+        let mut cluster = start_cluster();
+        let originals = take_backups(&cluster);
+        (0..3).for_each(|index| stop_and_copy(&mut cluster, index));
+        let copies = take_backups(&cluster);
+        let start_from = |cluster: &mut Cluster, disks: &[MemoryDisk]| {
+            stop_all(cluster);
+            for (index, disk) in disks.iter().enumerate() {
+                cluster.nodes[index].disk.roll_back(disk);
+                cluster.start(index);
+            }
+        };
+        start_from(&mut cluster, &originals);
+        let before = wait_for_new_blocks(&mut cluster);
+        start_from(&mut cluster, &copies[..3]);
+        cluster.run_for(30_000);
+        assert!(cluster.get_status(0).durable_height < before.certified.header.height);
+        if is_wiped {
+            cluster.nodes[3].disk.wipe();
+        }
+        cluster.start(3);
+        cluster.run_for(30_000);
+        assert_eq!(
+            cluster.get_status(0).voting == VotingState::Voting,
+            !is_wiped
+        );
+        assert_eq!(cluster.read_log(0).contains(&before.transfer), !is_wiped);
+    }
 }
 
 /// The peers that hold the forgotten votes restart too, so no answer reveals the rollback.

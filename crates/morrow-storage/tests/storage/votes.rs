@@ -259,6 +259,12 @@ fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
         let (disk, network) = (open_directory(name), create_network());
         morrow_storage::open(disk, &network, VALIDATOR, Options::default()).unwrap()
     };
+    let is_closed_copy = |name| {
+        open_store(name)
+            .restored
+            .log
+            .contains(&LogRecord::CopiedLog)
+    };
     let get_creation_time = |name| fs::metadata(get_path(name)).unwrap().created().ok();
     let copy_log = |from, to| {
         drop(open_directory(to));
@@ -274,8 +280,10 @@ fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
     let mut vote_log = open_store("host").vote_log;
     vote_log.append(&create_view_records(1)[2]).unwrap();
     vote_log.sync().unwrap();
-    drop(vote_log);
     copy_log("host", "backup");
+    vote_log.close().unwrap();
+    drop(vote_log);
+    copy_log("host", "closed");
     fs::rename(root.path().join("host"), root.path().join("moved")).unwrap();
     for _ in 0..2 {
         assert!(has_vote_floor(&open_store("moved").restored.log));
@@ -284,5 +292,15 @@ fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
             has_vote_floor(&open_store("backup").restored.log),
             !is_detectable
         );
+        assert_eq!(
+            has_vote_floor(&open_store("closed").restored.log),
+            !is_detectable
+        );
+        assert_eq!(
+            ["moved", "backup", "closed"].map(is_closed_copy),
+            [false, false, is_detectable]
+        );
     }
+    morrow_storage::VoteLog::mark_lost(open_directory("closed")).unwrap();
+    assert!(!is_closed_copy("closed"));
 }
