@@ -33,6 +33,8 @@ These details came from attacking the design:
 - A member whose HPKE share is invalid does not complain if the other one decrypts. A complaint would make it wait for reveals that it does not need.
 - A signer relays the accusation with the reveals, which do not count without it.
 
+I missed three more: [a zero secret](bug-zero-repetitions-lose-key.md), [a retracted reveal](bug-false-claim-retracts-reveal.md) and [a flood](bug-author-limit-hides-decided-dealing.md).
+
 ## A second cause
 
 I expected that to be all. The seeded test then ran with one honest member skipped beside f hostile ones, and still lost the key. A change could present a card that had served

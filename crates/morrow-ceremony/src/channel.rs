@@ -11,7 +11,7 @@ use morrow_types::ValidatorIndex;
 
 use crate::files::{read_untrusted_file, replace_file};
 
-/// An honest member of 300 writes about 200 KiB. The limit keeps a flood from displacing others.
+/// An honest member of 300 writes about 500 KiB. The limit keeps a flood from displacing others.
 const MAX_BYTES_PER_AUTHOR: usize = 4 * 1024 * 1024;
 const MAX_WARNING_COUNT: usize = 20;
 
@@ -19,6 +19,8 @@ pub struct Channel {
     path: PathBuf,
     messages: BTreeMap<Digest, Message>,
     bytes_by_author: BTreeMap<ValidatorIndex, usize>,
+    /// The files above their author's limit.
+    excess_paths: Vec<PathBuf>,
     pub ignored_file_count: usize,
 }
 
@@ -29,6 +31,7 @@ impl Channel {
             path: path.to_owned(),
             messages: BTreeMap::new(),
             bytes_by_author: BTreeMap::new(),
+            excess_paths: Vec::new(),
             ignored_file_count: 0,
         };
         let describe_failure = || format!("cannot read the channel {}", path.display());
@@ -47,7 +50,24 @@ impl Channel {
             }
         }
         (channel.iter_messages().cloned()).for_each(|message| message_set.insert(message));
+        while channel.read_needed_files(message_set) > 0 {}
         Ok(channel)
+    }
+
+    /// Keeps an author from hiding its part of the decision behind its own flood. Returns the number of files added.
+    fn read_needed_files(&mut self, message_set: &mut MessageSet) -> usize {
+        let add_file = |path: &mut PathBuf| {
+            let message = read_message(path, message_set.get_roster()).ok();
+            let Some(message) = message.filter(|message| message_set.needs_message(message)) else {
+                return false;
+            };
+            self.messages.insert(message.get_digest(), message.clone());
+            message_set.insert(message);
+            true
+        };
+        let count = self.excess_paths.extract_if(.., add_file).count();
+        self.ignored_file_count -= count;
+        count
     }
 
     pub fn iter_messages(&self) -> impl Iterator<Item = &Message> {
@@ -64,8 +84,7 @@ impl Channel {
     }
 
     fn read_file(&mut self, path: &Path, roster: &Roster) -> Result<()> {
-        let bytes = read_untrusted_file(path, MAX_MESSAGE_BYTES + 1)?;
-        let message = Message::decode(roster, &bytes)?;
+        let message = read_message(path, roster)?;
         if self.messages.contains_key(&message.get_digest()) {
             return Ok(());
         }
@@ -73,7 +92,10 @@ impl Channel {
             .bytes_by_author
             .entry(message.get_author())
             .or_default();
-        *total_bytes += bytes.len();
+        *total_bytes += message.as_bytes().len();
+        if *total_bytes > MAX_BYTES_PER_AUTHOR {
+            self.excess_paths.push(path.to_owned());
+        }
         ensure!(
             *total_bytes <= MAX_BYTES_PER_AUTHOR,
             "{} wrote more than the limit of {MAX_BYTES_PER_AUTHOR} bytes",
@@ -82,4 +104,11 @@ impl Channel {
         self.messages.insert(message.get_digest(), message);
         Ok(())
     }
+}
+
+fn read_message(path: &Path, roster: &Roster) -> Result<Message> {
+    Ok(Message::decode(
+        roster,
+        &read_untrusted_file(path, MAX_MESSAGE_BYTES + 1)?,
+    )?)
 }

@@ -153,13 +153,13 @@ pub struct ReceivedDealing {
     g2_polynomial: OnceLock<Result<Polynomial<G2>, DealingError>>,
     verdict: OnceLock<Result<(), DealingError>>,
     /// The results of [`Self::has_invalid_encryption`], by recipient.
-    encryption_verdicts: Vec<OnceLock<bool>>,
+    encryption_verdicts: OnceLock<Vec<OnceLock<bool>>>,
 }
 
 impl ReceivedDealing {
     pub fn new(roster: Arc<Roster>, dealer: ValidatorIndex, dealing: Arc<Dealing>) -> Self {
         Self {
-            encryption_verdicts: vec![OnceLock::new(); roster.get_member_count()],
+            encryption_verdicts: OnceLock::new(),
             roster,
             dealer,
             dealing,
@@ -224,7 +224,11 @@ impl ReceivedDealing {
 
     /// Returns whether the verifiable encryption for `recipient` proves the dealer dishonest.
     pub fn has_invalid_encryption(&self, recipient: ValidatorIndex) -> bool {
-        let verdict = self.encryption_verdicts.get(recipient.as_usize());
+        let create_cells = || vec![OnceLock::new(); self.roster.get_member_count()];
+        let verdict = self
+            .encryption_verdicts
+            .get_or_init(create_cells)
+            .get(recipient.as_usize());
         let Some((verdict, shares)) = verdict.zip(self.dealing.verifiable_shares.as_ref()) else {
             return false;
         };
@@ -239,7 +243,7 @@ impl ReceivedDealing {
         self.compute_public_share(recipient) == Some(G1::generator() * *share)
     }
 
-    fn compute_public_share(&self, recipient: ValidatorIndex) -> Option<G1> {
+    pub fn compute_public_share(&self, recipient: ValidatorIndex) -> Option<G1> {
         Some(self.get_g1_polynomial().ok()?.evaluate_share(recipient.0))
     }
 

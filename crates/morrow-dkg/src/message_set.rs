@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, Field, Scalar};
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use crate::dealing::ReceivedDealing;
-use crate::message::{Ballot, Body};
+use crate::message::{Ballot, Body, RevealedShare};
 use crate::transcript::ReceivedTranscript;
 use crate::validation::ValidationResult;
 use crate::{DealingError, Fault, Message, Roster, Round};
@@ -82,6 +82,44 @@ impl MessageSet {
         }
         self.messages.insert(digest, message);
         self.validation = OnceLock::new();
+    }
+
+    /// Returns whether a member may need `message` to compute its share of the decided transcript.
+    /// That holds for a bounded number of one author's messages, if each is then inserted.
+    pub fn needs_message(&self, message: &Message) -> bool {
+        let mut signed_ballots = (self.signatures.iter())
+            .filter(|(_, signers)| signers.len() >= self.roster.get_honest_threshold())
+            .map(|(ballot, _)| ballot);
+        let is_decided = |dealing: &Digest| {
+            (self.get_decision()).is_some_and(|ballot| {
+                self.transcripts[&ballot.transcript]
+                    .transcript
+                    .contains(dealing)
+            })
+        };
+        let is_missing = |revealed: &RevealedShare| {
+            let exposure = self.get_validation().exposures.get(&revealed.dealing);
+            is_decided(&revealed.dealing)
+                && exposure.is_some_and(|it| {
+                    it.shares.len() < self.roster.get_quorum()
+                        && !it.shares.contains_key(&message.author)
+                })
+                && Scalar::from_bytes(&revealed.share).is_some_and(|share| {
+                    self.dealings[&revealed.dealing].check_share(message.author, &share)
+                })
+        };
+        match &message.body {
+            Body::Proposal(round, transcript) => {
+                let digest = transcript.compute_digest(&self.roster);
+                self.roster.get_coordinator(*round) == message.author
+                    && !self.transcripts.contains_key(&digest)
+                    && signed_ballots.any(|ballot| ballot.transcript == digest)
+            }
+            Body::Signature(own) => signed_ballots.any(|ballot| ballot == own),
+            Body::Dealing(_) => is_decided(&message.get_digest()),
+            Body::Reveal(shares) => shares.iter().any(is_missing),
+            _ => false,
+        }
     }
 
     /// Returns the roster.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use morrow_crypto::{Digest, Field, Scalar, SignedShares, Verifier};
+use morrow_crypto::{Digest, Field, G1, Group, Scalar, SignedShares, Verifier};
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use crate::genesis::get_seed_statement;
@@ -51,6 +51,8 @@ pub struct Exposure {
     pub shares: BTreeMap<ValidatorIndex, Scalar>,
     /// The digests of the messages that hold `shares`.
     pub reveals: Vec<Digest>,
+    /// By holder, so that each further reveal costs one multiplication.
+    public_shares: BTreeMap<ValidatorIndex, Option<G1>>,
 }
 
 #[derive(Default)]
@@ -60,7 +62,8 @@ pub struct ValidationResult {
     pub exposures: BTreeMap<Digest, Exposure>,
     /// Valid shares of `seed(0)` for the decided transcript.
     pub seed_shares: BTreeMap<ValidatorIndex, Arc<SignedShares>>,
-    /// Their further complaints and reveals are skipped, which bounds the work that they cause.
+    /// Their further complaints and accusations are skipped, which bounds the work that they cause.
+    /// Their valid reveals still count, because a skipped member may need them for its share.
     false_claimants: ValidatorSet,
 }
 
@@ -203,20 +206,22 @@ impl ValidationResult {
         let Some(exposure) = self.exposures.get_mut(&revealed.dealing) else {
             return;
         };
-        if self.false_claimants.contains(author)
-            || exposure.shares.contains_key(&author)
+        if exposure.shares.contains_key(&author)
             || exposure.shares.len() == message_set.roster.get_quorum()
         {
             return;
         }
         let dealing = &message_set.dealings[&revealed.dealing];
-        match Scalar::from_bytes(&revealed.share).filter(|s| dealing.check_share(author, s)) {
+        let expected = *(exposure.public_shares.entry(author))
+            .or_insert_with(|| dealing.compute_public_share(author));
+        match Scalar::from_bytes(&revealed.share)
+            .filter(|&share| Some(G1::generator() * share) == expected)
+        {
             Some(share) => {
                 exposure.shares.insert(author, share);
                 exposure.reveals.push(message.get_digest());
             }
             None => {
-                self.false_claimants.insert(author);
                 let evidence = [message, &message_set.messages[&revealed.dealing]];
                 self.blame(author, Offense::InvalidReveal(dealing.dealer), &evidence);
             }

@@ -9,7 +9,7 @@
 //! therefore predict the exact set of hidden repetitions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{Digest, Field, G1, Group, Scalar, hash_parts};
+use morrow_crypto::{Digest, Element, Field, G1, Group, Scalar, hash_parts};
 use morrow_types::ValidatorIndex;
 use zeroize::Zeroizing;
 
@@ -121,11 +121,14 @@ impl<const REPETITION_COUNT: usize, const HIDDEN_COUNT: usize>
         let mut masked_shares = ciphertext.masked_shares.iter();
         let recompute_points = |repetition: &Repetition| match repetition {
             Repetition::Opened(secret) => {
-                let secret = Scalar::from_bytes(secret)?;
+                // With `r = 0` a repetition could be opened, but would not decrypt if it were hidden.
+                let secret =
+                    Scalar::from_bytes(secret).filter(|&secret| secret != Scalar::zero())?;
                 let mask = derive_mask(&context, card_point * secret);
                 Some((commit_scalar(&secret), commit_scalar(&mask)))
             }
             Repetition::Hidden(point) => {
+                G1::from_bytes(point)?;
                 let masked_share = Scalar::from_bytes(masked_shares.next()?)?;
                 let mask_point = G1::generator() * masked_share - public_share;
                 Some((*point, mask_point.to_bytes()))

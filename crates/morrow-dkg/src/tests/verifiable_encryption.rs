@@ -1,6 +1,6 @@
 //! The encryption that protects absent members, and the accusations that rely on it.
 
-use morrow_crypto::{Field, G1, Group, Scalar};
+use morrow_crypto::{Element, Field, G1, Group, Scalar};
 use morrow_types::encode;
 use zeroize::Zeroizing;
 
@@ -8,7 +8,7 @@ use super::fixture::*;
 use super::random::set_seed;
 use crate::dealing::{Dealing, draw_polynomial, draw_scalar};
 use crate::key_exchange::{EphemeralSecret, get_card_point};
-use crate::message::{Accusation, Body};
+use crate::message::{Accusation, Body, RevealedShare};
 use crate::verifiable_encryption::{FullEncryption, VerifiableEncryption, derive_mask};
 use crate::{DealingError, Message, Offense, StepOptions};
 
@@ -188,4 +188,76 @@ fn dealing_without_verifiable_shares_does_not_prevent_a_skip() {
     ceremony.run_round(&mut message_set, 0..3, 0);
     assert_eq!(list_dealers(&message_set), [0, 1, 2]);
     assert!(message_set.get_faults().is_empty());
+}
+
+#[test]
+fn dealer_cannot_withdraw_its_revealed_share_with_false_claims() {
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    let message = ceremony.deal_with_offset(DEALER, &[RECIPIENT], 1);
+    let dealing = message.get_digest();
+    message_set.insert(message);
+    ceremony.run_round(&mut message_set, 0..3, 0);
+    assert!(message_set.is_complete());
+
+    let accusation = Body::Accusation(Accusation {
+        dealing: message_set.get_usable_dealings()[&to_index(1)],
+        recipient: to_index(2),
+    });
+    let reveals = (0..32).map(|byte| {
+        Body::Reveal(vec![RevealedShare {
+            dealing,
+            share: [byte; 32],
+        }])
+    });
+    for body in reveals.chain([accusation]) {
+        message_set.insert(ceremony.sign(DEALER, body));
+    }
+    ceremony.run_round(&mut message_set, 1..4, 0);
+    ceremony.assert_working_key(&message_set, 1..4);
+}
+
+#[test]
+fn repetitions_with_a_zero_secret_do_not_verify() {
+    let ((ceremony, _), share) = (Ceremony::new(4), draw_scalar());
+    let (roster, dealer) = (&ceremony.roster, to_index(DEALER));
+    let masks = Vec::from_iter(roster.iter_members().map(|member| {
+        let mask = derive_mask(&roster.get_share_context(dealer, member), G1::zero());
+        Some(Zeroizing::new(vec![mask; 4]))
+    }));
+    let encryption = VerifiableEncryption::<4, 2>::encrypt_with_masks(
+        roster,
+        dealer,
+        |_| share,
+        &[Scalar::zero(); 4],
+        &masks,
+    );
+    assert_eq!(
+        verify_and_decrypt(&ceremony, &encryption, share),
+        (false, false)
+    );
+}
+
+#[test]
+fn needed_messages_of_a_flooding_dealer_yield_the_skipped_share() {
+    let (ceremony, mut late_set) = Ceremony::new(4);
+    let mut full_set = late_set.clone();
+    full_set.insert(ceremony.deal_with_offset(DEALER, &[RECIPIENT], 1));
+    ceremony.run_round(&mut full_set, 0..3, 0);
+    full_set.insert(ceremony.deal_honestly(DEALER));
+    for _ in 0..6 {
+        for message in full_set.messages.values() {
+            if message.author != to_index(DEALER) || late_set.needs_message(message) {
+                late_set.insert(message.clone());
+            }
+        }
+        ceremony.step_until_idle(&mut late_set, 3..4, StepOptions::default());
+    }
+    ceremony.assert_working_key(&late_set, 1..4);
+    let mut kinds = Vec::from_iter(
+        late_set
+            .iter_messages_of(to_index(DEALER))
+            .map(Message::get_kind),
+    );
+    kinds.sort();
+    assert_eq!(kinds, ["dealing", "proposal", "reveal", "signature"]);
 }
