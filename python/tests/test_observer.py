@@ -306,10 +306,10 @@ def test_recent_block_without_a_ready_source_is_not_ready(
         wait_until("the archive is stored", lambda: get_status(address).durable_height > 0)
         assert not get_status(address).is_ready
         source.streamer = create_forger(get_address(devnet, 0), lambda _: None)
-        height = get_status(get_address(devnet, 0)).durable_height
+        # The first round catches up, and the second follows live blocks.
         for _ in range(2):
+            height = get_status(get_address(devnet, 0)).durable_height
             wait_until("blocks arrive", partial(has_passed, address, height + 10))
-            height = get_status(address).durable_height
         assert not get_status(address).is_ready
         source.status.is_ready = True
         wait_until("the observer is ready", lambda: get_status(address).is_ready)

@@ -12,7 +12,7 @@ import grpc
 import pytest
 
 from mock_network import MockNetwork, fail_call, wait_for_cancellation
-from morrow_client import Acknowledged, Unknown
+from morrow_client import Acknowledged, Unknown, UnknownCause
 from morrow_client._connection import Connection
 from morrow_client._proto import morrow_pb2 as proto
 from test_submit import BUSY, order_transfers, respond_with
@@ -91,3 +91,22 @@ def test_stall_causes_few_resends(mock: MockNetwork) -> None:
         outcomes = client.submit_all(transfers, timeout_s=2)
     assert all(isinstance(outcome, Unknown) for outcome in outcomes)
     assert start_call.call_count < 1.5 * len(transfers)
+
+
+def test_transfers_beyond_the_window_are_not_queued_for_the_link(mock: MockNetwork) -> None:
+    """No receipt arrives, as behind a full link, so the window keeps its size of 256 KiB."""
+    mock.set_responders(wait_for_cancellation)
+    key, network = mock.log.key, mock.log.network
+    transfers = [
+        key.sign_transfer(
+            network, receiver=key.public_key, amount=1, currency="EUR", memo=bytes(4096)
+        )
+        for _ in range(200)
+    ]
+    with patch.object(
+        Connection, "start_call", autospec=True, side_effect=Connection.start_call
+    ) as start_call:
+        outcomes = mock.create_client(1).submit_all(transfers, timeout_s=3)
+    messages = {call.args[2] for call in start_call.call_args_list if call.args[1] == "Submit"}
+    assert len(messages) <= 64
+    assert outcomes[-1] == Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")

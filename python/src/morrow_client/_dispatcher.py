@@ -64,6 +64,8 @@ class Pending(Generic[Result]):
     failover_times: list[float] = field(default_factory=list)
     # The time of the latest send, while a validator may hold the transfer.
     held_since: float | None = None
+    is_in_window: bool = False
+    has_awaited_window: bool = False
 
     def can_call(self, connection: Connection, now: float) -> bool:
         return (

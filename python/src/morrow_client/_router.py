@@ -13,6 +13,7 @@ from itertools import chain
 from statistics import median_high
 
 from ._pacer import Pacer, QueueState
+from ._send_window import SendWindow
 
 PREFERRED = 0
 
@@ -65,6 +66,7 @@ class Router:
         self, validator_count: int, delay_bound_s: float, attempt_timeout_s: float
     ) -> None:
         self.lock = threading.Lock()
+        self.window = SendWindow()
         self.attempt_timeout_s = attempt_timeout_s
         self._delay_bound_s = delay_bound_s
         self._links = [_Link(Pacer(delay_bound_s)) for _ in range(validator_count)]
@@ -77,7 +79,7 @@ class Router:
         self._tokens = _MAX_TOKENS
         self._submissions_since_probe = 0
         self._updated_at = self._progress_at = self._on_time_sent_at = -math.inf
-        self._saturated_at = self._period_started_at = -math.inf
+        self._saturated_at = self._blocked_at = self._period_started_at = -math.inf
         self._known_height = -1
         # Submissions less outcomes in the current period. A shed transfer does not count as an
         # outcome, or shedding would end the overload.
@@ -203,7 +205,12 @@ class Router:
 
     def record_saturation(self, now: float) -> None:
         """Records that no validator can take a new transfer."""
-        self._saturated_at = now
+        self._saturated_at = self._blocked_at = now
+
+    def record_full_window(self, now: float) -> None:
+        """While receipts are on time, the window is only growing."""
+        if self.window.is_late:
+            self._blocked_at = now
 
     def is_saturated(self, now: float) -> bool:
         """Spares each waiting transfer a search that has just failed."""
@@ -213,7 +220,7 @@ class Router:
         """Returns whether a transfer that no validator holds is the excess of an overload."""
         max_wait_s = _MAX_OVERLOAD_WAIT * self._delay_bound_s
         return (
-            submitted_at + max_wait_s <= now < self._saturated_at + max_wait_s
+            submitted_at + max_wait_s <= now < self._blocked_at + max_wait_s
             and self._growth_period_count >= _MIN_GROWTH_PERIODS
             and not self._is_stalled(now)
         )
@@ -223,7 +230,7 @@ class Router:
         period_s = self.attempt_timeout_s / 2
         if now < self._period_started_at + period_s:
             return
-        was_saturated = self._saturated_at > self._period_started_at
+        was_saturated = self._blocked_at > self._period_started_at
         is_stalled = self._is_stalled(now)
         may_be_overload = was_saturated and (not is_stalled or self._slow_period_count > 0)
         if may_be_overload and self._backlog_growth > self._dip_size:

@@ -12,6 +12,10 @@ from .network import Parameters
 from .outcome import Acknowledged, Conflict, Expired, Outcome, Unknown, UnknownCause
 
 _MIN_SUBMIT_TIMEOUT_S = 60.0
+# The next receipt may take this many times as long as the latest.
+_LATENCY_MARGIN = 1.5
+_MIN_REMAINING_S = 1.0
+_OVERLOADED = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
 
 
 def get_attempt_timeout_s(parameters: Parameters) -> float:
@@ -34,6 +38,8 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         super().__init__(connections, epochs, "Submit", timeout_s)
 
     def _update_timing(self) -> None:
+        # Each tick serves the oldest transfers first. Between ticks, no new one may overtake them.
+        self._is_window_full = False
         parameters = self._epochs.membership.latest.parameters
         self._attempt_timeout_s = get_attempt_timeout_s(parameters)
         default_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * self._attempt_timeout_s)
@@ -49,6 +55,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
     def _finish_request(self, pending: Pending[Outcome], result: Outcome, now: float) -> None:
         with self._router.lock:
             self._router.record_outcome()
+            self._leave_window(pending)
         super()._finish_request(pending, result, now)
 
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
@@ -61,6 +68,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             match pending.request.result or pending.request.last_failure:
                 case Acknowledged(receipt) | Conflict(receipt):
                     router.record_receipt(now, position, sent_at, receipt.height)
+                    router.window.record_receipt(
+                        now, pending.request.message, sent_at, self._attempt_timeout_s
+                    )
                     if self._epochs.membership.is_outdated_by(receipt.certified.header):
                         self._epochs.refresh_parameters()
                     if not pending.calls:
@@ -73,8 +83,26 @@ class SubmitDispatcher(Dispatcher[Outcome]):
                 case Unknown(UnknownCause.NO_ANSWER):
                     # The call has timed out, and the validator may still order the transfer.
                     return
-        if not pending.calls:
-            pending.held_since = None
+            if not pending.calls:
+                pending.held_since = None
+                self._leave_window(pending)
+
+    def _leave_window(self, pending: Pending[Outcome]) -> None:
+        if pending.is_in_window:
+            pending.is_in_window = False
+            self._router.window.remove_message(pending.request.message)
+
+    def _must_await_window(self, pending: Pending[Outcome], now: float) -> bool:
+        """A transfer that has waited too long for its receipt to arrive in time stays unsent."""
+        window = self._router.window
+        if self._is_window_full or not window.has_capacity(now):
+            self._is_window_full = pending.has_awaited_window = True
+            self._router.record_full_window(now)
+            pending.request.last_failure = _OVERLOADED
+            return True
+        remaining_s = pending.started_at + self._timeout_s - now
+        min_remaining_s = max(_LATENCY_MARGIN * window.latency_s, _MIN_REMAINING_S)
+        return pending.has_awaited_window and remaining_s < min_remaining_s
 
     def _start_missing_calls(self, pending: Pending[Outcome], now: float) -> None:
         if pending.request.get_concurrency() > 1:
@@ -91,7 +119,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         if held_since is None:
             if self._sheds_overload and router.is_excess(now, pending.started_at):
                 router.record_shedding()
-                pending.request.result = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
+                pending.request.result = _OVERLOADED
+                return
+            if self._must_await_window(pending, now):
                 return
         elif router.is_overtaken(now, held_since):
             for connection in pending.calls:
@@ -166,6 +196,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         if position != PREFERRED:
             pending.failover_times.append(now)
         pending.held_since = now
+        if not pending.is_in_window:
+            pending.is_in_window = True
+            self._router.window.add_message(pending.request.message)
         self._router.record_send(now, position)
         connection, network = self._connections[position], self._epochs.membership.network
         check = None if network.is_development else connection.server_user_check
