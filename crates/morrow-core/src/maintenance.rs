@@ -161,6 +161,24 @@ impl Status {
             && self.packages.iter().all(has_spare_member)
     }
 
+    /// Returns the inventory in the latest claim of `member`.
+    pub fn get_inventory(&self, member: MemberId) -> Option<&Inventory> {
+        Some(&self.peers.get(member.as_usize())?.claim.as_ref()?.inventory)
+    }
+
+    /// Returns whether f + 1 peers claim a part of the sender index that this validator has yet to fetch.
+    pub fn lacks_sender_index(&self) -> bool {
+        let is_available = |height| {
+            let inventories = self.members.iter().filter_map(|id| self.get_inventory(*id));
+            inventories.filter(|it| it.indexed.contains(height)).count()
+                > get_fault_count(self.members.len())
+        };
+        self.get_inventory(self.index).is_some_and(|own| {
+            (own.indexed.as_slice().iter())
+                .any(|range| range.start > 1 && is_available(range.start - 1))
+        })
+    }
+
     /// Returns what this validator, which stores `history`, might not get back after a wipe.
     ///
     /// Blocks and handovers prove themselves, so one honest holder among f + 1 is enough. A peer
@@ -172,8 +190,7 @@ impl Status {
         history: &RetainedHistory,
         is_in_service: impl Fn(MemberId) -> bool,
     ) -> Option<CopyShortage> {
-        let get_inventory =
-            |member: MemberId| Some(&*self.peers.get(member.as_usize())?.claim.as_ref()?.inventory);
+        let get_inventory = |member| self.get_inventory(member);
         let peers = (self.members.iter().copied())
             .filter(|member| *member != self.index && is_in_service(*member));
         let inventories = Vec::from_iter(peers.filter_map(get_inventory));

@@ -18,6 +18,7 @@ const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_STALL: &str = "the disk does not complete writes";
 const READ_STALL: &str = "the disk does not complete reads";
 const LATE_VOTES: &str = "this validator has not voted in time for most recent proposals; check its clock, disk and links";
+const MISSING_INDEX: &str = "this validator is still fetching the sender index of pruned blocks";
 const THREAD_STALL: &str = "the consensus thread is unresponsive";
 
 /// Returns the first reason whose condition holds.
@@ -175,7 +176,13 @@ impl Snapshot {
             })
         });
         let mut changes = self.status.packages.iter();
-        current_reason.or_else(|| changes.find_map(|change| self.get_next_epoch_reason(change)))
+        current_reason
+            .or_else(|| changes.find_map(|change| self.get_next_epoch_reason(change)))
+            .or_else(|| {
+                self.status
+                    .lacks_sender_index()
+                    .then(|| MISSING_INDEX.to_owned())
+            })
     }
 
     /// Safe to wipe means safe to stop, and that enough peers in service hold `history`.

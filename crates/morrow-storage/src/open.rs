@@ -16,8 +16,8 @@ use crate::permanent_log::{Contents, read_records};
 use crate::recovery::{
     ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
 };
-use crate::retention::{Pruner, find_first_retained, find_pruning_height};
-use crate::sender_index::{index_expired_blocks, truncate_runs};
+use crate::retention::{Pruner, find_first_retained};
+use crate::sender_index::{PendingRuns, truncate_runs};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
 use crate::{BlockReader, DataLog, Disk, Options, SpaceLevel, StorageError, VoteLog};
@@ -155,15 +155,13 @@ fn free_space(
     epochs
         .iter()
         .for_each(|record| follow_epoch(&store, record));
-    if options.has_sender_indexer
-        && let Some(end_height) = find_first_retained(&store, &lane_indexes)?
-    {
-        // Without space for a run, the blocks that are already indexed can still be pruned.
-        index_expired_blocks(&store, directory, end_height).ok();
-    }
-    let Some(first_height) = find_pruning_height(&store, &lane_indexes)? else {
+    let Some(mut first_height) = find_first_retained(&store, &lane_indexes)? else {
         return Ok(());
     };
+    let mut pending_runs = PendingRuns::default();
+    if options.has_sender_indexer {
+        first_height = pending_runs.index_blocks(&store, directory, first_height)?;
+    }
     store.get_catalog_mut().pin_blocks(network, &lane_indexes);
     store.get_catalog_mut().prune_blocks(first_height);
     let manifest = Manifest::read(directory)?;
@@ -171,6 +169,7 @@ fn free_space(
     let replay_segment = manifest.as_ref().map_or(last_segment, |it| it.segment);
     let mut pruner = Pruner::new(replay.first_files, replay.history.highest_heights);
     pruner.delete_files(&store, replay_segment)?;
+    pending_runs.write_runs(directory)?;
     manifest.map_or(Ok(()), |manifest| {
         Manifest {
             first_height,

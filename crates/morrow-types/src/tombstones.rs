@@ -60,7 +60,15 @@ impl TombstonePage {
     /// Nothing certifies an absence, and honest pages differ because validators prune at other
     /// heights. So each height is chosen between two honest ones, where an absent sender has height 0.
     /// A liar can then neither hide a transfer nor add a sender.
-    pub fn combine_pages(pages: &[&Self], honest_threshold: usize) -> Option<Self> {
+    ///
+    /// With few answers, no such height may exist for a sender that `has_later_transfer`, above the
+    /// query. It gets the lowest height that is at least an honest one. An honest peer that has merged
+    /// the later transfer would give the highest.
+    pub fn combine_pages(
+        pages: &[&Self],
+        honest_threshold: usize,
+        has_later_transfer: impl Fn(u64) -> bool,
+    ) -> Option<Self> {
         let mut end_prefixes = Vec::from_iter(pages.iter().map(|page| page.end_prefix));
         end_prefixes.sort_unstable();
         let mut combined = Self {
@@ -82,7 +90,9 @@ impl TombstonePage {
                 listed_index.map_or(0, |index| listed[index].height)
             };
             let height = get_sorted_height(honest_threshold - 1);
-            if height > get_sorted_height(answer_count - honest_threshold) {
+            if height > get_sorted_height(answer_count - honest_threshold)
+                && !has_later_transfer(sender_prefix)
+            {
                 combined.end_prefix = sender_prefix;
             } else if height > 0 {
                 combined.tombstones.push(Tombstone {
@@ -130,6 +140,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn two_pages_may_differ_only_in_a_sender_with_a_later_transfer() {
+        let pages = [
+            &create_page([(2, 3)], 9),
+            &create_page([(1, 8), (2, 8), (5, 8)], 9),
+        ];
+        let combined = TombstonePage::combine_pages(&pages, 2, |prefix| prefix < 5);
+        assert_eq!(combined, Some(create_page([(1, 8), (2, 8)], 5)));
+    }
+
     proptest! {
         #[test]
         fn two_liars_neither_change_a_page_nor_block_three_honest_ones(
@@ -139,7 +159,7 @@ mod tests {
         ) {
             let mut pages = vec![create_page(truth.clone(), 6); honest_count];
             pages.extend(lies.into_iter().map(|(heights, end)| create_page(heights, end)));
-            let combined = TombstonePage::combine_pages(&Vec::from_iter(&pages), 3);
+            let combined = TombstonePage::combine_pages(&Vec::from_iter(&pages), 3, |_| false);
             let end_prefix = combined.as_ref().map(|page| page.end_prefix);
             prop_assert_eq!(combined, end_prefix.map(|end| create_page(truth, end)));
             prop_assert!(honest_count < 3 || end_prefix == Some(6));

@@ -100,7 +100,7 @@ pub fn propose_change(
         format_members(&absent),
         describe_tolerance(proposed.change.members.len(), absent.len())
     );
-    if !request.removed_members.is_empty() && !request.allows_history_loss {
+    if !request.allows_history_loss {
         check_history(network, &proposed.change, &request.removed_members)?;
     }
     create_public_file(&channel.join(CHANGE_FILE_NAME), text)?;

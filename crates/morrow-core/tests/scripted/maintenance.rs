@@ -3,7 +3,7 @@
 use std::iter::once;
 use std::sync::Arc;
 
-use morrow_core::DataKind;
+use morrow_core::{DataKind, Status};
 use morrow_storage::{BlockReader, SenderIndexer};
 use morrow_types::*;
 
@@ -276,6 +276,14 @@ fn wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch() {
         };
         let shortage = status.find_copy_shortage(&history, |_| true);
         assert_eq!(shortage.is_none(), is_safe, "{first_heights:?}");
+        let last = Status {
+            index: to_member(3),
+            ..status.clone()
+        };
+        assert_eq!(
+            last.lacks_sender_index(),
+            first_heights[1] < first_heights[3]
+        );
     }
 }
 

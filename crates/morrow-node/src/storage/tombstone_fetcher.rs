@@ -222,7 +222,13 @@ impl Download {
                 .iter()
                 .filter_map(|member| Some(&**answers.get(member)?)),
         );
-        TombstonePage::combine_pages(&pages, get_fault_count(members.len()) + 1)
-            .filter(|_| snapshot.is_ready())
+        let end_height = pages.first()?.query.heights.end;
+        let has_later_transfer = |prefix| self.blocks.has_indexed_transfer(prefix, end_height);
+        TombstonePage::combine_pages(
+            &pages,
+            get_fault_count(members.len()) + 1,
+            has_later_transfer,
+        )
+        .filter(|_| snapshot.is_ready())
     }
 }

@@ -1,5 +1,7 @@
 //! What a start does to the sender index before any block is stored.
 
+use std::ops::RangeInclusive;
+
 use super::entry::{Entry, read_run_entries};
 use super::run::Run;
 use crate::directory::Directory;
@@ -39,23 +41,44 @@ pub(crate) fn truncate_runs(store: &Store) -> Result<()> {
     Ok(())
 }
 
-/// Indexes the lowest blocks up to about `end_height`, so that retention can free a full volume.
-/// `store` may be read-only, and `directory` is its writable directory.
-pub(crate) fn index_expired_blocks(
-    store: &Store,
-    directory: &Directory,
-    end_height: u64,
-) -> Result<()> {
-    let min_free_bytes = directory.get_space()?.free_bytes / 2;
-    for _ in 0..MAX_START_RUNS {
-        let first_height = store.find_first_unindexed()?.unwrap_or(end_height);
-        if first_height >= end_height || directory.get_space()?.free_bytes <= min_free_bytes {
-            break;
-        }
-        let result = read_run_entries(store, first_height..end_height);
-        if let Some((heights, entries)) = ignore_damage(result)?.flatten() {
-            Run::create(directory, heights, entries.into_iter().map(Ok))?;
+/// The runs for which a full volume has no space until their blocks are deleted.
+#[derive(Default)]
+pub(crate) struct PendingRuns(Vec<(RangeInclusive<u64>, Vec<Entry>)>);
+
+impl PendingRuns {
+    /// Indexes the lowest blocks below `end_height`, and returns the height below which all are indexed.
+    /// `store` may be read-only, and `directory` is its writable directory.
+    pub fn index_blocks(
+        &mut self,
+        store: &Store,
+        directory: &Directory,
+        end_height: u64,
+    ) -> Result<u64> {
+        let mut run_count = 0;
+        loop {
+            let mut unindexed = store.list_unindexed()?;
+            self.0
+                .iter()
+                .for_each(|(heights, _)| unindexed.remove(heights.clone()));
+            unindexed.remove(end_height..=u64::MAX);
+            let Some(heights) = unindexed.first().filter(|_| run_count < MAX_START_RUNS) else {
+                return Ok(unindexed
+                    .first()
+                    .map_or(end_height, |heights| *heights.start()));
+            };
+            if let Some((heights, entries)) =
+                ignore_damage(read_run_entries(store, heights.clone()))?.flatten()
+                && Run::create(directory, heights.clone(), entries.iter().copied().map(Ok)).is_err()
+            {
+                self.0.push((heights, entries));
+            }
+            run_count += 1;
         }
     }
-    Ok(())
+
+    pub fn write_runs(self, directory: &Directory) -> Result<()> {
+        (self.0.into_iter()).try_for_each(|(heights, entries)| {
+            Run::create(directory, heights, entries.into_iter().map(Ok)).map(drop)
+        })
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rangemap::RangeInclusiveSet;
+
 use super::entry::{Entry, read_block_entries};
 use super::run::Run;
 use crate::error::Result;
@@ -53,9 +55,16 @@ impl Tail {
 }
 
 impl Store {
-    /// Returns the lowest retained block that is stored and is in no run. The tail does not count,
-    /// because a restart loses it.
     pub fn find_first_unindexed(&self) -> Result<Option<u64>> {
+        Ok(self
+            .list_unindexed()?
+            .first()
+            .map(|heights| *heights.start()))
+    }
+
+    /// Returns the retained blocks that are stored and are in no run. The tail does not count,
+    /// because a restart loses it.
+    pub fn list_unindexed(&self) -> Result<RangeInclusiveSet<u64>> {
         let mut indexed = self.senders.list_run_heights();
         // A start applies retention before the indexer has loaded the runs.
         if indexed.is_empty() && self.senders.lock_suspended_runs().is_empty() {
@@ -70,7 +79,7 @@ impl Store {
         indexed
             .into_iter()
             .for_each(|heights| unindexed.remove(heights));
-        Ok(unindexed.first().map(|heights| *heights.start()))
+        Ok(unindexed)
     }
 }
 

@@ -69,6 +69,22 @@ impl BlockReader {
         }))
     }
 
+    /// Returns whether a run shows a transfer of a sender with `prefix` at `height` or above.
+    pub fn has_indexed_transfer(&self, prefix: u64, height: u64) -> bool {
+        let first = Entry::from_prefix(prefix, height);
+        let runs = self.store.senders.lock_runs().clone();
+        let read_next = |run: Run| {
+            run.iter_entries(&self.store.directory, Some(first))
+                .ok()?
+                .next()?
+                .ok()
+        };
+        let later_runs = runs.into_values().filter(|run| run.last_height >= height);
+        later_runs
+            .filter_map(read_next)
+            .any(|entry| entry.has_same_sender(first))
+    }
+
     /// Durably writes `tombstones`, which are ascending and include every sender of the blocks at
     /// `heights`. Pass the result to [`crate::SenderIndexer::adopt_run`].
     pub fn write_tombstones(

@@ -448,11 +448,13 @@ fn start_does_not_prune_the_blocks_of_a_truncated_run() {
 
 #[test]
 fn unindexed_directory_on_a_full_volume_is_pruned() {
-    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
-    let mut opened = open_disk(&disk, create_options(None)).unwrap();
-    (0..400).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[BUSY])));
-    disk.set_capacity(Some(disk.get_used_bytes() * 1000 / 985));
-    check_pruning(&disk, &mut chain);
+    for used_percent in [99, 100] {
+        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+        let mut opened = open_disk(&disk, create_options(None)).unwrap();
+        (0..400).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[BUSY])));
+        disk.set_capacity(Some(disk.get_used_bytes() * 100 / used_percent));
+        check_pruning(&disk, &mut chain);
+    }
 }
 
 #[test]
@@ -525,6 +527,8 @@ fn check_tombstone_transfer(options: Options) {
     assert_eq!(read_all_tombstones(&source.reader, 1..90), None);
     let tombstones = read_all_tombstones(&source.reader, 1..71).unwrap();
     assert_eq!(tombstones.len(), 70 * 20 + 2);
+    let has_rare_transfer = |height| source.reader.has_indexed_transfer(0x0202_0202_0202, height);
+    assert!(has_rare_transfer(10) && !has_rare_transfer(11));
 
     let mut indexer = SenderIndexer::new(&target.reader);
     indexer.update_index().unwrap();
