@@ -21,7 +21,8 @@ There are two questions, and each now has one rule.
 - **Which branch is current?** The one that f + 1 members report. No rule on the blocks alone can work, because two restores of one backup yield branches that are symmetric.
   A validator ignores blocks of another branch, does not count their holders toward readiness, and exits if f + 1 members hold them.
 
-An observer stores no block of another branch. While its log does not grow it compares its sources' last blocks with its own, and exits if more than f of them, and most that answer, conflict.
+An observer asks its sources for their branch at its start, and whenever its log stops growing. It takes that of more than f sources that are a majority of the answers, leaves a source of another branch,
+and exits if its own blocks are abandoned. The first version asked only during a stall. In a run on real processes, an observer whose log ended below the fork then followed the returning validator.
 
 ## Options
 
@@ -39,7 +40,7 @@ Each later block is 64 bytes larger, and 24 more for each recovery. `DurableHead
 The list holds 16 recoveries. Beyond that the oldest branches merge, and a log that ends in one of them counts as abandoned.
 With more than 252 validators, a full list beside full early ranges would exceed the limit of 0.3.0's Rust client on lane indexes.
 
-A recovery under release 0.3.0 left no entry. An observer whose log ends below the fork can still follow a source to the abandoned branch, and then exits.
+A recovery under release 0.3.0 left no entry. By reading, a client that follows blocks makes no such survey. From below the fork, a node that serves the abandoned branch can still lead it there.
 
 ## Test
 

@@ -30,11 +30,22 @@ No protocol can close the case of snapshots. Take four validators: A and hostile
 A and D now see exactly what they would see after a power cut at that point with C down, from which they must resume. So `--recover` stays required for snapshots,
 and the simulator keeps its exemption, because its rollback is one.
 
+Every start already asks the peers for the validator's latest vote. These further narrowings were considered by reasoning, and not built:
+
+| Narrowing | Why the guarantee stays the same |
+|---|---|
+| Peers store each validator's latest vote | In the run above, only C and B have ever received the forgotten votes. |
+| Wait for all peers, or abstain from the open views, until a timeout | The timeout must end, or one validator that is down would prevent every restart. B and a slow C only have to outlast it. |
+| Resume every start through a recovery view | A, B and D would then abandon the block that C has acknowledged. |
+
+Each would avoid some conflicting votes while nobody is hostile, where one such validator cannot fork the log. A rule that uses only the restored disk and messages cannot do more,
+because A's inputs are the same in both runs. That takes state that no snapshot restores, such as a hardware counter.
+
 ## Cost
 
 Each vote waits for two syncs instead of one. `storage-vote-log.md` measured about 0.3 ms for each. All fixes of this release together moved the p99 of seven local validators at 20,000 transfers/s
 from 1,119 to 1,127 ms to 1,127 to 1,130 ms, in three alternating runs each of `morrow bench load --rate 20000 --duration 15 --warmup 3` on an idle 32-core AMD EPYC.
-A validator that is moved by copying its data directory recovers first. If more than f are copied at once, they need `--accept-lost-votes`.
+A validator that is moved by copying its data directory recovers first. If more than f are copied at once, `bug-moved-devnet-never-resumes.md` applies.
 
 ## Test
 

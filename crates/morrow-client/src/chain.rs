@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use morrow_crypto::{CertificateVerifier, Digest, PublicKey};
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, LogHeader, MerkleTree, Network,
-    ProofError, Receipt, TransferList, TransferRef, hash_lane_indexes, hash_leaf,
+    BlockBody, BlockChunk, BranchPosition, CertifiedHeader, DurableBlock, Height, LogHeader,
+    MerkleTree, Network, ProofError, Receipt, RecoveryHistory, TransferList, TransferRef,
+    hash_lane_indexes, hash_leaf,
 };
 use rayon::prelude::*;
 
@@ -25,6 +26,8 @@ pub enum ChainError {
     BrokenChain(Height),
     #[error("the lane indexes of height {0} do not match the header's lanes_digest")]
     WrongLaneIndexes(Height),
+    #[error("the block of height {0} is on a branch that a recovery has abandoned")]
+    AbandonedBlock(Height),
     #[error(transparent)]
     Proof(#[from] ProofError),
 }
@@ -108,6 +111,8 @@ pub struct ChainVerifier {
     next_link: Option<(Digest, u64)>,
     partial: Option<PartialBlock>,
     requires_lane_indexes: bool,
+    /// Blocks that these exclude are refused, if lane indexes are required.
+    pub(crate) recoveries: RecoveryHistory,
 }
 
 impl ChainVerifier {
@@ -125,6 +130,7 @@ impl ChainVerifier {
             next_link,
             partial: None,
             requires_lane_indexes: false,
+            recoveries: RecoveryHistory::default(),
         }
     }
 
@@ -143,6 +149,7 @@ impl ChainVerifier {
     pub(crate) fn create_sibling(&self) -> Self {
         Self {
             verifier: self.verifier.clone(),
+            recoveries: self.recoveries.clone(),
             partial: None,
             ..*self
         }
@@ -210,6 +217,10 @@ impl ChainVerifier {
         }
         if self.requires_lane_indexes {
             check_lane_indexes(header, &lane_indexes)?;
+            let position = BranchPosition::from_block(&self.network, header, &lane_indexes);
+            if self.recoveries.excludes_block(&position) {
+                return Err(ChainError::AbandonedBlock(header.height));
+            }
         }
         Ok(PartialBlock {
             certified,

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use futures::future::join_all;
 use morrow_client::{Connector, FollowConfig, Follower, VerifiedBlock};
 use morrow_types::{Height, get_fault_count};
@@ -27,7 +27,11 @@ const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 impl Observer {
     /// Stores every missing block at `heights`, or fails if no source provides one.
     pub async fn fill_range(&self, heights: RangeInclusive<Height>) -> Result<()> {
-        for gap in self.list_gaps(heights) {
+        let gaps = self.list_gaps(heights);
+        if !gaps.is_empty() {
+            self.survey_sources().await?;
+        }
+        for gap in gaps {
             self.fill_gap(gap).await??;
         }
         Ok(())
@@ -35,22 +39,15 @@ impl Observer {
 
     /// Stores new blocks without end. It skips the ones that the sources have pruned.
     pub(crate) async fn follow_log(&self) -> Result<()> {
+        self.survey_sources().await?;
         let mut sources = self.sources.subscribe();
         let follow_after =
             |height: Height| self.create_follower(self.get_sources(), height.plus(1), None);
         let mut height = self.replica.blocks.get_height();
-        let (mut follower, mut first_source_index) = (follow_after(height), 0);
+        let mut follower = follow_after(height);
         loop {
             let later_block = tokio::select! {
                 result = follower.next_block() => match result {
-                    Ok(Some(block)) if self.is_on_other_branch(&block) => {
-                        tracing::warn!(height = height.0 + 1, "a source has sent a block of another branch");
-                        let mut rotated = self.get_sources();
-                        first_source_index = (first_source_index + 1) % rotated.len();
-                        rotated.rotate_left(first_source_index);
-                        follower = self.create_follower(rotated, height.plus(1), None);
-                        None
-                    }
                     Ok(block) => {
                         height = self.store_block(block.expect("the follower has no last height")).await?;
                         continue;
@@ -128,11 +125,6 @@ impl Observer {
                 }
             };
             match result.map_err(anyhow::Error::from) {
-                Ok(Some(block)) if self.is_on_other_branch(&block) => {
-                    break Err(anyhow!(
-                        "block {next_height} of a source is on another branch"
-                    ));
-                }
                 Ok(Some(block)) => next_height = self.store_block(block).await?.plus(1),
                 result => break result.map(drop),
             };
@@ -194,25 +186,12 @@ impl Observer {
             let Some(height) = get_claim(source).await else {
                 continue;
             };
-            let block = self.fetch_block(source, height).await;
-            if block
-                .as_ref()
-                .is_some_and(|it| !self.is_on_other_branch(it))
-            {
+            let mut follower = self.create_follower(vec![source.clone()], height, Some(height));
+            if let Ok(Ok(block)) = timeout(PROBE_BLOCK_TIMEOUT, follower.next_block()).await {
                 return block;
             }
         }
         None
-    }
-
-    pub(crate) async fn fetch_block(
-        &self,
-        source: &Connector,
-        height: Height,
-    ) -> Option<VerifiedBlock> {
-        let mut follower = self.create_follower(vec![source.clone()], height, Some(height));
-        let result = timeout(PROBE_BLOCK_TIMEOUT, follower.next_block()).await;
-        result.ok()?.ok()?
     }
 
     fn create_follower(
@@ -231,7 +210,7 @@ impl Observer {
             sources,
             config,
         );
-        follower.require_lane_indexes();
+        follower.require_branch(self.get_recoveries());
         follower
     }
 }

@@ -17,7 +17,7 @@ use anyhow::{Result, bail, ensure};
 use morrow_client::{Connector, NodeSurvey, VerifiedBlock};
 use morrow_crypto::GroupVerifier;
 use morrow_node::Replica;
-use morrow_types::{BranchPosition, Height, LogHeader, Network};
+use morrow_types::{BranchPosition, Height, LogHeader, Network, RecoveryHistory};
 use tokio::sync::{Mutex, watch};
 
 /// Fills a [`Replica`] with verified blocks.
@@ -28,6 +28,8 @@ pub struct Observer {
     sources: watch::Sender<Vec<Connector>>,
     /// The highest block that is stored or queued.
     tip: watch::Sender<BranchPosition>,
+    /// The result of the latest survey of the sources.
+    source_recoveries: watch::Sender<RecoveryHistory>,
     /// Held while handovers are fetched, so that each is stored once.
     handover_lock: Mutex<()>,
 }
@@ -46,6 +48,7 @@ impl Observer {
             network,
             verifier,
             sources: watch::Sender::new(sources),
+            source_recoveries: watch::Sender::default(),
             handover_lock: Mutex::default(),
         }
     }

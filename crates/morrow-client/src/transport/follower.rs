@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use morrow_api::proto;
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Height, Network};
+use morrow_types::{Height, Network, RecoveryHistory};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -117,6 +117,14 @@ impl Follower {
     /// Also leaves a validator whose lane indexes do not match `lanes_digest`.
     pub fn require_lane_indexes(&mut self) {
         self.requires_lane_indexes = true;
+    }
+
+    /// Like [`Self::require_lane_indexes`], and also leaves a validator whose blocks `recoveries`
+    /// exclude. Call it before the first [`Self::next_block`].
+    pub fn require_branch(&mut self, recoveries: RecoveryHistory) {
+        self.require_lane_indexes();
+        let state = Arc::get_mut(&mut self.state).expect("no read is pending");
+        state.get_mut().chain.recoveries = recoveries;
     }
 
     /// Makes it an error if no part of the next block arrives for `idle_timeout`, even if that

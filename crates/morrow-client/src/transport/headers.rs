@@ -139,14 +139,25 @@ impl Connector {
         network: &Network,
         verifier: &dyn CertificateVerifier,
     ) -> Result<LogHeader, ClientError> {
+        let chunk = self.fetch_first_chunk(height, network, verifier).await?;
+        Ok(chunk.certified.header)
+    }
+
+    /// Like [`Self::fetch_header`], and also returns the chunk's other fields, which are unverified.
+    pub async fn fetch_first_chunk(
+        &self,
+        height: Option<Height>,
+        network: &Network,
+        verifier: &dyn CertificateVerifier,
+    ) -> Result<BlockChunk, ClientError> {
         let request = async {
             let height = match height {
                 Some(height) => height,
                 None => Height(self.get_status().await?.durable_height.max(1)),
             };
             let chunk = request_first_chunk(self, network, verifier, height).await?;
-            Some(chunk.certified.header)
-                .filter(|header| header.height == height)
+            Some(chunk)
+                .filter(|chunk| chunk.certified.header.height == height)
                 .ok_or_else(|| self.create_error(format!("wrong header for block {height}")))
         };
         (timeout(REQUEST_TIMEOUT, request).await)

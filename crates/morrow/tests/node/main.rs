@@ -5,6 +5,7 @@ mod api_limits;
 #[cfg(feature = "simulation")]
 mod attacks;
 mod bad_input;
+mod branches;
 mod client_connections;
 mod client_support;
 mod clocks;

@@ -24,7 +24,7 @@ impl TestNetwork {
         self.wait_for_log(OBSERVER, "observer started");
     }
 
-    fn get_node_flag(&self, index: usize) -> String {
+    pub fn get_node_flag(&self, index: usize) -> String {
         format!("--node http://{}", self.get_address(index, 1))
     }
 

@@ -1,0 +1,63 @@
+//! Copied data directories, and the branches that a recovery from them abandons.
+
+use rustix::process::Signal;
+
+use crate::observer::OBSERVER;
+use crate::support::*;
+
+fn stop_validators(network: &mut TestNetwork) {
+    for index in 0..4 {
+        assert!(network.stop_validator(index, Signal::TERM).success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn network_resumes_after_every_data_directory_is_copied() {
+    let mut network = TestNetwork::start(&[]);
+    let height = get_max_height(&network.submit_transfers(5, 0).await);
+    let blocks = network.read_blocks(0, height);
+    stop_validators(&mut network);
+    network.run_script(
+        "for data in validator-?/data; do cp -a $data copy && rm -r $data && mv copy $data; done",
+    );
+    network.start_validators(0..4);
+    network.submit_transfers(5, 0).await;
+    assert!(network.read_blocks(3, height) == blocks);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn observer_with_abandoned_blocks_stores_no_other_branch_and_exits() {
+    let mut network = TestNetwork::start(&[]);
+    network.start_observer("");
+    network.wait_until_observer_is_whole(1);
+    network.stop_validator(OBSERVER, Signal::TERM);
+    let later_height = get_max_height(&network.submit_transfers(1, 0).await) + 1;
+    stop_validators(&mut network);
+    network.run_script("rm -r validator-?/data");
+    for index in 0..4 {
+        let mut command = network.create_validator_command(index);
+        command.arg("--accept-lost-votes");
+        network.spawn(index, command);
+    }
+    network.wait_until_ready(0);
+    network.read_blocks(0, later_height);
+
+    network.read_output(&format!(
+        "archive export --data-directory validator-0/data --genesis genesis.json --from-height {later_height} --output later"
+    ));
+    let import = format!(
+        "observe --directory . --data-directory observer --import later --from-height {later_height} --to-height {later_height}"
+    );
+    assert_failure(&network.run_client(&import), 1, "are on different branches");
+
+    // With itself as its only source, the observer keeps serving the abandoned blocks.
+    let [stale, first, second] = [OBSERVER, 0, 1].map(|index| network.get_node_flag(index));
+    network.start_observer(&stale);
+    network.read_output(&format!(
+        "observe --genesis genesis.json {stale} {first} {second} --data-directory new --to-height {later_height}"
+    ));
+    network.stop_validator(OBSERVER, Signal::TERM);
+    network.start_observer("");
+    assert_eq!(network.wait_for_exit(OBSERVER).code(), Some(1));
+    assert!((network.read_log(OBSERVER)).contains("the sources have abandoned the stored block"));
+}
