@@ -29,7 +29,7 @@ groups:
         expr: morrow_twin == 1
         labels: {severity: critical}
         annotations:
-          summary: Another process votes with this validator's key. Stop one of them.
+          summary: Another process votes with this validator's key. Stop one of them, and this clears a minute later.
       - alert: MorrowPeerTwin
         expr: morrow_peer_twins > 0
         labels: {severity: warning}

@@ -67,11 +67,11 @@ pub(crate) struct Restart {
     is_checking: Vec<bool>,
     /// The view in which voting resumed.
     resumed_in: Option<View>,
-    has_twin: bool,
     /// Whether the validator has replaced another machine of this run.
     is_successor: bool,
     /// The peers that have shown a vote of this validator that its log lacks.
     reporters: ValidatorSet,
+    twin_seen_at: Option<Duration>,
     /// The operator accepts that a forgotten vote may be contradicted.
     pub accepts_lost_votes: bool,
     query_at: Duration,
@@ -85,9 +85,9 @@ impl Restart {
             answers: vec![None; count],
             is_checking: vec![false; count],
             resumed_in: None,
-            has_twin: false,
             is_successor,
             reporters: ValidatorSet::default(),
+            twin_seen_at: None,
             accepts_lost_votes: false,
             query_at: io.now,
         };
@@ -108,8 +108,8 @@ impl Restart {
         io.emit(Event::StateLost);
     }
 
-    pub fn has_twin(&self) -> bool {
-        self.has_twin
+    pub fn get_twin_time(&self) -> Option<Duration> {
+        self.twin_seen_at
     }
 
     /// Returns whether the answer was recorded.
@@ -194,7 +194,7 @@ impl Restart {
                 .get_view()
                 .filter(|view| self.resumed_in.is_some_and(|first| *view > first.plus(2)))
             {
-                self.has_twin = true;
+                self.twin_seen_at = Some(io.now);
                 io.emit(Event::TwinDetected { view });
             }
             self.begin_recovery(io, voter);

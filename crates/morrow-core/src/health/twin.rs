@@ -4,6 +4,8 @@
 //! ids alternate. It asks one process to sign that the other's run id is not its own, and relays
 //! the signature. A run id is random, so only a process that had the key after that run started can
 //! have signed it. No peer can forge the proof, or replay one from an earlier run.
+//!
+//! A process with a proof soon takes a new run id, so only a twin that still runs renews the alert.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +19,10 @@ const REQUEST_PERIOD: Duration = Duration::from_secs(2);
 /// rarely, and with a twin it holds each connection only briefly.
 const WATCH_PERIOD: Duration = Duration::from_secs(10);
 const WATCH_QUERY_PERIOD: Duration = Duration::from_millis(500);
+/// How long a twin is reported after the latest evidence of it.
+pub const TWIN_REPORT_PERIOD: Duration = Duration::from_secs(60);
+/// The age of a proof at which a new one is sought.
+const PROOF_RENEWAL_AGE: Duration = Duration::from_secs(20);
 
 /// The check of a signature of this validator's key which says that this run is not the signer's.
 pub(crate) struct TwinOutcome {
@@ -57,7 +63,9 @@ struct PeerState {
 
 pub(crate) struct TwinDetector {
     pub run_id: RunId,
+    /// Whether a proof names the current `run_id`.
     pub has_proof: bool,
+    pub proven_at: Option<Duration>,
     peers: Vec<PeerState>,
     next_query_at: Option<Duration>,
 }
@@ -75,8 +83,20 @@ impl TwinDetector {
         Self {
             run_id,
             has_proof: false,
+            proven_at: None,
             peers: vec![PeerState::default(); validator_count],
             next_query_at: None,
+        }
+    }
+
+    /// Replaces the run id if its proof is old. The new id must be unpredictable.
+    pub fn renew_run_id(&mut self, now: Duration, draw_id: impl FnOnce() -> RunId) {
+        if self.has_proof
+            && self
+                .proven_at
+                .is_some_and(|time| now >= time + PROOF_RENEWAL_AGE)
+        {
+            (self.run_id, self.has_proof) = (draw_id(), false);
         }
     }
 

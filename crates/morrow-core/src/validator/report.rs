@@ -7,6 +7,7 @@ use morrow_crypto::Digest;
 use morrow_types::Subject;
 
 use super::state::Validator;
+use crate::TWIN_REPORT_PERIOD;
 use crate::io::Now;
 use crate::status::{FlowStatus, Participation, PeerStatus, Status};
 
@@ -114,7 +115,8 @@ impl Validator {
             pruned_block_count: history.get_pruned_count(),
             healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),
-            has_twin: self.restart.has_twin() || self.twin.has_proof,
+            has_twin: (self.restart.get_twin_time().max(self.twin.proven_at))
+                .is_some_and(|time| now < time + TWIN_REPORT_PERIOD),
             pending_transfer_count: self.lanes.count_pending_transfers(),
             window_key_count: self.log.get_window_key_count(),
             offenders: change

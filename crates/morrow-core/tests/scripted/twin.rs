@@ -77,13 +77,14 @@ fn peers_cannot_forge_reflect_or_replay_a_twin_proof() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_stopped_twin_is_still_reported() {
+fn twin_is_reported_for_as_long_as_it_runs() {
     let mut cluster = Cluster::start_all(4);
     cluster.set_filter(|from, _, message| from != 0 || !matches!(message, Message::Vote(_)));
-    cluster.run_for(2500);
     let mut other = start_twin(&mut cluster);
-    alternate_processes(&mut cluster, &mut other);
+    for _ in 0..25 {
+        alternate_processes(&mut cluster, &mut other);
+        assert!(cluster.get_status(0).has_twin);
+    }
     cluster.run_for(65_000);
-    assert!(!cluster.get_status(0).has_twin, "known issue");
+    assert!(!cluster.get_status(0).has_twin);
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use morrow_core::TWIN_REPORT_PERIOD;
 use morrow_crypto::PublicKey;
 use morrow_types::{Channel, MemberId};
 use tokio::sync::watch;
@@ -27,7 +28,7 @@ struct PeerState {
     identity: Option<PublicKey>,
     incarnation: Option<u64>,
     previous_incarnation: Option<u64>,
-    has_twin: bool,
+    twin_seen_at: Option<Instant>,
     is_twin_logged: bool,
 }
 
@@ -106,9 +107,10 @@ impl Registry {
         bulk.and(control).map(|entry| entry.created_at)
     }
 
-    /// Returns whether two processes were seen with the key of `peer`.
+    /// Returns whether two processes were recently seen with the key of `peer`.
     pub fn has_twin(&self, peer: MemberId) -> bool {
-        self.peers[peer.as_usize()].borrow().has_twin
+        (self.peers[peer.as_usize()].borrow().twin_seen_at)
+            .is_some_and(|time| time.elapsed() < TWIN_REPORT_PERIOD)
     }
 
     /// Waits until a channel to `peer` is closed.
@@ -149,7 +151,7 @@ impl PeerState {
         }
         let has_returned = self.previous_incarnation == Some(incarnation);
         self.previous_incarnation = self.incarnation.replace(incarnation);
-        self.has_twin = has_returned;
+        self.twin_seen_at = has_returned.then(Instant::now);
         has_returned && !std::mem::replace(&mut self.is_twin_logged, true)
     }
 }
@@ -206,5 +208,8 @@ mod tests {
         assert!(!registry.has_twin(PEER));
         let _third = registry.register(PEER, Channel::Control, 1, false).unwrap();
         assert!(registry.has_twin(PEER));
+        registry.peers[1]
+            .send_modify(|state| *state.twin_seen_at.as_mut().unwrap() -= TWIN_REPORT_PERIOD);
+        assert!(!registry.has_twin(PEER));
     }
 }
