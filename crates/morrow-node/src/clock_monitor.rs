@@ -12,7 +12,8 @@ const SAMPLE_COUNT: usize = 8;
 const DURABLE_DELAY: u32 = 1000;
 
 pub struct ClockMonitor {
-    network: Network,
+    /// Its parameters are those of the current epoch.
+    pub network: Network,
     /// The wall clock minus the network clock, when each recent block became durable.
     offsets_ms: VecDeque<i64>,
 }

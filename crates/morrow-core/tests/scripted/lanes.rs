@@ -209,3 +209,26 @@ fn restarted_owner_extends_its_available_batches() {
     }
     assert_eq!(batches[1].parent, batches[0].id.digest);
 }
+
+#[test]
+fn finalized_batch_does_not_wait_for_the_signature_checks_of_others() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (0..6).for_each(|index| cluster.start(index));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::GetBlock { .. }));
+    cluster.run_for(30_400);
+    let batch = create_batch(
+        6,
+        1 + get_first_index(cluster.get_status(0).view),
+        &[cluster.create_transfer()],
+    );
+    let job_count = cluster.job_count;
+    cluster.job_duration = std::time::Duration::from_secs(60);
+    cluster.inject(6, 0, Message::Batch(batch));
+    cluster.run_until(|cluster| cluster.job_count > job_count);
+    cluster.job_duration = std::time::Duration::ZERO;
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(1, &transfer);
+    cluster.wait_for_receipt(ticket);
+    cluster.run_for(500);
+    assert_eq!(cluster.read_log(0), [transfer]);
+}

@@ -176,3 +176,28 @@ async fn payments_continue_after_clocks_were_ahead_at_the_first_block() {
     let flags = format!("--reference a --receiver {receiver} --amount 5 --currency EUR");
     network.read_output(&format!("submit --directory . --key account.key {flags}"));
 }
+
+#[tokio::test]
+async fn clock_alert_follows_a_change_of_the_delay_bound() {
+    let mut operators = crate::epochs::Operators::start_network();
+    let (network, shim_directory) = (&mut operators.network, compile_shim("clock_shim.c"));
+    network.submit_transfers(1, 0).await;
+    network.stop_validator(0, Signal::TERM);
+    symlink("6", network.get_path(0, "clock")).unwrap();
+    let mut command = network.create_validator_command(0);
+    command.env("LD_PRELOAD", shim_directory.path().join("shim.so"));
+    command.env("CLOCK_LINK", network.get_path(0, "clock"));
+    network.spawn(0, command);
+    wait_until("the clock is reported", || {
+        network.get_metric(0, "morrow_clock_skewed") == 1.0
+    });
+    let mut change = operators.current.create_change();
+    change.parameters.delay_bound_ms = 800;
+    let threshold = operators.current.threshold.clone();
+    operators
+        .activate_under_load(morrow_types::Configuration { change, threshold }.into())
+        .await;
+    wait_until("6 s are within 10 delay bounds", || {
+        operators.network.get_metric(0, "morrow_clock_skewed") == 0.0
+    });
+}
