@@ -182,12 +182,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Returns whether the block at `height` belongs in a history segment.
+    /// Returns whether the block at `height` belongs in a history segment. That does not depend on
+    /// `retention_ms`, which the operator may set only once the disk is full.
     fn is_history(&self, height: u64) -> bool {
         let catalog = self.store.get_catalog();
-        if self.store.options.retention_ms.is_none()
-            || !(catalog.first_height..catalog.height).contains(&height)
-        {
+        if !(catalog.first_height..catalog.height).contains(&height) {
             return false;
         }
         let retained = catalog.first_height..=catalog.height;
@@ -209,6 +208,7 @@ impl Writer {
 
     fn append_history(&mut self, block: &DurableBlock) -> Result<()> {
         let height = block.certified.header.height.0;
+        self.check_successor(&block.certified.header)?;
         if !self.can_append_history(height) {
             self.start_history_segment(height)?;
         }

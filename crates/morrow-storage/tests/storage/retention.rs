@@ -370,6 +370,21 @@ fn recovery_needs_no_more_space_than_the_retention_period() {
 }
 
 #[test]
+fn period_that_is_set_after_a_recovery_frees_the_fetched_blocks() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    chain.add_blocks(100, 10, 10_000);
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    for height in (1..=100).rev() {
+        write_records(&mut opened, &[chain.fetch_block(height)]);
+    }
+    let full_bytes = disk.get_used_bytes();
+    disk.set_capacity(Some(full_bytes));
+    let reader = open_disk(&disk, create_options(200_000)).unwrap().reader;
+    assert!(disk.get_used_bytes() < full_bytes * 3 / 4);
+    assert_eq!(scrub_blocks(&reader, usize::MAX), [0; 0]);
+}
+
+#[test]
 fn power_cut_during_a_recovery_loses_no_synced_block() {
     let (mut chain, options) = (Chain::new(create_network()), create_options(300_000));
     let groups = create_recovery_records(&mut chain, 30);

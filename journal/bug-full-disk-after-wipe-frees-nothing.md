@@ -1,0 +1,11 @@
+# A period that was set after a wipe freed no space
+
+A model that tested storage found it. A validator without retention recovered from a wipe, and its disk later filled. With a period, each start deleted no segment and exited.
+
+**Cause.** Only a validator with a period wrote fetched blocks to history segments. An ordinary segment stays until the highest block at its creation is pruned.
+
+**Fix.** Every directory writes history segments, also an observer's and one that `--fill-validator` fills. Their blocks now pass the same check against their successor as others.
+
+**Cost.** A gap of 16 or more blocks starts two segments. Blocks that an earlier release has fetched are still freed only one period after that recovery.
+
+**Test.** `retention::period_that_is_set_after_a_recovery_frees_the_fetched_blocks`.
