@@ -19,6 +19,10 @@ Once the reused height is pruned, every retained header is consistent with both 
 pruned transfer. So the file also records the height of the key's last transfer, and f + 1 members must have a transfer there and none from there to the cursor.
 A signed count of zero at that height proves the loss. A refusal of the later range proves nothing, so an archive or `--skip-pruned` can lift it.
 
+Another copy may have paid at exactly the height of the lost transfer. Each block certifies the earlier recoveries, so the file notes its branch, and a later recovery below that height is refused too.
+That test alone would stop every key that had read a lost block, and would miss a recovery under an earlier release or from empty data directories. After those, a payment
+at exactly that height still goes unnoticed.
+
 Release 0.3.0 kept a timestamp without its height. The conversion assumes that it is the last block's, which is wrong only if that release stopped after a page without a header.
 `--skip-pruned` can therefore lift that mismatch too.
 
@@ -29,7 +33,7 @@ ones as paid.
 
 ## Cost
 
-One more header request for each command. After such a recovery, the file must be rebuilt with `--adopt-state`. A converted file that stays idle beyond the
+Two more header requests for each command. After such a recovery, the file must be rebuilt with `--adopt-state`. A converted file that stays idle beyond the
 retention period needs `--skip-pruned` once if the sender index does not reach back to its last payment.
 
 ## Test

@@ -24,3 +24,4 @@ Two header requests for each repeat, and up to 7 s while every node is silent.
 ## Test
 
 `repeat_of_a_lost_payment_is_refused` in `morrow`.
+`known_issue_repeat_of_a_lost_payment_is_refused_during_an_outage` is expected to fail.

@@ -13,6 +13,7 @@ Judging by the alert, grpcio does not offer Ed25519 signatures.
 ## Fix
 
 This is open, and the guide names it. Refusing such keys in the validator would stop deployments that work with Rust clients and gateways.
+`grpc.ssl_channel_credentials` takes no list of signature algorithms, so a fix needs a second TLS stack and a local relay inside the client. That was not built.
 
 ## Cost
 

@@ -21,3 +21,4 @@ The first one or two proofs of a process or of an outage still wait. No rule can
 ## Test
 
 `silent_addresses_delay_only_the_first_proofs` and `late_nodes_delay_only_the_first_proof` in `crates/morrow-client/tests/client/membership.rs`, and the latter in Python.
+`known_issue_first_proof_does_not_wait_for_silent_addresses` is expected to fail.

@@ -57,7 +57,8 @@ impl RecoveryHistory {
         self.0.iter().map(|recovery| recovery.height)
     }
 
-    fn get_branch_id(&self, height: Height) -> u64 {
+    /// Returns the id of the branch that has the block at `height`. It is 0 before any recovery.
+    pub fn get_branch_id(&self, height: Height) -> u64 {
         let recovery = self.0.iter().rfind(|recovery| recovery.height < height);
         recovery.map_or(GENESIS_BRANCH_ID, |recovery| recovery.branch_id)
     }

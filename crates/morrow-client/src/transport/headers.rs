@@ -7,7 +7,9 @@ use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use morrow_api::NEXT_HEIGHT_KEY;
 use morrow_api::proto::{self, StreamBlocksRequest};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{BlockChunk, Height, LogHeader, Network};
+use morrow_types::{
+    BlockChunk, ClockState, Height, LogHeader, Network, RecoveryHistory, hash_lane_indexes,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
@@ -52,6 +54,19 @@ impl Client {
             }
         }
         unready_header.filter(|_| !is_pruned)
+    }
+
+    /// Returns the recoveries that the block with the verified `header` certifies.
+    pub async fn fetch_recoveries(&self, header: &LogHeader) -> Option<RecoveryHistory> {
+        let (network, source) = (self.get_network(), &self.shared.epochs.headers);
+        let answers = source.hedge_requests(|connector| async move {
+            let request =
+                connector.fetch_first_chunk(Some(header.height), network, self.get_verifier());
+            let words = request.await.ok()?.lane_indexes;
+            (hash_lane_indexes(&words) == header.lanes_digest)
+                .then(|| ClockState::decode(network, &words).recoveries)
+        });
+        answers.filter_map(std::future::ready).next().await
     }
 }
 

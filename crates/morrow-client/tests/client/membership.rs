@@ -264,3 +264,17 @@ async fn height_bound_is_not_below_the_verified_handover() {
     let bounds: Vec<_> = client.stream_height_bounds().collect().await;
     assert_eq!(bounds.into_iter().min(), Some(expected));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_first_proof_does_not_wait_for_silent_addresses() {
+    let mut mock = MockNetwork::start(&[Honest, Honest, Honest, SlowStatus(60_000)]).await;
+    mock.nodes.nodes.push(mock.nodes.nodes[3].clone());
+    let client = create_unindexed_client(&mock, ClientConfig::default());
+    let is_late = tokio::select! {
+        biased;
+        () = sleep(Duration::from_secs(4)) => true,
+        _ = client.has_epoch_started(1) => false,
+    };
+    assert!(!is_late, "known issue: the proof waits for 5 s");
+}

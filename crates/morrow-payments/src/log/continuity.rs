@@ -1,9 +1,9 @@
 //! Compares what the record has read with today's log. A network that is restored from backups uses
 //! the heights of its lost blocks again.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, SenderHistory};
-use morrow_types::Height;
+use morrow_types::{Height, LogHeader, RecoveryHistory};
 
 use super::pruning::is_pruned_anywhere;
 use crate::Record;
@@ -30,10 +30,41 @@ pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
     let history = client.check_sender_history(record.get_sender(), transfer_height, idle_heights);
     match history.await? {
-        SenderHistory::Confirmed => Ok(()),
+        SenderHistory::Confirmed if transfer_height.is_none() => Ok(()),
+        // After a recovery below it, the transfer at that height may be another one.
+        SenderHistory::Confirmed => {
+            let recoveries = fetch_recoveries(client, &client.fetch_latest_header().await?).await?;
+            let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX)]);
+            let keeps_transfer = |end| {
+                Some(end) >= transfer_height
+                    && recoveries.get_branch_id(end) == cursor.anchors.branch_id
+            };
+            ensure!(
+                branch_ends.any(keeps_transfer),
+                UnconfirmedCursor(next_height.minus(1))
+            );
+            Ok(())
+        }
         SenderHistory::Contradicted => record.report_lost_blocks().await,
         SenderHistory::Unavailable => bail!(UnconfirmedCursor(next_height.minus(1))),
     }
+}
+
+/// Records the branch of the block with `header`, up to which `record` has read the log.
+pub async fn record_branch(client: &Client, record: &Record, header: &LogHeader) -> Result<()> {
+    let branch_id = fetch_recoveries(client, header)
+        .await?
+        .get_branch_id(header.height);
+    let update = record.execute(move |tables| {
+        tables.get_cursor().anchors.branch_id = branch_id;
+        Ok(())
+    });
+    update.await
+}
+
+async fn fetch_recoveries(client: &Client, header: &LogHeader) -> Result<RecoveryHistory> {
+    let recoveries = client.fetch_recoveries(header).await;
+    recoveries.with_context(|| format!("no validator has sent block {}", header.height))
 }
 
 /// Like [`check_continuity`], but succeeds if the validators do not answer.

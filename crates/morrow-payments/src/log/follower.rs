@@ -8,7 +8,7 @@ use morrow_types::{Height, LogHeader, LogPosition, Network, Receipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::continuity::{check_continuity, is_refusal};
+use super::continuity::{check_continuity, is_refusal, record_branch};
 use super::pruning::check_pruned;
 use super::{Failure, Head, MAX_UNCHECKED_GAP, Progress};
 use crate::Record;
@@ -55,6 +55,8 @@ pub struct LogFollower {
     advanced_at: Option<Instant>,
     /// Whether the previous read ended at a pruned block.
     was_blocked: bool,
+    /// Whether a recovery may have started another branch since the record has noted its own.
+    needs_branch: bool,
     logged_at: Instant,
 }
 
@@ -75,6 +77,7 @@ impl LogFollower {
             latest_height: None,
             advanced_at: None,
             was_blocked: false,
+            needs_branch: true,
             logged_at: Instant::now(),
         }
     }
@@ -240,6 +243,7 @@ impl LogFollower {
         let is_continued = self
             .advanced_at
             .is_some_and(|it| it.elapsed() < MAX_UNCHECKED_GAP);
+        self.needs_branch |= !is_continued;
         match header {
             _ if is_continued => {}
             _ if end > start => check_continuity(&self.client, &self.record).await?,
@@ -271,6 +275,12 @@ impl LogFollower {
         match header.filter(|header| header.height < next_height) {
             Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
             Some(header) if self.is_latest(&header, is_last).await? => {
+                // An outdated branch can only cause a refusal, so a failure stops no payment.
+                if std::mem::take(&mut self.needs_branch)
+                    && let Err(error) = record_branch(&self.client, &self.record, &header).await
+                {
+                    tracing::debug!(%error, "cannot record the branch of the log");
+                }
                 let is_new = head.is_some() || self.is_recent(&header);
                 head = Some(Head {
                     header,

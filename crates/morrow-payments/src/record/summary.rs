@@ -89,6 +89,8 @@ pub struct Anchors {
     pub(super) last_transfer_ms: u64,
     /// The user has supplied or skipped the blocks below this height, so they need no confirmation.
     pub trusted_height: Height,
+    /// The branch of the log, which each recovery starts, whose end the file has last reached.
+    pub branch_id: u64,
 }
 
 impl NetworkState {

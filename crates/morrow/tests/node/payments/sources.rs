@@ -54,7 +54,10 @@ fn state_file_that_has_read_lost_blocks_is_refused() {
 }
 
 fn start_with_backups(flags: &[&str]) -> TestNetwork {
-    let mut network = TestNetwork::initialize(flags);
+    let mut network = TestNetwork::start(flags);
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
     network.run_script("for path in validator-*; do cp -a $path/data $path/backup; done");
     network.start_validators(0..VALIDATOR_COUNT);
     network
@@ -91,6 +94,23 @@ fn repeat_of_a_lost_payment_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_repeat_of_a_lost_payment_is_refused_during_an_outage() {
+    let mut network = start_with_backups(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.format_single("r1", 1));
+    restore_backups(&mut network);
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::KILL);
+    }
+    let output = network.run_client(&account.format_single("r1", 1));
+    assert!(
+        !output.status.success(),
+        "known issue: no node shows the loss"
+    );
+}
+
+#[test]
 fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     let mut network = start_with_backups(&SHORT_LIFETIME);
     let [lost, copied, unused, idle] =
@@ -105,6 +125,8 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     restore_backups(&mut network);
     network.run_json(&format_copy_command(copied.format_single("r1", 1)));
     let paid_height = network.run_json(&idle.format_single("r1", 1))[0]["height"].take();
+    network.write_file("old-branch.state", idle.read_state());
+    reset_branch_id(&network.directory.path().join("old-branch.state"));
     let height = lost_height.max(paid_height.as_u64().unwrap()) + 20;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
@@ -118,6 +140,8 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     for account in [&unused, &idle] {
         network.run_json(&account.write_rows(&network, [1, 2]));
     }
+    let output = network.run_client(&(idle.format_single("r3", 3) + " --state old-branch.state"));
+    assert_failure(&output, 1, "cannot confirm");
     network.run_json(&copied.format_command("reconcile", "--skip-pruned"));
     network.run_json(&copied.format_single("r2", 2));
 }
@@ -137,6 +161,21 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
     assert_failure(&output, 1, "--skip-pruned");
     network.run_json(&account.format_command("reconcile", "--skip-pruned"));
     network.run_json(&account.format_single("r2", 2));
+}
+
+/// Makes the state file at `path` one whose last transfer was lost, and replaced at the same height.
+fn reset_branch_id(path: &std::path::Path) {
+    // It follows the row's prefix, the number of networks and three other fields.
+    const OFFSET: usize = 16 + 4 + 3 * 8;
+    let connection = rusqlite::Connection::open(path).unwrap();
+    let query = "SELECT summary FROM account";
+    let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();
+    assert_ne!(summary[OFFSET..][..8], [0; 8]);
+    summary[OFFSET..][..8].fill(0);
+    let values = (&summary, crc32fast::hash(&summary));
+    connection
+        .execute("UPDATE account SET summary = ?, checksum = ?", values)
+        .unwrap();
 }
 
 /// Makes the first `validator_count` validators prune every block up to `height`.
