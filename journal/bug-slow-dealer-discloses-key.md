@@ -25,7 +25,7 @@ The first `step` waits for the next query, which comes every five heartbeats, an
 A forger runs the same commands as the joiner, with the same name and address, so no test on the members' machines can separate the two cards. The missing input must come from outside the channel.
 The guide asked for that, but `approve --digest` worked without it, and a flag for the joiner's key could have been copied from the change's description.
 
-`card` now prints a confirmation code, which is 128 bits of a hash of the identity key, and which no other command or file shows. `approve` refuses without the code of each card that no current key of its member has signed.
+`card` now prints a confirmation code, which is 128 bits of a hash of its two public keys, its member id and its name, and which no other command or file shows. `approve` refuses without the code of each card that its member's current admin key has not signed.
 That also covers a member that replaces both its keys. A signature by its previous identity key would have spared that member the code, but a leak of that key is the usual reason to replace it.
 
 It adds one flag to the procedure of release 0.3.0. The code is no secret, and a forger knows its own, so it does not help operators who take it from the forger.

@@ -102,6 +102,7 @@ impl<'a> CardDraft<'a> {
     /// Stores the secret and returns the card, which lacks its signature for [`AdminSigner::External`].
     pub fn store_secret(self) -> Result<ResharingCard> {
         MemberKeys::reserve_directory(&self.store.config, self.card.network)?;
+        self.store.keys.mark_genesis_share(&self.store.config)?;
         if self.card.member.is_none() {
             save_node_list(self.store, self.nodes)?;
         }

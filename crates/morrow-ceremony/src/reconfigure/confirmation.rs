@@ -1,47 +1,49 @@
-//! The codes with which an approver shows that it has a new identity key from that key's owner.
+//! The codes with which an approver shows that it has a card's keys from their owner.
 //!
 //! Only `card` prints a code. It is in no file of the channel and in no description, so an operator
 //! cannot approve a forged card by copying what the channel shows.
 
 use anyhow::{Result, ensure};
-use morrow_crypto::{PublicKey, hash_parts};
-use morrow_dkg::ProposedChange;
-use morrow_types::EpochMember;
+use morrow_crypto::hash_parts;
+use morrow_dkg::{ProposedChange, ResharingCard};
+use morrow_types::{EpochMember, encode};
 
 use super::description::format_members;
 
-/// Returns the confirmation code of a card with `identity`, which signs the card's other fields.
-pub fn compute_confirmation_code(identity: PublicKey) -> String {
-    hex::encode(&hash_parts(&[b"morrow/v1/card-confirmation", &identity.0]).0[..16])
+/// Returns the confirmation code of `card`. Its identity key signs the fields that the code omits.
+pub fn compute_confirmation_code(card: &ResharingCard) -> String {
+    let fields = encode(&(
+        card.keys.identity,
+        card.admin_key,
+        card.member,
+        &card.keys.name,
+    ));
+    hex::encode(&hash_parts(&[b"morrow/v1/card-confirmation", &fields]).0[..16])
 }
 
-/// Returns the next members whose cards no current key of theirs has signed.
-pub fn list_unauthenticated_members(proposed: &ProposedChange) -> Vec<&EpochMember> {
-    let has_only_new_keys = |next: &&EpochMember| {
-        (proposed.current.change.find_member(next.id)).is_none_or(|current| {
-            current.identity != next.identity && current.admin_key != next.admin_key
-        })
-    };
-    proposed
-        .change
-        .members
-        .iter()
-        .filter(has_only_new_keys)
-        .collect()
-}
-
+/// Fails unless each of `codes` matches a card, and each card that its member's current admin key
+/// has not signed has a code.
 pub(super) fn check_confirmation_codes(proposed: &ProposedChange, codes: &[String]) -> Result<()> {
-    let mut members = list_unauthenticated_members(proposed);
-    members.retain(|member| {
-        let expected = compute_confirmation_code(member.identity);
-        !codes
-            .iter()
-            .any(|code| code.trim().eq_ignore_ascii_case(&expected))
-    });
+    let mut unmatched = Vec::from_iter(codes.iter().map(|code| code.trim().to_ascii_lowercase()));
+    let is_unconfirmed = |next: &&EpochMember| {
+        let (expected, count) = (
+            proposed.find_card(next.id).map(compute_confirmation_code),
+            unmatched.len(),
+        );
+        unmatched.retain(|code| Some(code) != expected.as_ref());
+        unmatched.len() == count
+            && (proposed.current.change.find_member(next.id))
+                .is_none_or(|current| ![next.identity, next.admin_key].contains(&current.admin_key))
+    };
+    let members = Vec::from_iter(proposed.change.members.iter().filter(is_unconfirmed));
     ensure!(
         members.is_empty(),
         "--confirm has no code that matches the card of {}; nothing was signed. Ask each of them, outside the channel, for the confirmation code that its `card` printed. If that code does not match, the card is forged",
         format_members(&members)
+    );
+    ensure!(
+        unmatched.is_empty(),
+        "--confirm has {unmatched:?}, which matches no card, so its owner's card may have been replaced; nothing was signed"
     );
     Ok(())
 }

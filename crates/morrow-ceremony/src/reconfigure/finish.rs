@@ -53,6 +53,7 @@ pub fn finish_resharing(
         check_single_identity(store, &next, &keys)?;
         lines.extend(create_vote_log(store, &change, member, nodes_path)?);
     }
+    store.keys.mark_genesis_share(&store.config)?;
     let directory = save_epoch_keys(&store.config, &next, &keys)?;
     if is_joiner {
         replace_file(

@@ -27,7 +27,7 @@ pub use self::admin_key::{AdminSigner, SigningOutcome};
 pub use self::approve::{Approver, approve_change};
 pub use self::card::{CardDraft, CardRequest};
 pub use self::change_file::{load_change, load_pending_change};
-pub use self::confirmation::{compute_confirmation_code, list_unauthenticated_members};
+pub use self::confirmation::compute_confirmation_code;
 pub use self::description::describe_change;
 pub use self::finish::finish_resharing;
 pub use self::joiner::create_joiner_directory;

@@ -25,7 +25,14 @@ impl KeyStore {
         &self,
         proposed: &'a ProposedChange,
     ) -> Result<Vec<&'a EpochMember>> {
-        let mut members = Vec::new();
+        // The change that started this epoch may have cancelled one that this machine never saw.
+        let current = &proposed.current.change;
+        let may_follow_cancellation = current.epoch > 0 && !current.reshares;
+        let mut members = Vec::from_iter(
+            (proposed.iter_cards())
+                .filter(|(_, card)| card.is_spare && may_follow_cancellation)
+                .filter_map(|(id, _)| proposed.change.find_member(id)),
+        );
         for entry in self.create_seen_cards_directory()?.read_dir()? {
             let path = entry?.path();
             if path.extension() == Some("json".as_ref()) {

@@ -18,8 +18,8 @@ use rustix::fs::{Access, access};
 
 use super::cards::{get_card_directory, list_card_files, list_unfinished_cards};
 use super::shares::{
-    KEY_FILE_NAME, get_epochs_directory, list_share_directories, read_configuration,
-    read_first_epoch, require_configuration,
+    KEY_FILE_NAME, get_epochs_directory, get_genesis_marker_path, list_share_directories,
+    read_configuration, read_first_epoch, require_configuration,
 };
 use super::{
     MemberKeys, StoredIdentity, StoredShare, get_key_directory, list_directory, process_all,
@@ -130,6 +130,9 @@ fn erase_genesis_share(config: &Config, genesis: &Arc<Configuration>) -> Result<
     let path = &config.key_file;
     if matches!(path.try_exists(), Ok(false)) {
         return Ok(());
+    }
+    if get_genesis_marker_path(config).is_ok_and(|marker| marker.exists()) {
+        return delete_secret(path);
     }
     let keys = ValidatorKeys::load(path, config.sealing.as_ref()).context(
         "key_file does not load; delete it if it is the share of this network's genesis",

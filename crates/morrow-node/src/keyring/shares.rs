@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey};
+use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey, hash_parts};
 use morrow_storage::create_directory;
 use morrow_types::{Configuration, MemberId, read_text_file};
 
 use super::cards::list_unfinished_cards;
 use super::{StoredIdentity, list_directory, process_all};
 use crate::keys::GENESIS_SHARE_LABEL;
-use crate::{Config, ValidatorKeys, create_public_file};
+use crate::{Config, ValidatorKeys, create_public_file, read_secret_file};
 
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 const CONFIGURATION_FILE_NAME: &str = "configuration.json";
@@ -156,6 +156,22 @@ impl MemberKeys {
         })
     }
 
+    /// Records that a sealed `key_file` holds the share of genesis. A restored copy is then erased
+    /// although its wrapping key is destroyed.
+    pub fn mark_genesis_share(&self, config: &Config) -> Result<()> {
+        if config.sealing.is_some()
+            && self
+                .shares
+                .iter()
+                .any(|share| share.path == config.key_file)
+            && let Ok(path) = get_genesis_marker_path(config)
+            && !path.exists()
+        {
+            create_public_file(&path, [])?;
+        }
+        Ok(())
+    }
+
     /// Returns the member id in the key files.
     pub fn get_member(&self) -> Option<MemberId> {
         let retained = self.identity.as_ref().map(|identity| identity.member);
@@ -270,6 +286,15 @@ pub fn save_epoch_keys(
         )?;
     }
     Ok(directory)
+}
+
+/// Returns the path of the empty file that [`MemberKeys::mark_genesis_share`] creates for the present
+/// contents of `key_file`. Fails if the validator has erased those.
+pub(super) fn get_genesis_marker_path(config: &Config) -> Result<PathBuf> {
+    let digest = hash_parts(&[&read_secret_file(&config.key_file)?]);
+    Ok(config
+        .key_file
+        .with_file_name(format!("genesis-share-{digest}")))
 }
 
 pub(super) fn get_epochs_directory(config: &Config) -> PathBuf {

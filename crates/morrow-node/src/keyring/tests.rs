@@ -291,3 +291,20 @@ fn copy_of_a_card_that_release_0_3_used_is_erased_before_and_after_the_cancellat
         }
     }
 }
+
+#[test]
+fn marked_share_of_genesis_is_erased_without_its_wrapping_key() {
+    let directory = KeyDirectory::create();
+    let config = &directory.config;
+    (config.sealing.as_ref().unwrap())
+        .seal_file(&config.key_file, "share-0")
+        .unwrap();
+    (directory.load_keyring().keys.lock())
+        .mark_genesis_share(config)
+        .unwrap();
+    let (current, _) = directory.save_share(1);
+    directory.lose_wrapping_key(&Configuration::from_genesis(&directory.genesis));
+    let keyring = directory.load_keyring();
+    keyring.erase_retired_keys(&current);
+    assert!(!config.key_file.exists() && !keyring.has_retired_keys());
+}

@@ -23,7 +23,7 @@ pub struct Arguments {
     /// The digest of the change that you have read. Without it, nothing is signed
     #[arg(long)]
     digest: Option<Digest>,
-    /// The confirmation code of each joiner, and of each member that replaces both its keys. Get it from that member, outside the channel
+    /// The confirmation code of each joiner, and of each member that replaces its admin key. Get it from that member, outside the channel
     #[arg(long, value_name = "CODE,...", value_delimiter = ',')]
     confirm: Vec<String>,
     /// The validator's configuration file

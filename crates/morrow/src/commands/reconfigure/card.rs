@@ -90,6 +90,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.output.display(),
         card.keys.identity,
         card.admin_key,
-        compute_confirmation_code(card.keys.identity)
+        compute_confirmation_code(&card)
     ))
 }

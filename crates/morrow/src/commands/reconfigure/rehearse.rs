@@ -9,8 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_api::{NODES_FILE_NAME, NodeList};
 use morrow_ceremony::reconfigure::{
     RunningNetwork, SkippedMembers, compute_confirmation_code, create_timeout_error,
-    list_unauthenticated_members, list_unprepared_members, load_change, poll_activation,
-    submit_change,
+    list_unprepared_members, load_change, poll_activation, submit_change,
 };
 use morrow_ceremony::{format_json, replace_file};
 use morrow_node::{
@@ -247,8 +246,8 @@ impl Rehearsal {
             &network.verifier,
         )?;
         let digest = proposed.compute_digest();
-        let code_flags = (list_unauthenticated_members(&proposed).into_iter())
-            .map(|member| format!(" --confirm {}", compute_confirmation_code(member.identity)));
+        let code_flags = (proposed.iter_cards())
+            .map(|(_, card)| format!(" --confirm {}", compute_confirmation_code(card)));
         let code_flags = String::from_iter(code_flags);
         self.run_members("approve", &self.current_ids, |_| {
             format!("--directory . --channel {channel} --digest {digest}{code_flags}")

@@ -203,14 +203,26 @@ fn spare_card_of_a_cancelled_change_counts_as_absent() {
         network.run_script(&format!(
             "morrow reconfigure propose --directory . --channel {channel} ?.json"
         ));
-        network.approve_change(0..3, channel);
+        (0..3).for_each(|id| network.approve_without_key_files(id, channel));
     };
     approve_with_spare_card("cancelled");
     network.run_members(3..4, "step --channel cancelled");
     network.change_parameters("cancellation");
     approve_with_spare_card("retry");
+    network.approve_change(0..1, "retry");
     let step = "step --channel retry --assume-current-epoch";
     network.assert_member_failure(0, step, "(member 3) has already served another change");
     network.run_members(0..1, &format!("{step} --absent 3"));
     assert_eq!(network.count_dealings("retry"), 1);
+}
+
+#[test]
+fn card_of_a_rival_change_is_refused_without_its_owner() {
+    let network = TestNetwork::start(&[]);
+    network.approve_refresh("first");
+    network.run_members(0..1, "step --channel first --assume-current-epoch");
+    network.run_members(0..3, "card --directory . --output {id}.json");
+    network.run_script("morrow reconfigure propose --directory . --channel rival ?.json");
+    network.approve_change(0..3, "rival");
+    network.assert_member_failure(0, "step --channel rival", "(member 3) has already served");
 }

@@ -145,3 +145,36 @@ fn member_that_cannot_dial_connects_after_missing_the_replacement_of_its_identit
     network.wait_for_metric(3, "morrow_epoch", 1.0);
     network.wait_for_metric(3, "morrow_voting", 1.0);
 }
+
+#[test]
+fn card_with_a_leaked_identity_key_is_not_approved() {
+    let network = TestNetwork::start(&[]);
+    network.run_script("morrow keygen --output owner.key; morrow keygen --output thief.key");
+    let propose_change = |channel: &str, flags: &str| {
+        network.run_members(0..3, "card --directory . --output {id}.json");
+        network.run_members(3..4, &format!("card --directory . --output 3.json {flags}"));
+        network.run_script(&format!(
+            "morrow reconfigure propose --directory . --channel {channel} ?.json"
+        ));
+        format!(
+            "approve --directory . --channel {channel} --digest {}",
+            network.read_digest(channel)
+        )
+    };
+    let approve = propose_change("first", "--admin-key owner.key");
+    let other_code = "0".repeat(32);
+    network.assert_member_failure(
+        0,
+        &format!("{approve} --confirm {other_code}"),
+        "matches no card",
+    );
+    network.run_members(0..4, &approve);
+    network.complete_resharing(0..4, "first");
+    network.run_members(0..4, "finish --channel first");
+    network.run_members(3..4, "ready --channel first --admin-key owner.key");
+    network.submit_resharing(3, "first");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+
+    let approve = propose_change("second", "--admin-key thief.key");
+    network.assert_member_failure(0, &approve, "matches the card of validator-3");
+}

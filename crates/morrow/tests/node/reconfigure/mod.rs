@@ -44,14 +44,11 @@ impl TestNetwork {
         let digest = self.read_digest(channel);
         let file: ChangeFile =
             serde_json::from_slice(&self.read_file(&format!("{channel}/change.json"))).unwrap();
-        let codes =
-            (file.change.members.iter()).map(|member| compute_confirmation_code(member.identity));
-        let codes = Vec::from_iter(codes).join(",");
+        let codes = file.cards.iter().map(compute_confirmation_code);
+        let flags = String::from_iter(codes.map(|code| format!(" --confirm {code}")));
         self.run_members(
             ids,
-            &format!(
-                "approve --directory . --channel {channel} --digest {digest} --confirm {codes}"
-            ),
+            &format!("approve --directory . --channel {channel} --digest {digest}{flags}"),
         );
     }
 
