@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Configuration, EpochRecord, Handover, LogHeader, Network, ValidatorIndex, ValidatorSet,
+    Configuration, EpochRecord, Handover, LogHeader, MemberId, Network, ValidatorIndex,
+    ValidatorSet,
 };
 
 use super::exchange_state::Exchange;
@@ -42,7 +43,7 @@ pub(super) struct Epoch {
     /// The members that the handover removed, while they may still connect.
     pub departed: Vec<Sender>,
     /// The peers that have sent this member's removal, which each may do once without a request.
-    pub removal_senders: BTreeSet<Sender>,
+    pub removal_senders: BTreeSet<MemberId>,
     /// The members that have sent a message of this epoch.
     pub confirmed_members: ValidatorSet,
     /// When a block of this epoch was first known to be durable.

@@ -165,12 +165,25 @@ impl EpochManager {
         }
     }
 
+    /// A member that its peers refuse can neither ask nor survey them, and gets their notices from
+    /// the driver. Returns whether `handover` is a new notice, and more than f members have sent one.
+    fn add_departure_notice(&mut self, from: Sender, handover: &Handover) -> bool {
+        let epoch = &mut self.epoch;
+        (handover.configuration.change).has_departed(self.setup.member)
+            && epoch.configuration.change.find_index(from.member).is_some()
+            && epoch.removal_senders.insert(from.member)
+            && epoch.removal_senders.len() >= epoch.network.get_honest_threshold()
+    }
+
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
         let responders = self.epoch.exchange.ahead_members;
         let is_accepted =
             (self.role.get_log()).accepts_handover(self.role.get_io(), &handover, responders);
-        if self.epoch.exchange.asked.remove(&from)
-            && is_accepted
+        let is_accepted = match self.epoch.exchange.asked.remove(&from) {
+            true => is_accepted,
+            false => self.add_departure_notice(from, &handover),
+        };
+        if is_accepted
             && self.transition.is_none()
             && self.handovers.get(handover.get_epoch()).is_none()
         {

@@ -99,19 +99,16 @@ impl DepartureNotices {
         );
         self.witnesses.lock().insert(peer);
         if self.witnesses.lock().len() > get_fault_count(current.change.members.len()) {
-            self.leave_network(sender.into(), handover);
+            let (keyring, configuration) = (keyring.clone(), handover.configuration.clone());
+            tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
         }
-        Ok(())
-    }
-
-    fn leave_network(&self, from: Sender, handover: Arc<Handover>) {
-        let (keyring, configuration) = (self.setup.keyring.clone(), handover.configuration.clone());
-        tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
+        let from = Sender::from(sender);
         let message = Envelope {
             epoch: handover.get_epoch() as _,
             message: Message::Handover(handover),
         };
         self.inputs.send(Input::Message { from, message });
+        Ok(())
     }
 
     /// Returns the owner of `identity` and the first handover without it, once a later block is durable.
