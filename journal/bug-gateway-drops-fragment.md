@@ -11,7 +11,7 @@ The `http` crate cuts a target at `#` before any handler sees it.
 ## Fix
 
 The gateway scans the bytes of each connection before the server does. In HTTP/1 it looks for the end of a request line, which no valid JSON contains.
-In HTTP/2 it reads the strings of each header block. Such a request gets 400, which curl confirmed for both versions.
+In HTTP/2 it gets each path from the [header filter](bug-header-table-retains-frames.md). Such a request gets 400, which curl confirmed for both versions.
 
 ## Options
 

@@ -11,7 +11,7 @@ use axum::{BoxError, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use morrow_service::http2::{MAX_ANONYMOUS_STREAMS, ResetCount, copy_uri};
+use morrow_service::http2::{HeaderFilter, MAX_ANONYMOUS_STREAMS, ResetCount, copy_uri};
 use morrow_service::sockets::set_write_timeout;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -28,7 +28,7 @@ use crate::{Gateway, Server};
 const MAX_HTTP2_STREAM_COUNT: u32 = 16_384;
 /// h2 charges up to 256 bytes for a small DATA frame to half of this, and each stream may have one.
 const CONNECTION_WINDOW_BYTES: u32 = 2 * 256 * MAX_HTTP2_STREAM_COUNT;
-pub const MAX_HEADER_BYTES: u32 = 64 * 1024;
+const MAX_HEADER_BYTES: u32 = 64 * 1024;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -139,7 +139,10 @@ async fn serve_http(
         false => Ok(()),
     };
     let authentication = state.authentication.clone().cancelled_owned();
-    let (stream, resets) = ResetCount::attach_with_access(stream, authentication, check_access);
+    let paths = state.truncated_paths.clone();
+    let filter = HeaderFilter::new(MAX_HEADER_BYTES, move |target| paths.record_target(target));
+    let (stream, resets) =
+        ResetCount::attach_with_access(stream, filter, authentication, check_access);
     let request_state = state.clone();
     let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
         copy_uri(&mut request);

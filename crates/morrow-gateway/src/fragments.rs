@@ -6,22 +6,10 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use bytes::{Buf, BytesMut};
-use httlib_huffman::DecoderSpeed;
 use morrow_crypto::{Digest, hash_parts};
+use morrow_service::http2::PREFACE;
 
-use crate::connection::MAX_HEADER_BYTES;
-
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const VERSION_PREFIX: &[u8] = b" HTTP/1.";
-const FRAME_HEADER_BYTES: usize = 9;
-const HEADERS_TYPE: u8 = 1;
-const CONTINUATION_TYPE: u8 = 9;
-const END_HEADERS_FLAG: u8 = 0x04;
-const PADDED_FLAG: u8 = 0x08;
-const PRIORITY_FLAG: u8 = 0x20;
-/// The server closes a connection whose frame or header block is nearly this large.
-const MAX_BUFFERED_BYTES: usize = 2 * MAX_HEADER_BYTES as usize;
 /// With more paths than this, all requests of the connection are refused.
 const MAX_PATH_COUNT: usize = 256;
 
@@ -39,6 +27,13 @@ impl TruncatedPaths {
     pub fn contains_path(&self, path: &str) -> bool {
         let paths = self.lock_paths();
         paths.contains_all || paths.digests.contains(&hash_parts(&[path.as_bytes()]))
+    }
+
+    /// Records the `:path` of an HTTP/2 request, if it has a fragment.
+    pub fn record_target(&self, target: &[u8]) {
+        if let Some(length) = target.iter().position(|byte| *byte == b'#') {
+            self.insert_path(&target[..length]);
+        }
     }
 
     fn insert_path(&self, path: &[u8]) {
@@ -59,12 +54,8 @@ pub enum FragmentScanner {
     Preface(usize),
     /// After a `#` and the rest of its word, the number of bytes that may end a request line.
     Http1(Option<usize>),
-    Http2 {
-        /// The start of an incomplete frame.
-        input: BytesMut,
-        /// The start of an incomplete header block.
-        block: Vec<u8>,
-    },
+    /// Its targets are compressed, and go to [`TruncatedPaths::record_target`].
+    Http2,
 }
 
 impl FragmentScanner {
@@ -75,28 +66,18 @@ impl FragmentScanner {
     /// Must get each received byte before the server does.
     pub fn scan_bytes(&mut self, mut bytes: &[u8], paths: &TruncatedPaths) {
         while let (Self::Preface(length), [byte, rest @ ..]) = (&mut *self, bytes) {
-            if *byte != HTTP2_PREFACE[*length] {
+            if *byte != PREFACE[*length] {
                 *self = Self::Http1(None);
                 break;
             }
             (*length, bytes) = (*length + 1, rest);
-            if *length == HTTP2_PREFACE.len() {
-                *self = Self::Http2 {
-                    input: BytesMut::new(),
-                    block: Vec::new(),
-                };
+            if *length == PREFACE.len() {
+                *self = Self::Http2;
             }
         }
         match self {
-            Self::Preface(_) => {}
+            Self::Preface(_) | Self::Http2 => {}
             Self::Http1(match_length) => scan_lines(match_length, bytes, paths),
-            Self::Http2 { input, block } => {
-                input.extend_from_slice(bytes);
-                if scan_frames(input, block, paths).is_none() {
-                    paths.lock_paths().contains_all = true;
-                    *self = Self::Http1(None);
-                }
-            }
         }
     }
 }
@@ -120,92 +101,10 @@ fn scan_lines(match_length: &mut Option<usize>, bytes: &[u8], paths: &TruncatedP
     }
 }
 
-/// Consumes the complete frames of `input`. Returns `None` for an error that ends the connection.
-fn scan_frames(input: &mut BytesMut, block: &mut Vec<u8>, paths: &TruncatedPaths) -> Option<()> {
-    while let Some(&[high, middle, low, frame_type, flags, ..]) =
-        input.first_chunk::<FRAME_HEADER_BYTES>()
-    {
-        let end = FRAME_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize;
-        if end + block.len() > MAX_BUFFERED_BYTES {
-            return None;
-        }
-        let Some(mut payload) = input.get(FRAME_HEADER_BYTES..end) else {
-            break;
-        };
-        if frame_type == HEADERS_TYPE {
-            let padding_bytes = if flags & PADDED_FLAG == 0 {
-                0
-            } else {
-                *payload.split_off_first()?
-            };
-            let priority_bytes = if flags & PRIORITY_FLAG == 0 { 0 } else { 5 };
-            payload =
-                payload.get(priority_bytes..payload.len().checked_sub(padding_bytes.into())?)?;
-        }
-        if matches!(frame_type, HEADERS_TYPE | CONTINUATION_TYPE) {
-            block.extend_from_slice(payload);
-            if flags & END_HEADERS_FLAG != 0 {
-                scan_header_block(&std::mem::take(block), paths)?;
-            }
-        }
-        input.advance(end);
-    }
-    Some(())
-}
-
-/// Reads the strings of a header block (HPACK). It needs no table, because each target is sent as a
-/// string before an index can stand for it.
-fn scan_header_block(mut block: &[u8], paths: &TruncatedPaths) -> Option<()> {
-    while let Some(first_byte) = block.first() {
-        let (prefix_mask, has_value) = match first_byte {
-            0x80.. => (0x7f, false),
-            0x40.. => (0x3f, true),
-            0x20.. => (0x1f, false),
-            _ => (0x0f, true),
-        };
-        let has_name = read_integer(&mut block, prefix_mask)? == 0 && has_value;
-        for _ in 0..usize::from(has_name) + usize::from(has_value) {
-            let text = read_string(&mut block)?;
-            if let Some(length) = text.iter().position(|byte| *byte == b'#')
-                && text.starts_with(b"/")
-            {
-                paths.insert_path(&text[..length]);
-            }
-        }
-    }
-    Some(())
-}
-
-fn read_integer(block: &mut &[u8], prefix_mask: u8) -> Option<usize> {
-    let mut value = usize::from(block.split_off_first()? & prefix_mask);
-    if value < prefix_mask.into() {
-        return Some(value);
-    }
-    for shift in [0, 7, 14, 21] {
-        let byte = block.split_off_first()?;
-        value += usize::from(byte & 0x7f) << shift;
-        if byte & 0x80 == 0 {
-            return Some(value);
-        }
-    }
-    None
-}
-
-fn read_string(block: &mut &[u8]) -> Option<Vec<u8>> {
-    let is_compressed = block.first()? & 0x80 != 0;
-    let length = read_integer(block, 0x7f)?;
-    let (bytes, mut text) = (block.split_off(..length)?, Vec::new());
-    match is_compressed {
-        true => httlib_huffman::decode(bytes, &mut text, DecoderSpeed::FourBits).ok()?,
-        false => text.extend_from_slice(bytes),
-    }
-    Some(text)
-}
-
 #[cfg(test)]
 mod tests {
-    use rand::rngs::StdRng;
-    use rand::{RngExt, SeedableRng};
+    use morrow_service::http2::{HeaderFilter, ResetCount};
+    use tokio::io::AsyncReadExt;
 
     use super::*;
 
@@ -231,8 +130,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn http2_path_is_found_after_a_malformed_request() {
+    #[tokio::test]
+    async fn http2_path_is_found_after_a_malformed_request() {
         let encode_frame = |frame_type, flags, payload: &[u8]| {
             [
                 &[0, 0, payload.len() as u8, frame_type, flags, 0, 0, 0, 1],
@@ -241,29 +140,22 @@ mod tests {
             .concat()
         };
         let input = [
-            HTTP2_PREFACE.to_vec(),
+            PREFACE.to_vec(),
             encode_frame(1, 4, b"\x3f\xe1\x1f\x82\x86\x44\x02/b\x00\x01x\x02#1"),
             encode_frame(0, 0, b"\x44\x04/b#1"),
             encode_frame(1, 4, b"\x82\x82"),
             encode_frame(1, 0x28, b"\x02\0\0\0\0\x10\x82\x86\x44\x04/a\0\0"),
             encode_frame(9, 4, b"#1"),
         ];
-        assert_eq!(scan_input(&input.concat()), [true, false]);
-    }
-
-    #[test]
-    fn compressed_strings_decode_and_random_blocks_do_not_panic() {
-        let mut random = StdRng::seed_from_u64(1);
-        for _ in 0..50_000 {
-            let length = random.random_range(0..30);
-            let text = Vec::from_iter((0..length).map(|_| random.random_range(b' '..=b'~')));
-            let mut encoded = vec![0];
-            httlib_huffman::encode(&text, &mut encoded).unwrap();
-            encoded[0] = 0x7f + encoded.len() as u8;
-            assert_eq!(read_string(&mut &encoded[..]), Some(text));
-            let mut block: [u8; 20] = random.random();
-            (block[0], block[1]) = (0x44, random.random_range(0x80..0x90));
-            scan_header_block(&block, &TruncatedPaths::default());
-        }
+        let paths = TruncatedPaths::default();
+        let recorder = paths.clone();
+        let filter = HeaderFilter::new(1024, move |target| recorder.record_target(target));
+        let socket = std::io::Cursor::new(input.concat());
+        let (mut stream, _) = ResetCount::attach_with_access(socket, filter, async {}, || Ok(()));
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        assert_eq!(
+            ["/a", "/b"].map(|path| paths.contains_path(path)),
+            [true, false]
+        );
     }
 }

@@ -1,5 +1,7 @@
 //! Limits the memory and the work that a client can cause in the HTTP/2 library.
 
+mod headers;
+mod hpack;
 mod transport;
 
 use std::io;
@@ -8,7 +10,9 @@ use std::pin::Pin;
 use http::Request;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
+use tokio_util::bytes::{Buf, BufMut};
 
+pub use self::headers::HeaderFilter;
 use self::transport::GuardedTransport;
 pub use self::transport::MAX_ANONYMOUS_STREAMS;
 
@@ -34,22 +38,31 @@ pub struct ResetCount(watch::Sender<usize>);
 
 impl ResetCount {
     /// Returns `transport` with a count of its resets. A client of HTTP/1 has none. A read fails
-    /// after a flood of SETTINGS frames.
+    /// after a flood of SETTINGS frames. `max_header_bytes` is that of [`HeaderFilter::new`].
     pub fn attach(
         transport: impl AsyncRead + AsyncWrite + Send + Unpin,
+        max_header_bytes: u32,
     ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
-        Self::attach_with_access(transport, async {}, || Ok(()))
+        let filter = HeaderFilter::new(max_header_bytes, |_| {});
+        Self::attach_with_access(transport, filter, async {}, || Ok(()))
     }
 
     /// As [`Self::attach`], but reading pauses at [`MAX_ANONYMOUS_STREAMS`] until `authentication`
     /// completes, and each read and write fails if `check_access` does.
     pub fn attach_with_access(
         transport: impl AsyncRead + AsyncWrite + Send + Unpin,
+        filter: HeaderFilter,
         authentication: impl Future<Output = ()> + Send + 'static,
         check_access: impl Fn() -> io::Result<()> + Send + Unpin,
     ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
         let count = watch::Sender::new(0);
-        let guarded = GuardedTransport::new(transport, count.clone(), authentication, check_access);
+        let guarded = GuardedTransport::new(
+            transport,
+            filter,
+            count.clone(),
+            authentication,
+            check_access,
+        );
         (guarded, Self(count))
     }
 
@@ -96,32 +109,88 @@ struct FrameCounts {
     settings: usize,
 }
 
+#[derive(Clone, Copy)]
+struct FrameHeader {
+    payload_bytes: usize,
+    frame_type: u8,
+    flags: u8,
+    stream_id: u32,
+}
+
+impl FrameHeader {
+    fn from_bytes(mut bytes: &[u8]) -> Self {
+        Self {
+            payload_bytes: bytes.get_uint(3) as usize,
+            frame_type: bytes.get_u8(),
+            flags: bytes.get_u8(),
+            // The highest bit is reserved.
+            stream_id: bytes.get_u32() & (u32::MAX >> 1),
+        }
+    }
+
+    fn to_bytes(self) -> [u8; FRAME_HEADER_BYTES] {
+        let mut bytes = [0; FRAME_HEADER_BYTES];
+        let mut writer = &mut bytes[..];
+        writer.put_uint(self.payload_bytes as u64, 3);
+        writer.put_slice(&[self.frame_type, self.flags]);
+        writer.put_u32(self.stream_id);
+        bytes
+    }
+}
+
+enum FramePart {
+    PartialHeader,
+    /// The last bytes of this header.
+    Header(FrameHeader),
+    /// Also the preface, and all bytes of HTTP/1.
+    Payload,
+}
+
 impl FrameScanner {
     fn count_missing_header_bytes(&self) -> usize {
         self.is_http2.map_or(PREFACE.len(), |_| FRAME_HEADER_BYTES) - self.header.len()
     }
 
+    /// Advances over the first part of `bytes`, and returns its length and its kind.
+    fn scan_part(&mut self, bytes: &[u8]) -> (usize, FramePart) {
+        if self.is_http2 == Some(false) {
+            return (bytes.len(), FramePart::Payload);
+        }
+        if self.remaining_payload_bytes > 0 {
+            let length = self.remaining_payload_bytes.min(bytes.len());
+            self.remaining_payload_bytes -= length;
+            return (length, FramePart::Payload);
+        }
+        let missing_bytes = self.count_missing_header_bytes();
+        let length = missing_bytes.min(bytes.len());
+        self.header.extend(&bytes[..length]);
+        let part = match self.is_http2 {
+            None if length < missing_bytes => return (length, FramePart::Payload),
+            Some(_) if length < missing_bytes => return (length, FramePart::PartialHeader),
+            None => {
+                self.is_http2 = Some(self.header == PREFACE);
+                FramePart::Payload
+            }
+            Some(_) => {
+                let frame = FrameHeader::from_bytes(&self.header);
+                self.remaining_payload_bytes = frame.payload_bytes;
+                FramePart::Header(frame)
+            }
+        };
+        self.header.clear();
+        (length, part)
+    }
+
     fn count_frames(&mut self, mut bytes: &[u8]) -> FrameCounts {
         let mut counts = FrameCounts::default();
-        while !bytes.is_empty() && self.is_http2 != Some(false) {
-            let missing_bytes = self.count_missing_header_bytes();
-            let start = self.remaining_payload_bytes.min(bytes.len());
-            let end = bytes.len().min(start + missing_bytes);
-            self.remaining_payload_bytes -= start;
-            self.header.extend(&bytes[start..end]);
-            bytes = &bytes[end..];
-            if end - start < missing_bytes {
-                break;
-            }
-            if let [high, middle, low, frame_type, _, _, _, _, _] = self.header[..] {
-                self.remaining_payload_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+        while !bytes.is_empty() {
+            let (length, part) = self.scan_part(bytes);
+            bytes = &bytes[length..];
+            if let FramePart::Header(FrameHeader { frame_type, .. }) = part {
                 counts.headers += usize::from(frame_type == HEADERS_FRAME_TYPE);
                 counts.resets += usize::from(frame_type == RESET_FRAME_TYPE);
                 counts.settings += usize::from(frame_type == SETTINGS_FRAME_TYPE);
-            } else {
-                self.is_http2 = Some(self.header == PREFACE);
             }
-            self.header.clear();
         }
         counts
     }
@@ -164,7 +233,7 @@ mod tests {
     #[tokio::test]
     async fn many_resets_first_request_a_reconnection_and_then_end_the_connection() {
         let (mut client, server) = tokio::io::duplex(1024);
-        let (mut server, resets) = ResetCount::attach(server);
+        let (mut server, resets) = ResetCount::attach(server, 1024);
         let (connection, is_requested) = (pin!(std::future::pending::<()>()), Cell::new(false));
         let mut serving = pin!(resets.run_connection(connection, 2, |_| is_requested.set(true)));
         for reset_count in 0..=7 {

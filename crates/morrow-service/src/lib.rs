@@ -5,7 +5,7 @@
 //! | [`logging`] | A blocked standard error delays neither the work nor the exit. |
 //! | [`signals`] | SIGTERM stops cleanly. SIGHUP applies all reloaded files, or none. |
 //! | [`sockets`] | A client that stops reading loses its connection. |
-//! | [`http2`] | Reset streams and padded requests take limited memory. |
+//! | [`http2`] | Reset streams, headers and trailers take limited memory. |
 //! | [`tls`], [`certificates`] | TLS 1.3 only, with a warning before a certificate expires. |
 //! | [`health`] | A failed health check is logged with its reason. |
 

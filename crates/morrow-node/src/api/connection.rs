@@ -128,7 +128,7 @@ impl Connection {
                 request.map(axum::body::Body::new),
             )
         });
-        let (transport, resets) = ResetCount::attach(self.transport);
+        let (transport, resets) = ResetCount::attach(self.transport, MAX_HEADER_BYTES);
         let connection = pin!(
             create_builder(capacity)
                 .keep_alive_interval(client.timeout)
@@ -159,7 +159,7 @@ async fn refuse_calls(transport: Box<dyn Transport>, reason: &str) {
         let response = Status::permission_denied(reason).into_http::<axum::body::Body>();
         std::future::ready(Ok::<_, Infallible>(response))
     });
-    let (transport, resets) = ResetCount::attach(transport);
+    let (transport, resets) = ResetCount::attach(transport, MAX_HEADER_BYTES);
     let connection =
         pin!(create_builder(&SMALL).serve_connection(TokioIo::new(transport), service));
     let _ = resets

@@ -5,18 +5,20 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::sync::watch;
 
-use super::FrameScanner;
+use super::{FrameScanner, HeaderFilter};
 
 /// The number of HEADERS frames at which a connection waits for its client to be authenticated.
 pub const MAX_ANONYMOUS_STREAMS: usize = 16;
 /// h2 visits every stream for each SETTINGS frame. A client that tunes its window sends a few.
 const MAX_SETTINGS_PER_SECOND: usize = 100;
+const READ_BUFFER_BYTES: usize = 8 * 1024;
 
 pub struct GuardedTransport<T, F> {
-    inner: T,
+    inner: BufReader<T>,
+    filter: HeaderFilter,
     check_access: F,
     /// `None` once it has completed.
     authentication: Option<Pin<Box<dyn Future<Output = ()> + Send>>>,
@@ -27,15 +29,17 @@ pub struct GuardedTransport<T, F> {
     settings_counted_since: Instant,
 }
 
-impl<T, F: Fn() -> io::Result<()>> GuardedTransport<T, F> {
+impl<T: AsyncRead, F: Fn() -> io::Result<()>> GuardedTransport<T, F> {
     pub fn new(
         inner: T,
+        filter: HeaderFilter,
         reset_count: watch::Sender<usize>,
         authentication: impl Future<Output = ()> + Send + 'static,
         check_access: F,
     ) -> Self {
         Self {
-            inner,
+            inner: BufReader::with_capacity(READ_BUFFER_BYTES, inner),
+            filter,
             check_access,
             authentication: Some(Box::pin(authentication)),
             scanner: FrameScanner::default(),
@@ -85,21 +89,17 @@ impl<T: AsyncRead + Unpin, F: Fn() -> io::Result<()> + Unpin> AsyncRead for Guar
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (max_bytes, start) = (ready!(self.poll_read_limit(context)), buffer.filled().len());
-        if max_bytes < buffer.remaining() {
-            let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
-            ready!(Pin::new(&mut self.inner).poll_read(context, &mut prefix))?;
-            let byte_count = prefix.filled().len();
-            buffer.advance(byte_count);
-        } else {
-            ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
-        }
-        let result = self.check_input(&buffer.filled()[start..]);
-        Poll::Ready(result.inspect_err(|_| buffer.set_filled(start)))
+        let max_bytes = ready!(self.poll_read_limit(context)).min(READ_BUFFER_BYTES);
+        let bytes = buffer.initialize_unfilled_to(max_bytes.min(buffer.remaining()));
+        let Self { inner, filter, .. } = &mut *self;
+        let byte_count = ready!(filter.poll_read(Pin::new(inner), context, bytes))?;
+        self.check_input(&bytes[..byte_count])?;
+        buffer.advance(byte_count);
+        Poll::Ready(Ok(()))
     }
 }
 
-impl<T: AsyncWrite + Unpin, F: Fn() -> io::Result<()> + Unpin> AsyncWrite
+impl<T: AsyncRead + AsyncWrite + Unpin, F: Fn() -> io::Result<()> + Unpin> AsyncWrite
     for GuardedTransport<T, F>
 {
     fn poll_write(
@@ -147,13 +147,14 @@ mod tests {
     };
 
     fn create_input(frame_type: u8, count: usize) -> io::Cursor<Vec<u8>> {
-        io::Cursor::new([PREFACE, &[0, 0, 0, frame_type, 0, 0, 0, 0, 0].repeat(count)].concat())
+        io::Cursor::new([PREFACE, &[0, 0, 0, frame_type, 4, 0, 0, 0, 0].repeat(count)].concat())
     }
 
     #[tokio::test]
     async fn settings_flood_fails_the_read_that_contains_it() {
         for (count, is_accepted) in [(100, true), (101, false)] {
-            let (mut transport, _) = ResetCount::attach(create_input(SETTINGS_FRAME_TYPE, count));
+            let (mut transport, _) =
+                ResetCount::attach(create_input(SETTINGS_FRAME_TYPE, count), 1024);
             assert_eq!(transport.read(&mut [0; 4096]).await.is_ok(), is_accepted);
         }
     }
@@ -162,8 +163,12 @@ mod tests {
     fn further_streams_are_read_only_after_authentication() {
         let (token, mut bytes) = (CancellationToken::new(), Vec::new());
         let input = create_input(HEADERS_FRAME_TYPE, 1000);
-        let (mut transport, _) =
-            ResetCount::attach_with_access(input, token.clone().cancelled_owned(), || Ok(()));
+        let (mut transport, _) = ResetCount::attach_with_access(
+            input,
+            HeaderFilter::new(1024, |_| {}),
+            token.clone().cancelled_owned(),
+            || Ok(()),
+        );
         for expected_count in [MAX_ANONYMOUS_STREAMS, 1000] {
             let _ = pin!(transport.read_to_end(&mut bytes))
                 .poll(&mut Context::from_waker(Waker::noop()));
@@ -182,8 +187,12 @@ mod tests {
             true => Ok(()),
             false => Err(io::Error::other("revoked")),
         };
-        let (mut transport, _) =
-            ResetCount::attach_with_access(create_input(0, 1), async {}, check_access);
+        let (mut transport, _) = ResetCount::attach_with_access(
+            create_input(0, 1),
+            HeaderFilter::new(1024, |_| {}),
+            async {},
+            check_access,
+        );
         for expected in [true, false] {
             is_admitted.store(expected, Ordering::Relaxed);
             assert_eq!(transport.read_u8().await.is_ok(), expected);
