@@ -37,6 +37,8 @@ pub struct Client {
     pub pending_bytes: Arc<Semaphore>,
     pub large_connections: Arc<Semaphore>,
     pub block_reads: Semaphore,
+    /// Held while one of its packages waits for verification.
+    pub package_lock: tokio::sync::Mutex<()>,
     calls: CountLimit,
     lookups: Mutex<RateLimiter>,
     paused_until: Mutex<Instant>,
@@ -94,6 +96,7 @@ impl Client {
                 pending_bytes: Arc::new(Semaphore::new(pending_bytes)),
                 large_connections: Arc::new(Semaphore::new(MAX_LARGE_CONNECTIONS)),
                 block_reads: Semaphore::new(MAX_CONCURRENT_READS),
+                package_lock: Default::default(),
                 calls: CountLimit::new(limits.client_streams.get(), &metrics.client_streams),
                 lookups: Mutex::new(RateLimiter::new(lookups_per_second)),
                 paused_until: Mutex::new(Instant::now()),

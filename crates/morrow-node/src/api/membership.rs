@@ -9,10 +9,12 @@ use morrow_crypto::{Bls, Digest, KeySet};
 use morrow_types::{
     Configuration, Envelope, Handover, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
 };
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::{Request, Response, Result, Status};
 
 use super::Api;
+use super::client::Client;
+use super::service::get_client;
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,6 +40,12 @@ impl MembershipService {
         (snapshot.status.packages.iter()).any(|change| change.package_digests.contains(&digest))
             || latest.is_some_and(|handover| handover.certified.header.proposal == configuration)
     }
+}
+
+/// Clients take turns at `lock`, however many calls each has open.
+async fn acquire_turn(lock: &Arc<Mutex<()>>, client: &Client) -> OwnedMutexGuard<()> {
+    let _guard = client.package_lock.lock().await;
+    lock.clone().lock_owned().await
 }
 
 fn verify_package(package: &Package, current: &Configuration) -> anyhow::Result<()> {
@@ -91,9 +99,12 @@ impl Membership for MembershipService {
             package.compute_digest(),
             package.configuration.compute_digest(),
         );
-        let guard = self.verification_lock.clone().lock_owned().await;
+        let client = get_client(&request)?;
+        let guard = acquire_turn(&self.verification_lock, &client).await;
         let (api, snapshot) = (self.api.clone(), self.api.snapshot.get());
-        if !self.holds_package(digest, configuration) {
+        if self.holds_package(digest, configuration) {
+            drop(guard);
+        } else {
             let submit = move || {
                 let _guard = guard;
                 verify_package(&package, &snapshot.membership.configuration)?;
@@ -153,5 +164,29 @@ impl Membership for MembershipService {
             max_protocol_version: *PROTOCOL_VERSIONS.end(),
             packages: packages.collect(),
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+
+    use super::*;
+    use crate::Limits;
+    use crate::metrics::Metrics;
+
+    #[tokio::test]
+    async fn package_waits_for_one_queued_package_of_another_client() {
+        let clients = Client::create_all(&Limits::default(), 32, &Metrics::new().unwrap());
+        let lock = Arc::default();
+        let guard = acquire_turn(&lock, &clients[0]).await;
+        let mut calls = [0, 0, 0, 1].map(|index| Box::pin(acquire_turn(&lock, &clients[index])));
+        for call in &mut calls {
+            assert!(poll!(call).is_pending());
+        }
+        drop(guard);
+        for index in [0, 3, 1, 2] {
+            assert!(poll!(&mut calls[index]).is_ready(), "index={index}");
+        }
     }
 }
