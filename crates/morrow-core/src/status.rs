@@ -1,5 +1,6 @@
 //! A snapshot of a validator for operators.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
@@ -203,6 +204,9 @@ pub struct Status {
     pub unavailable_block_count: u64,
     /// The number of absent blocks that every peer has pruned. They do not count as missing.
     pub pruned_block_count: u64,
+    /// The heights in `unavailable_block_count` and `pruned_block_count`.
+    #[serde(skip)]
+    pub unavailable_gaps: Vec<RangeInclusive<Height>>,
     /// The number of other validators with [`PeerStatus::is_healthy`].
     pub healthy_peer_count: usize,
     /// Whether the validator votes.

@@ -53,7 +53,7 @@ pub(crate) struct History {
     unsynced: VecDeque<u64>,
     /// By the last height of a missing range.
     refusals: BTreeMap<u64, Refusals>,
-    pruned_count: u64,
+    pruned: RangeInclusiveSet<u64>,
 }
 
 fn count_heights(range: &RangeInclusive<u64>) -> u64 {
@@ -66,15 +66,29 @@ impl History {
         self.missing.iter().map(count_heights).sum::<u64>() + self.unsynced.len() as u64
     }
 
-    /// Counts the missing blocks that no reachable peer supplied, and that a quorum lacks. This
+    /// Iterates over the missing ranges that no reachable peer supplied, and that a quorum lacks. This
     /// validator is one of that quorum. Each other peer gets one attempt to supply a block that it
     /// names, so that false claims cannot delay the result for long.
-    pub fn count_unavailable(&self, network: &Network) -> u64 {
+    fn iter_unavailable(&self, network: &Network) -> impl Iterator<Item = &RangeInclusive<u64>> {
         let unavailable = self.iter_refused().filter(|(range, refusals)| {
             refusals.excludes_range(*range.start(), network.quorum - 1)
                 && (refusals.iter_claims_from(*range.start())).all(|claim| claim.failure_count > 0)
         });
-        unavailable.map(|(range, _)| count_heights(range)).sum()
+        unavailable.map(|(range, _)| range)
+    }
+
+    pub fn count_unavailable(&self, network: &Network) -> u64 {
+        self.iter_unavailable(network).map(count_heights).sum()
+    }
+
+    /// Returns the unavailable and the pruned heights, as ascending ranges that do not touch.
+    pub fn list_unavailable_gaps(&self, network: &Network) -> Vec<RangeInclusive<Height>> {
+        let mut gaps = self.pruned.clone();
+        gaps.extend(self.iter_unavailable(network).cloned());
+        Vec::from_iter(
+            gaps.iter()
+                .map(|gap| Height(*gap.start())..=Height(*gap.end())),
+        )
     }
 
     /// Returns whether every missing block is unavailable, so that waiting would add none.
@@ -83,7 +97,7 @@ impl History {
     }
 
     pub fn get_pruned_count(&self) -> u64 {
-        self.pruned_count
+        self.pruned.iter().map(count_heights).sum()
     }
 
     pub fn has_refusals(&self) -> bool {
@@ -183,7 +197,7 @@ impl History {
         let excluded = (self.iter_refused())
             .filter(|(range, refusals)| refusals.excludes_range(*range.start(), peer_count));
         for range in Vec::from_iter(excluded.map(|(range, _)| range.clone())) {
-            self.pruned_count += count_heights(&range);
+            self.pruned.insert(range.clone());
             self.remove_missing(range);
         }
     }

@@ -113,6 +113,7 @@ impl Validator {
             missing_block_count,
             unavailable_block_count: history.count_unavailable(&io.network),
             pruned_block_count: history.get_pruned_count(),
+            unavailable_gaps: history.list_unavailable_gaps(&io.network),
             healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),
             has_twin: (self.restart.get_twin_time().max(self.twin.proven_at))

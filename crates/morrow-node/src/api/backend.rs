@@ -1,5 +1,6 @@
 //! What the gRPC server needs from the process behind it, a validator or an observer.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use morrow_types::{Height, MemberId};
@@ -19,8 +20,16 @@ pub struct LogState {
     /// A block is durable shortly before it is readable, and no answer may omit it.
     pub durable_height: Height,
     pub is_ready: bool,
-    /// Whether no reachable source has the blocks that storage lacks.
-    pub is_gap_pruned: bool,
+    /// The heights that no reachable source has. Storage may have found further gaps since.
+    pub unavailable_gaps: Vec<RangeInclusive<Height>>,
+}
+
+impl LogState {
+    /// Returns whether no reachable source has any block of `gap`.
+    pub fn is_gap_pruned(&self, gap: &RangeInclusive<Height>) -> bool {
+        (self.unavailable_gaps.iter())
+            .any(|range| range.contains(gap.start()) && range.contains(gap.end()))
+    }
 }
 
 pub trait Health: Send + Sync {
@@ -40,7 +49,10 @@ impl Health for SnapshotCell {
         LogState {
             durable_height: snapshot.status.durable_height,
             is_ready: snapshot.is_ready(),
-            is_gap_pruned: snapshot.status.has_all_available_blocks(),
+            unavailable_gaps: match snapshot.status.has_all_available_blocks() {
+                true => snapshot.status.unavailable_gaps.clone(),
+                false => Vec::new(),
+            },
         }
     }
 
@@ -53,5 +65,22 @@ impl Health for SnapshotCell {
         // A bank may always read what its own validator stores.
         member != Some(snapshot.status.index)
             && (snapshot.membership.may_have_departed(member) || snapshot.status.is_epoch_outdated)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gap_with_a_damaged_block_is_not_pruned() {
+        let state = LogState {
+            durable_height: Height(99),
+            is_ready: true,
+            unavailable_gaps: vec![Height(5)..=Height(40)],
+        };
+        let is_pruned = |(first, last)| state.is_gap_pruned(&(Height(first)..=Height(last)));
+        assert_eq!([(5, 40), (9, 40)].map(is_pruned), [true; 2]);
+        assert_eq!([(70, 70), (5, 41), (4, 40)].map(is_pruned), [false; 3]);
     }
 }

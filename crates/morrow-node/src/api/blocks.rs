@@ -215,14 +215,13 @@ impl BlockSource {
             return Status::out_of_range(message);
         }
         let gaps = self.reader.blocks.get_missing();
-        let next_height =
-            (gaps.iter().find(|gap| gap.contains(&height))).map(|gap| gap.end().plus(1));
+        let gap = gaps.iter().find(|gap| gap.contains(&height));
+        let next_height = gap.map(|gap| gap.end().plus(1));
+        let is_pruned = gap.is_some_and(|gap| self.health.get_log_state().is_gap_pruned(gap));
         let mut status = match next_height {
-            Some(next_height) if self.health.get_log_state().is_gap_pruned => {
-                Status::out_of_range(format!(
-                    "block {height} was pruned by every source of this node; the next height is {next_height}"
-                ))
-            }
+            Some(next_height) if is_pruned => Status::out_of_range(format!(
+                "block {height} was pruned by every source of this node; the next height is {next_height}"
+            )),
             _ => Status::unavailable(format!(
                 "block {height} is not yet fetched or is being repaired"
             )),

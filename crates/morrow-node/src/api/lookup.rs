@@ -95,6 +95,23 @@ impl Request {
         Answer::Busy(BusyReason::RateLimited)
     }
 
+    /// Returns `Answer::Pruned` if the lookup is incomplete although no gap can be repaired.
+    fn confirm_pruned(
+        &self,
+        reader: &Reader,
+        sender: &PublicKey,
+        id: &TransferId,
+    ) -> Option<Answer> {
+        let gaps = reader.blocks.get_missing();
+        if gaps.is_empty() || !gaps.iter().all(|gap| self.state.is_gap_pruned(gap)) {
+            return None;
+        }
+        // A repair may have finished since the caller's lookup.
+        let lookup = reader.read(|blocks| blocks.find_transfer(sender, id))?;
+        (lookup == Lookup::Incomplete && reader.blocks.get_missing() == gaps)
+            .then_some(Answer::Pruned)
+    }
+
     /// Returns `None` if the stored blocks cannot tell.
     fn read_answer(&self, reader: &Reader) -> Option<Answer> {
         match &self.query {
@@ -103,12 +120,10 @@ impl Request {
                 Resolution::Conflict(receipt) => Some(Answer::Conflict(receipt)),
                 Resolution::Expired => Some(Answer::Expired),
                 Resolution::Pruned => Some(Answer::Pruned),
-                Resolution::Unknown if self.state.is_gap_pruned => {
+                Resolution::Unknown => {
                     let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
-                    let lookup = reader.read(|blocks| blocks.find_transfer(&sender, &id))?;
-                    (lookup == Lookup::Incomplete).then_some(Answer::Pruned)
+                    self.confirm_pruned(reader, &sender, &id)
                 }
-                Resolution::Unknown => None,
             },
             Query::Receipt(sender, id) => {
                 match reader.read(|blocks| blocks.find_transfer(sender, id))? {
@@ -116,7 +131,7 @@ impl Request {
                     Lookup::Expired => Some(Answer::Expired),
                     Lookup::Pruned => Some(Answer::Pruned),
                     Lookup::Pending => self.state.is_ready.then_some(Answer::NotYetKnown),
-                    Lookup::Incomplete => self.state.is_gap_pruned.then_some(Answer::Pruned),
+                    Lookup::Incomplete => self.confirm_pruned(reader, sender, id),
                 }
             }
         }

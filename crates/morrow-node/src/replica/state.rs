@@ -74,7 +74,7 @@ impl Health for ReplicaState {
         LogState {
             is_ready: self.get_unready_reason().is_none(),
             durable_height: blocks.get_height(),
-            is_gap_pruned: blocks.get_missing() == *self.unavailable_gaps.lock(),
+            unavailable_gaps: self.unavailable_gaps.lock().clone(),
         }
     }
 
