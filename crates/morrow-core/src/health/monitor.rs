@@ -10,7 +10,9 @@ use std::time::Duration;
 use morrow_types::{HealthClaim, Height, Network, ValidatorIndex};
 
 use crate::io::Now;
-use crate::policy::delays::{ANSWER_HEARTBEATS, POLL_HEARTBEATS, STALLED_ANSWER_HEARTBEATS};
+use crate::policy::delays::{
+    ANSWER_HEARTBEATS, HEALTH_POLL_HEARTBEATS, NETWORK_HEIGHT_HEARTBEATS, STALLED_ANSWER_HEARTBEATS,
+};
 
 /// The periods from which the monitor derives its timers.
 #[derive(Clone, Copy)]
@@ -107,7 +109,12 @@ impl HealthMonitor {
     }
 
     pub fn is_network_height_known(&self, now: Now) -> bool {
-        self.answered_at >= Some(self.get_valid_from(now))
+        let max_age = self.periods.heartbeat * NETWORK_HEIGHT_HEARTBEATS;
+        self.answered_at
+            >= Some(
+                self.get_valid_from(now)
+                    .max(now.monotonic.saturating_sub(max_age)),
+            )
     }
 
     pub fn get_confirmation_age(&self, now: Now) -> Option<Duration> {
@@ -115,7 +122,7 @@ impl HealthMonitor {
     }
 
     pub fn is_height_confirmed(&self, now: Now) -> bool {
-        self.confirmed_at >= Some(self.get_valid_from(now))
+        self.is_network_height_known(now) && self.confirmed_at >= Some(self.get_valid_from(now))
     }
 
     pub fn get_claim(&self, peer: ValidatorIndex) -> Option<&Arc<HealthClaim>> {
@@ -198,7 +205,7 @@ impl HealthMonitor {
         if (sent.timely_voters, &sent.inventory) != (claim.timely_voters, &claim.inventory) {
             return *queried_at + heartbeat;
         }
-        (confirmed_at + heartbeat * POLL_HEARTBEATS)
+        (confirmed_at + heartbeat * HEALTH_POLL_HEARTBEATS)
             .min(self.local.next_block_at + heartbeat)
             .max(*queried_at + heartbeat)
     }

@@ -1,3 +1,4 @@
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use morrow_core::Status;
@@ -129,6 +130,36 @@ fn buffered_messages_after_a_pause_or_partition_are_not_fresh_evidence() {
 }
 
 #[test]
+fn validator_behind_a_growing_queue_stops_being_current_within_five_seconds() {
+    const STEP_MS: u64 = 50;
+    let (mut cluster, mut queue) = (Cluster::start_all(4), VecDeque::new());
+    cluster.run_for(2500);
+    cluster.set_filter(|_, to, _| to != 0);
+    for time_ms in (0..40_000).step_by(STEP_MS as usize) {
+        cluster.sent.clear();
+        cluster.run_for(STEP_MS);
+        queue.push_back(list_received(&cluster));
+        let delay_ms = (time_ms / 3).min(9000);
+        while queue.len() as u64 * STEP_MS > delay_ms {
+            for (from, message) in queue.pop_front().unwrap() {
+                cluster.inject(from, 0, message);
+            }
+        }
+        let status = cluster.get_status(0);
+        assert!(
+            status.is_caught_up || delay_ms > 1500,
+            "delay_ms={delay_ms}"
+        );
+        assert!(
+            !status.is_caught_up || delay_ms <= 5000,
+            "delay_ms={delay_ms}"
+        );
+    }
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.get_status(0).is_caught_up);
+}
+
+#[test]
 fn false_and_replayed_answers_do_not_make_an_empty_disk_whole() {
     let mut cluster = Cluster::start_all(7);
     cluster.run_for(2500);
@@ -246,6 +277,11 @@ fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
         cluster.run_until(|cluster| cluster.get_status(index).is_whole);
         assert_eq!(get_block_counts(&cluster, index), [0, 0, 40]);
         assert!(cluster.get_status(index).has_all_available_blocks());
+        let storage = &cluster.nodes[index].process.as_ref().unwrap().storage;
+        assert_eq!(
+            cluster.get_status(index).unavailable_gaps,
+            storage.reader.get_missing()
+        );
         let transfer = cluster.create_transfer();
         let ticket = cluster.submit(index, &transfer);
         cluster.wait_for_receipt(ticket);
