@@ -7,7 +7,7 @@ use morrow_crypto::Digest;
 use morrow_types::Subject;
 
 use super::state::Validator;
-use crate::TWIN_REPORT_PERIOD;
+use crate::health::TWIN_REPORT_PERIOD;
 use crate::io::Now;
 use crate::status::{FlowStatus, Participation, PeerStatus, Status};
 
