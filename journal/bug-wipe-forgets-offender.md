@@ -13,6 +13,6 @@ After one invalid proof, a peer's others are dropped for the rest of the epoch o
 
 We first only [left offenders out of the timely voters](bug-safe-with-broken-link.md). That corrects `/safez` after one wipe, but not after a wipe of every holder in turn.
 
-**Cost and limits.** A claim grows by 4 to 28 bytes. Proofs of earlier epochs, second proofs against one offender, and proofs that at most f peers hold are not fetched. The operator exports those before a wipe.
+**Cost and limits.** A claim grows by 4 to 28 bytes. Proofs of earlier epochs, second proofs against one offender, and proofs that at most f peers hold return only [as copies](bug-wipes-lose-proofs.md), which put no peer out of service.
 
 **Tests.** Core `offender_does_not_count_at_a_validator_that_has_lost_its_evidence` and `proof_counts_only_if_an_honest_peer_calls_its_signer_faulty`.

@@ -91,11 +91,10 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         }))
     },
     |_| Message::Tombstones(Arc::default()),
+    |factory| Message::Evidence(factory.forge_evidence().into()),
     |factory| {
-        Message::Evidence(Arc::new(Evidence::InvalidShare {
-            signer: ValidatorIndex(0),
-            vote: factory.create_vote(),
-        }))
+        let evidence = factory.forge_evidence();
+        Message::EvidenceCopy(Arc::new(EvidenceCopy { epoch: 0, evidence }))
     },
     |factory| Message::ClockQuery {
         nonce: factory.draw_id(),
@@ -172,6 +171,13 @@ fn count_entries(channel: Channel, entry_bytes: usize) -> usize {
 }
 
 impl MessageFactory<'_> {
+    fn forge_evidence(&mut self) -> Evidence {
+        Evidence::InvalidShare {
+            signer: ValidatorIndex(0),
+            vote: self.create_vote(),
+        }
+    }
+
     fn draw_view(&mut self) -> View {
         self.member.view.minus(2).plus(self.member.random.u64(..12))
     }

@@ -22,6 +22,8 @@ pub enum DataKind {
     Handovers,
     /// The sender index of pruned blocks.
     SenderIndex,
+    /// The proofs of misbehavior of all epochs.
+    Evidence,
 }
 
 /// Data of this validator that too few peers hold.
@@ -41,6 +43,7 @@ impl fmt::Display for CopyShortage {
             DataKind::Blocks => "all blocks of this validator, for at least its retention period",
             DataKind::Handovers => "all handovers of this validator",
             DataKind::SenderIndex => "the sender index of this validator's pruned blocks",
+            DataKind::Evidence => "the same proofs of misbehavior as this validator",
         };
         let (count, required_count) = (self.holder_count, self.required_count);
         write!(
@@ -204,6 +207,7 @@ impl Status {
         if indexed.first().is_some_and(|range| range.start > 1) {
             (indexed.iter_mut()).for_each(|range| range.start = range.start.max(first_height));
         }
+        let evidence_digest = get_inventory(self.index).and_then(|own| own.evidence_digest);
         let holds_data = |peer: &Inventory, kind| match kind {
             DataKind::Blocks => {
                 peer.retention_ms.unwrap_or(u64::MAX) >= history.retention_ms.unwrap_or(u64::MAX)
@@ -211,11 +215,15 @@ impl Status {
             }
             DataKind::Handovers => contains_ranges(&peer.handovers, handovers),
             DataKind::SenderIndex => contains_ranges(&peer.indexed, &indexed),
+            DataKind::Evidence => {
+                evidence_digest.is_none() || peer.evidence_digest == evidence_digest
+            }
         };
         let requirements = [
             (DataKind::Blocks, fault_count + 1),
             (DataKind::Handovers, fault_count + 1),
             (DataKind::SenderIndex, 2 * fault_count + 1),
+            (DataKind::Evidence, fault_count + 1),
         ];
         requirements.into_iter().find_map(|(kind, required_count)| {
             let holders = inventories.iter().filter(|peer| holds_data(peer, kind));

@@ -33,7 +33,8 @@ use crate::peer::{
 use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
 use crate::storage::{
-    self, BlockServer, Reader, TombstoneFetcher, TombstoneServer, spawn_data_log, spawn_vote_log,
+    self, BlockServer, Reader, TombstoneFetcher, TombstoneServer, spawn_data_log,
+    spawn_evidence_replicator, spawn_vote_log,
 };
 use crate::threads::{Supervisor, ThreadClass};
 use crate::timeline::Recorder;
@@ -237,6 +238,13 @@ impl Starter<'_> {
                 meshes[1].clone(),
             )?,
             tombstone_inbox,
+            evidence_inbox: spawn_evidence_replicator(
+                supervisor,
+                setup,
+                reader.blocks.clone(),
+                snapshot.clone(),
+                meshes[0].clone(),
+            )?,
             block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
             activity: ActivityMonitor::new(),
             membership,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use morrow_crypto::Digest;
 use morrow_types::{ClockState, Network};
 use rangemap::RangeInclusiveSet;
 
@@ -38,6 +39,8 @@ pub(crate) struct Catalog {
     pub epoch_network: Option<Network>,
     /// By the height of each stored handover, the block interval after it.
     pub block_intervals_ms: BTreeMap<u64, u64>,
+    /// See [`morrow_types::Inventory::evidence_digest`].
+    pub evidence_digest: Option<Digest>,
 }
 
 impl Catalog {
@@ -55,6 +58,7 @@ impl Catalog {
             was_damaged_at_start: false,
             epoch_network: None,
             block_intervals_ms: BTreeMap::new(),
+            evidence_digest: None,
         }
     }
 

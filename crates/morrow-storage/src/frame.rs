@@ -58,6 +58,7 @@ pub(crate) enum FrameKind {
     Epoch = 11,
     SenderPage = 12,
     BatchLoss = 13,
+    EvidenceCopy = 14,
 }
 
 /// A byte range of a segment. Files other than segments use the number 0.

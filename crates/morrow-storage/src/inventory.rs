@@ -26,6 +26,7 @@ impl BlockReader {
         let catalog = self.store.get_catalog();
         let mut heights = catalog.held.clone();
         heights.insert(catalog.height + 1..=u64::MAX);
+        let evidence_digest = catalog.evidence_digest;
         drop(catalog);
         let blocks = RangeList::from_ascending(heights.iter().map(to_range));
         heights.extend(self.store.senders.list_run_heights());
@@ -33,6 +34,7 @@ impl BlockReader {
             retention_ms: self.store.options.retention_ms,
             blocks,
             indexed: RangeList::from_ascending(heights.iter().map(to_range)),
+            evidence_digest,
             ..Inventory::default()
         }
     }

@@ -59,6 +59,28 @@ pub enum Evidence {
     },
 }
 
+/// A proof with the epoch whose keys signed its votes, as members replicate it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct EvidenceCopy {
+    pub epoch: u64,
+    pub evidence: Evidence,
+}
+
+/// The epoch, the signer and the offense. Proofs with equal keys are interchangeable.
+pub type EvidenceKey = (u64, ValidatorIndex, Offense);
+
+impl EvidenceCopy {
+    /// Returns what the proof claims.
+    pub fn get_key(&self) -> EvidenceKey {
+        (
+            self.epoch,
+            self.evidence.get_signer(),
+            self.evidence.get_offense(),
+        )
+    }
+}
+
 /// A reason why evidence proves nothing.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]

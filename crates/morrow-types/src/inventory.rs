@@ -4,6 +4,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::Digest;
 
 /// The limit on the ranges of a [`RangeList`].
 const MAX_RANGE_COUNT: usize = 16;
@@ -58,6 +59,8 @@ pub struct Inventory {
     pub indexed: RangeList,
     /// The epochs whose handovers are synced.
     pub handovers: RangeList,
+    /// The digest of the keys of the synced proofs of misbehavior, if there are any.
+    pub evidence_digest: Option<Digest>,
 }
 
 /// The history that a validator would have to fetch again after a wipe. No list is truncated.

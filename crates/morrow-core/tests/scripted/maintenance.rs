@@ -288,6 +288,20 @@ fn wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch() {
 }
 
 #[test]
+fn wipe_needs_an_honest_peer_with_the_same_proofs() {
+    let mut status = run_with_retention([None; 4], 10).get_status(0);
+    for index in 0..3 {
+        let claim = Arc::make_mut(status.peers[index].claim.as_mut().unwrap());
+        Arc::make_mut(&mut claim.inventory).evidence_digest = Some(morrow_crypto::Digest([1; 32]));
+        let shortage = status.find_copy_shortage(&RetainedHistory::default(), |_| true);
+        assert_eq!(
+            shortage.map(|it| it.kind),
+            (index < 2).then_some(DataKind::Evidence)
+        );
+    }
+}
+
+#[test]
 fn wiped_validator_catches_up_with_peers_that_retain_few_blocks() {
     let parameters = Parameters {
         block_interval_ms: 2000,

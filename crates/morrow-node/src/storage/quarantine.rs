@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use morrow_crypto::{Bls, GroupVerifier, KeySet};
+use morrow_crypto::GroupVerifier;
 use morrow_storage::Opened;
 use morrow_types::{Configuration, DataRecord, EpochRecord, Genesis};
 
@@ -30,9 +30,7 @@ pub fn recover_records(opened: &mut Opened, genesis: &Genesis) -> Result<()> {
         if unverified_evidence.is_empty() {
             break;
         }
-        let Configuration { change, threshold } = &**configuration;
-        let keys =
-            KeySet::<Bls>::new(threshold, &change.get_identities())?.with_epoch(change.epoch);
+        let keys = super::create_key_set(configuration)?;
         evidence
             .extend(unverified_evidence.extract_if(.., |it| it.verify(&network, &keys).is_ok()));
     }

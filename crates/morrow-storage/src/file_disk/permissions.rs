@@ -6,11 +6,13 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The names of the files that storage writes, without their numbers.
-const STORAGE_NAMES: [&str; 11] = [
+const STORAGE_NAMES: [&str; 13] = [
     "batch-loss",
     "data-.log",
     "epochs.log",
     "epochs.log.damaged-",
+    "evidence-copies.log",
+    "evidence-copies.log.damaged-",
     "evidence.log",
     "evidence.log.damaged-",
     "index-.bin",

@@ -1,5 +1,6 @@
 //! `morrow evidence`.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Bls, Digest, GroupVerifier, KeySet};
 use morrow_node::Config;
-use morrow_storage::{FileDisk, read_epochs, read_evidence};
+use morrow_storage::{FileDisk, read_epochs, read_evidence, read_evidence_copies};
 use morrow_types::{
     Configuration, EpochMember, EpochRecord, Evidence, Genesis, Handover, MemberId, Network,
     encode, read_text_file,
@@ -128,9 +129,13 @@ fn export_evidence(config_path: &Path) -> Result<()> {
     let mut verifier = EvidenceVerifier::load(&config.genesis)?;
     let disk = Arc::new(FileDisk::open_read_only(&config.data_directory)?);
     let stored = read_evidence(disk.clone(), &verifier.network)?;
+    let copies = read_evidence_copies(disk.clone(), &verifier.network)?;
     let epochs = read_epochs(disk, &verifier.network)?;
-    tracing::info!(proof_count = stored.len(), "exporting evidence");
-    for evidence in &stored {
+    let mut exported_keys = BTreeSet::new();
+    for evidence in stored
+        .iter()
+        .chain(copies.iter().map(|copy| &copy.evidence))
+    {
         // A stored vote does not name its epoch, but its identity signature is valid in only one.
         let handovers = epochs.iter().rev().filter_map(EpochRecord::get_handover);
         match handovers
@@ -138,12 +143,18 @@ fn export_evidence(config_path: &Path) -> Result<()> {
             .chain([None])
             .find_map(|handover| verifier.verify_evidence(evidence, handover).ok())
         {
-            Some((record, _)) => print_json(&record)?,
+            Some((record, _)) => {
+                let epoch = record.handover.as_ref().map(|it| it.get_epoch());
+                if exported_keys.insert((epoch, record.validator, evidence.get_offense())) {
+                    print_json(&record)?;
+                }
+            }
             None => {
                 tracing::warn!(subject = ?evidence.get_subject(), "skipping a proof whose epoch is not in the epoch log")
             }
         }
     }
+    tracing::info!(proof_count = exported_keys.len(), "exported evidence");
     Ok(())
 }
 

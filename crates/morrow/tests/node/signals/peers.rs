@@ -4,6 +4,10 @@ use rustix::process::Signal;
 
 use crate::support::*;
 
+#[cfg(feature = "simulation")]
+const ATTACK_COMMAND: &str =
+    "attack --config validator-3/config.toml --behavior invalid-shares --colluders 3";
+
 #[test]
 fn stopping_is_unsafe_while_a_peer_is_paused_or_down() {
     let mut network = TestNetwork::start(&[]);
@@ -33,12 +37,50 @@ fn stopping_is_unsafe_while_a_peer_is_paused_or_down() {
 #[test]
 fn peer_with_invalid_votes_is_an_offender_and_out_of_service() {
     let mut network = TestNetwork::initialize(&[]);
-    let line = "attack --config validator-3/config.toml --behavior invalid-shares --colluders 3";
-    network.spawn(3, network.create_client_command(line));
+    network.spawn(3, network.create_client_command(ATTACK_COMMAND));
     network.start_validators(0..3);
     let series = r#"morrow_offender{offense="invalid-share",validator="3"}"#;
     network.wait_for_metric(0, series, 1.0);
     network.wait_for_probe_failure(0, "/safez", "out of service: [3]");
+}
+
+#[cfg(feature = "simulation")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_proof_of_an_earlier_epoch_survives_a_wipe_of_its_holder() {
+    let export_proofs = |network: &TestNetwork| {
+        network.read_output("evidence export --config validator-0/config.toml")
+    };
+    let mut operators = crate::epochs::Operators::start_network();
+    let network = &mut operators.network;
+    network.stop_validator(3, Signal::TERM);
+    network.spawn(3, network.create_client_command(ATTACK_COMMAND));
+    wait_until("a proof is stored", || !export_proofs(network).is_empty());
+    network.stop_validator(3, Signal::KILL);
+    network.start_validators(3..4);
+    let (change, threshold) = (
+        operators.current.create_change(),
+        operators.current.threshold.clone(),
+    );
+    let configuration = morrow_types::Configuration { change, threshold };
+    operators.activate_under_load(configuration.into()).await;
+
+    let network = &mut operators.network;
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    for index in 1..VALIDATOR_COUNT {
+        for name in ["data/evidence.log", "data/evidence-copies.log"] {
+            let path = network.get_path(index, name);
+            assert!(!path.exists() || std::fs::remove_file(path).is_ok());
+        }
+    }
+    let expected = export_proofs(network);
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.wait_until_safe_to_stop(0);
+    super::recovery::restart_with_empty_disk(network, 0);
+    wait_until("the proof has returned", || {
+        export_proofs(network) == expected
+    });
 }
 
 #[test]
