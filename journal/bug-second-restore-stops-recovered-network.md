@@ -29,11 +29,14 @@ One replayed vote of the earlier branch also made its signer believe that it had
 ## Cost
 
 After a recovery, each vote costs a lookup in a set, and a validator that is behind needs f + 1 peers to learn the current view. A network without a recovery has the rule only at a start.
+With the rule forced on from genesis, a sweep of 1,500 simulated runs had no failure.
 
 ## What remains
 
-By reading: in reused views, honest validators have signed votes on both branches. A hostile member that kept the old ones can present both as evidence, and can make a validator that it
-answers at a start recover as after a lost disk. Only a signing domain for each branch would prevent that.
+Until the network passes the reused views, a hostile member that kept a validator's old votes can make it recover at its next start, as after a lost disk. After a restart of more than f validators, blocks then need `--accept-lost-votes`.
+Requiring f + 1 reporters at a start too would let more undeclared restores vote twice, which is worse. `known_issue_replayed_vote_makes_a_starting_validator_recover` runs this case.
+
+A guess that such votes also frame their signer was wrong in a scripted run: a relayed proof counts only if f + 1 peers accuse the signer.
 
 ## Test
 

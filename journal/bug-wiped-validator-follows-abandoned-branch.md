@@ -15,7 +15,7 @@ An empty log fits every branch, and one peer's certificate was enough to move it
 A starting validator uses no single peer's certificate or handover until quorum - 1 members have shown their branch, or 10Δ have passed. Afterwards it refuses each block that the recoveries of f + 1 members exclude.
 
 The timeout is needed because a validator can know only members that are down or replaced. If it hears from nobody but holders of an abandoned branch for that long, it still follows them.
-It is then never ready, and exits once it reaches f + 1 others.
+It is then never ready, and exits once it reaches f + 1 others. `known_issue_isolated_validator_follows_an_abandoned_branch` runs that case.
 
 ## Cost
 

@@ -478,18 +478,55 @@ fn recovered_network_resumes_from_certificates_that_one_validator_holds() {
     }
 }
 
-/// The holder of the abandoned branch is the first peer that the wiped validator reaches.
-#[test]
-fn wiped_validator_does_not_follow_its_first_peer_to_an_abandoned_branch() {
+/// For `isolation_ms`, the wiped validator 0 reaches only the holder of the abandoned branch.
+fn wipe_beside_abandoned_branch(isolation_ms: u64) -> (Cluster, Receipt) {
     let (mut cluster, receipt) = abandon_branch_of_last(7, 30_000);
     cluster.cut_power(0);
     cluster.nodes[0].disk.wipe();
     cluster.set_filter(|from, to, _| [0, 6].contains(&from) == [0, 6].contains(&to));
     cluster.start(6);
     cluster.start(0);
-    cluster.run_for(500);
+    cluster.run_for(isolation_ms);
     cluster.set_filter(|from, to, _| to != 6 || from == 0);
     cluster.run_for(10_000);
+    (cluster, receipt)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_isolated_validator_follows_an_abandoned_branch() {
+    let (cluster, _) = wipe_beside_abandoned_branch(10_000);
+    assert!(!has_diverged(&cluster, 0), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_replayed_vote_makes_a_starting_validator_recover() {
+    let mut cluster = restore_twice_and_replay();
+    let old_votes = cluster.list_votes(0).into_iter();
+    let subject = old_votes.max_by_key(Subject::get_view).unwrap();
+    stop_all(&mut cluster);
+    cluster.start(0);
+    cluster.run_for(10);
+    let nonce = (cluster.sent.iter().rev()).find_map(|sent| match sent {
+        (0, _, Message::RestartQuery { nonce }) => Some(*nonce),
+        _ => None,
+    });
+    let answer = RestartAnswer {
+        nonce: nonce.unwrap(),
+        is_recovering: false,
+        has_copied_log: false,
+        certificate: None,
+        vote: Some(cluster.sign_vote(0, subject)),
+    };
+    cluster.inject(3, 0, Message::RestartAnswer(Arc::new(answer)));
+    let state = cluster.get_status(0).voting;
+    assert!(matches!(state, VotingState::Starting { .. }), "known issue");
+}
+
+#[test]
+fn wiped_validator_does_not_follow_its_first_peer_to_an_abandoned_branch() {
+    let (cluster, receipt) = wipe_beside_abandoned_branch(500);
     assert!(!has_diverged(&cluster, 0));
     assert_eq!(cluster.read_log(0), [receipt.transfer]);
     assert!(cluster.get_status(0).is_caught_up);
