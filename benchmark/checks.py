@@ -33,10 +33,16 @@ def count_statuses(results: list[Result]) -> Counter[str]:
     return sum(counts, Counter())
 
 
+def count_refusals(results: list[Result]) -> int:
+    """Counts the `unknown` transfers whose cause is `busy`. Any other one got no answer."""
+    loads = (result["load"] for result in results if "load" in result)
+    return sum(load["refusal_latency"]["sample_count"] for load in loads)
+
+
 def check_statuses(results: list[Result]) -> list[str]:
     run, statuses = results[0]["run"], count_statuses(results)
     expected_count = run["rate"] * (run["warmup_seconds"] + run["duration_seconds"])
-    refused_count = statuses["unknown"] if run.get("allows_refusals") else 0
+    refused_count = count_refusals(results) if run.get("allows_refusals") else 0
     if statuses != Counter(acknowledged=expected_count - refused_count, unknown=refused_count):
         return [f"expected {expected_count} acknowledged transfers, got {dict(statuses)}"]
     return []

@@ -100,6 +100,8 @@ def test_transfer_without_an_outcome_may_be_in_the_log(runs: list[list[Result]])
     assert find_problems(results)
     for result in results:
         result["run"]["allows_refusals"] = True
+    assert find_problems(results)
+    results[0]["load"]["refusal_latency"]["sample_count"] = 1
     assert find_problems(results) == []
 
 

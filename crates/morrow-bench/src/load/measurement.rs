@@ -131,7 +131,7 @@ pub struct Measurement {
     pub(super) bank_latencies: BTreeMap<u16, Histogram<2>>,
     /// Latency by the second of the scheduled send, including the warm-up.
     pub(super) second_latencies: BTreeMap<u64, Histogram<2>>,
-    /// From the scheduled time to the outcome `unknown`, with which a client sheds an overload.
+    /// From the scheduled time to the outcome `unknown` with the cause `busy`.
     #[serde(default)]
     pub(super) refusal_latency: Histogram<2>,
     /// The number of receipts by the second of their arrival.

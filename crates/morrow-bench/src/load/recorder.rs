@@ -6,7 +6,7 @@ use std::io::{self, BufWriter, Write};
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::{Duration, Instant};
 
-use morrow_client::{AttemptRecord, Outcome};
+use morrow_client::{UnknownCause, AttemptRecord, Outcome};
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, TransferId};
 use serde::Serialize;
@@ -37,6 +37,8 @@ pub struct Record {
     #[serde(skip)]
     position: Option<u32>,
     #[serde(skip)]
+    is_refused: bool,
+    #[serde(skip)]
     pub(super) attempts: Vec<AttemptRecord>,
 }
 
@@ -64,6 +66,7 @@ impl Record {
             latency_us: finished_us.saturating_sub(payment.offset_us),
             payment,
             position: receipt.map(|receipt| receipt.position),
+            is_refused: matches!(outcome, Outcome::Unknown(UnknownCause::Busy(_))),
             attempts: Vec::new(),
         }
     }
@@ -178,7 +181,7 @@ impl Recorder {
             .status_counts
             .entry(record.status.to_owned())
             .or_default() += 1;
-        if record.status == "unknown" {
+        if record.is_refused {
             measurement.refusal_latency.record(record.latency_us, 1);
         }
         if let Some((height, sequence)) = record.height.zip(record.sequence) {
