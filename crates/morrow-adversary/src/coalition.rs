@@ -1,7 +1,6 @@
 //! What the hostile validators of one network share.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use morrow_types::{Network, ValidatorIndex, ValidatorSet, View};
@@ -26,7 +25,6 @@ pub struct Coalition {
     pub(crate) honest: ValidatorSet,
     pub(crate) everyone: ValidatorSet,
     actions: Arc<Mutex<Actions>>,
-    is_submitting: Arc<AtomicBool>,
 }
 
 impl Coalition {
@@ -45,7 +43,6 @@ impl Coalition {
             honest: select(false),
             everyone: network.iter_validators().collect(),
             actions: Arc::default(),
-            is_submitting: Arc::new(AtomicBool::new(true)),
         }
     }
 
@@ -53,18 +50,8 @@ impl Coalition {
     pub fn enter_epoch(&self, network: &Network, members: &[ValidatorIndex]) -> Self {
         Self {
             actions: self.actions.clone(),
-            is_submitting: self.is_submitting.clone(),
             ..Self::new(network, self.strategy.clone(), members)
         }
-    }
-
-    /// Ends the members' own transfers. Their other attacks go on.
-    pub fn stop_submissions(&self) {
-        self.is_submitting.store(false, Ordering::Relaxed);
-    }
-
-    pub(crate) fn is_submitting(&self) -> bool {
-        self.is_submitting.load(Ordering::Relaxed)
     }
 
     /// Returns how often the members have taken each hostile action.

@@ -93,10 +93,6 @@ impl Adversary {
         })
     }
 
-    pub fn stop_submissions(&self) {
-        self.coalition.stop_submissions();
-    }
-
     pub fn get_action_counts(&self) -> BTreeMap<&'static str, u64> {
         self.coalition.get_action_counts()
     }

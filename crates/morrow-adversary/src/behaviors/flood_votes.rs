@@ -14,9 +14,6 @@ impl Attack for FloodVotes {
         let Event::EnteredView { view, leader, .. } = *event else {
             return;
         };
-        if !member.coalition.is_submitting() {
-            return;
-        }
         // An early proposal serves no tick, so hostile turns add views.
         if leader == member.index {
             member.force_proposal();

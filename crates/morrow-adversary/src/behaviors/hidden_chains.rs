@@ -114,7 +114,7 @@ impl Attack for HiddenChains {
         if std::mem::replace(&mut self.round, round) != round {
             self.unsent.clear();
             self.release_chain(member);
-            if round % 2 == 1 && member.coalition.is_submitting() {
+            if round % 2 == 1 {
                 self.create_chain(member, &limits);
             }
         }

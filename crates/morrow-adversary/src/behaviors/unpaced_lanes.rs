@@ -98,9 +98,6 @@ impl Attack for UnpacedLanes {
 
     fn handle_deadline(&mut self, member: &mut Member) {
         self.send_at = member.now.monotonic + member.get_delay(SEND_PERIOD);
-        if !member.coalition.is_submitting() {
-            return;
-        }
         if self.tactic == Tactic::RepeatedShards {
             return self.send_shards(member);
         }
