@@ -14,7 +14,7 @@ impl EpochManager {
         let (now, first_output) = (self.now.monotonic, self.outputs.len());
         let cost = get_message_cost(&envelope.message);
         self.budgets
-            .observe_message(sender.member, &envelope.message);
+            .observe_message(now, sender.member, &envelope.message);
         if !self.budgets.charge_message(now, sender.member, cost) {
             return;
         }

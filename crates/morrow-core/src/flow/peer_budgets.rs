@@ -52,6 +52,9 @@ pub(crate) struct PeerBudgets {
     answers: FairQueue<(Duration, MemberOutput)>,
     /// Answers that wait for their recipient's budget, by the time at which it allows one.
     deferred_answers: BTreeMap<Duration, Vec<(MemberId, usize, MemberOutput)>>,
+    /// Each peer's latest request for a chunk that met an unacknowledged probe, with its deadline. A
+    /// peer asks for the next chunk just before it acknowledges the probe behind the previous one.
+    held_requests: BTreeMap<MemberId, (Duration, MemberOutput)>,
     answer_bucket: TokenBucket,
     /// In bytes per second.
     answer_rate: usize,
@@ -78,6 +81,7 @@ impl PeerBudgets {
             peers: vec![AnswerState::default(); MAX_MEMBER_IDS],
             answers: FairQueue::new(MAX_MEMBER_IDS),
             deferred_answers: BTreeMap::new(),
+            held_requests: BTreeMap::new(),
             answer_bucket: TokenBucket::default(),
             answer_rate: 0,
             answer_burst: Duration::ZERO,
@@ -100,10 +104,15 @@ impl PeerBudgets {
 
     /// Notes a probe's acknowledgement. A false one only gets its sender data that it has requested.
     #[inline]
-    pub fn observe_message(&mut self, from: MemberId, message: &Message) {
-        if let Message::ProbeAcknowledgement(sent_at_ns) = message {
-            (self.peers[from.as_usize()].probed_at)
-                .take_if(|time| *time <= Duration::from_nanos(*sent_at_ns));
+    pub fn observe_message(&mut self, now: Duration, from: MemberId, message: &Message) {
+        if let Message::ProbeAcknowledgement(sent_at_ns) = message
+            && (self.peers[from.as_usize()].probed_at)
+                .take_if(|time| *time <= Duration::from_nanos(*sent_at_ns))
+                .is_some()
+            && let Some((deadline, request)) = self.held_requests.remove(&from)
+            && now <= deadline
+        {
+            self.queue_answer(now, request);
         }
     }
 
@@ -137,6 +146,10 @@ impl PeerBudgets {
     pub fn queue_answer(&mut self, now: Duration, answer: MemberOutput) -> Option<MemberOutput> {
         let (to, byte_count) = measure_answer(&answer)?;
         if (self.peers[to.as_usize()].probed_at).is_some_and(|time| now > time + self.max_backlog) {
+            if matches!(answer, Output::ServeBlock { .. }) {
+                self.held_requests
+                    .insert(to, (now + self.max_backlog, answer));
+            }
             return Some(self.create_probe(now, to));
         }
         let answer_count = &mut self.peers[to.as_usize()].answer_count;

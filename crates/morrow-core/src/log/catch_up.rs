@@ -44,9 +44,11 @@ impl Log {
     /// Returns whether live batches are of no use yet. A validator whose live data `is_paused` lacks
     /// the batches of the latest blocks too.
     pub fn depends_on_downloads(&self, is_paused: bool) -> bool {
-        let lacks_blocks = is_paused && self.sync.network_height > self.tip.height.plus(1);
-        (self.is_behind() || lacks_blocks || !self.sync.is_window_complete())
-            && !self.is_next_block_refused()
+        let previous_height = self.sync.network_height.minus(1);
+        let lacks_blocks = self.is_behind() || (is_paused && previous_height > self.tip.height);
+        // Once the latest block is on its way, only live data can shorten the lag further.
+        let has_backlog = lacks_blocks && !self.sync.downloads.has_above(previous_height);
+        (has_backlog || !self.sync.is_window_complete()) && !self.is_next_block_refused()
     }
 
     /// Sequenced blocks whose certificates are missing give no receipts, so they count as lag too.
