@@ -58,6 +58,7 @@ impl<C> Submitter<C> {
                 self.links[from.as_usize()]
                     .peak_lag
                     .record_lag(now, lag.min(timeout));
+                self.late_frontier.record_delivery(now, attempt.sent_at);
                 if self.credit_attempt(now, attempt) {
                     self.frontier.record_delivery(now, attempt.sent_at);
                 }

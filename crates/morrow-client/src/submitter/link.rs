@@ -49,6 +49,8 @@ pub struct Link {
     pub queued_copies: BTreeSet<u64>,
     /// The attempts sent before this time are resent as fast as the bulk budget allows.
     pub evicted_before: Duration,
+    /// It left transfers unanswered while others delivered later ones, and has delivered none since.
+    pub has_withheld: bool,
     /// The number of new transfers that will skip it, to compare it with other validators.
     pub bypass_count: u32,
     bypassed_at: Duration,
@@ -83,6 +85,7 @@ impl Link {
             in_flight_count: 0,
             queued_copies: BTreeSet::new(),
             evicted_before: Duration::ZERO,
+            has_withheld: false,
             bypass_count: 0,
             bypassed_at: Duration::ZERO,
             contested_at: Duration::ZERO,
@@ -209,6 +212,7 @@ impl Link {
 
     /// Records the receipt of a newly ordered transfer.
     pub fn record_delivery(&mut self, now: Duration, sent_at: Duration, is_on_time: bool) {
+        self.has_withheld = false;
         self.delivered_at = self.delivered_at.max(Some(now));
         self.evicted_before = Duration::ZERO;
         self.delivered_sent_at = self.delivered_sent_at.max(sent_at);

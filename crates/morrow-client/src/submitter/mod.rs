@@ -195,6 +195,8 @@ pub struct Submitter<C> {
     /// The highest block of any receipt.
     known_height: Height,
     frontier: Frontier,
+    /// The same for all receipts, also late ones.
+    late_frontier: Frontier,
     budgets: RetryBudgets,
     lateness: LatenessCounts,
     backlog: Backlog,
@@ -311,6 +313,7 @@ impl<C> Submitter<C> {
             contested_order: VecDeque::new(),
             known_height: Height(0),
             frontier: Frontier::default(),
+            late_frontier: Frontier::default(),
             budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
             backlog: Backlog::default(),

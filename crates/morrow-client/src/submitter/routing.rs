@@ -173,19 +173,33 @@ impl<C> Submitter<C> {
             let probed = (tag >= self.next_probe_tag).then(|| self.find_next(needs_probe));
             return probed.flatten().or(Some(other));
         }
+        if untried.is_some() {
+            return untried;
+        }
+        // A suspended validator that never answers always has capacity, and would take all the excess.
+        let is_overloaded = !self.is_majority_suspended()
+            && self.links.iter().any(|link| {
+                self.is_healthy(now, link)
+                    && !link.has_capacity(now)
+                    && link.has_delivered_within(now, STALE_FACTOR * self.config.attempt_timeout)
+            });
         let find_open = |is_tried: bool| {
             self.find_next(|index, link| {
                 !pending.expired_by.contains(index)
                     && pending.tried.contains(index) == is_tried
+                    && !(is_overloaded && link.is_suspended() && link.has_withheld)
                     && self.is_open(now, link)
             })
         };
         // Validators that always refuse stay healthy. After a few attempts, a suspended one goes
         // before another round of them, or they could keep the transfer for ever.
         let has_failed_often = pending.attempt_count >= IMMEDIATE_ATTEMPT_COUNT;
-        untried
-            .or_else(|| has_failed_often.then(|| find_open(false)).flatten())
-            .or_else(|| find_open(true))
+        (has_failed_often.then(|| find_open(false)).flatten()).or_else(|| find_open(true))
+    }
+
+    fn is_majority_suspended(&self) -> bool {
+        let suspended_count = self.links.iter().filter(|it| it.is_suspended()).count();
+        2 * suspended_count > self.config.validators.len()
     }
 
     /// Returns whether the validator holds a stale transfer and has no recent receipt.
@@ -228,8 +242,7 @@ impl<C> Submitter<C> {
         if best.is_some() {
             return best;
         }
-        let suspended_count = self.links.iter().filter(|it| it.is_suspended()).count();
-        if 2 * suspended_count <= self.config.validators.len()
+        if !self.is_majority_suspended()
             && self
                 .find_next(|index, link| !excluded.contains(index) && self.is_healthy(now, link))
                 .is_some()

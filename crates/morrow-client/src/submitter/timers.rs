@@ -133,6 +133,7 @@ impl<C> Submitter<C> {
         }
         let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound());
         self.frontier.confirm_receipts(cutoff);
+        (self.late_frontier).confirm_receipts(now.saturating_sub(self.config.attempt_timeout));
         self.confirm_contested_receipts(cutoff);
         self.compare_validators(now);
         self.finish_timed_out(now);
@@ -239,6 +240,17 @@ impl<C> Submitter<C> {
             }
         }
         if now >= sent_at + STALE_FACTOR * timeout {
+            // In an overload no receipt may be on time. A validator that neither orders nor refuses
+            // would then take the whole excess.
+            if self.late_frontier.confirmed_sent_at
+                > sent_at + BACKLOG_MARGIN * self.get_delay_bound()
+                && !self.is_stalled(now)
+                && !self.links[validator.as_usize()]
+                    .has_delivered_within(now, STALE_FACTOR * timeout)
+            {
+                self.links[validator.as_usize()].has_withheld = true;
+                return RetryAction::ResendAll;
+            }
             self.links[validator.as_usize()].schedule_bypass(now, timeout);
         }
         let is_allowed = match is_backlog {

@@ -173,6 +173,20 @@ fn overload_is_shed_when_blocks_are_uneven_or_slow() {
 }
 
 #[test]
+fn censors_do_not_hide_an_overload_in_which_every_receipt_is_late() {
+    let mut model = create_model(16);
+    model.commit_ms = 2500;
+    model.behaviors[11..].fill(Behavior::Censor);
+    model.run_load(40, 16 * LANE_RATE, |_| 0);
+    let outcome_count = (model.latencies_ms.len() + model.refusals_ms.len()) as u64;
+    let pending_count = model.submitted_count - outcome_count;
+    assert!(
+        pending_count < 6 * 16 * LANE_RATE,
+        "pending_count={pending_count}"
+    );
+}
+
+#[test]
 fn small_lasting_excess_is_shed() {
     let mut model = create_model(16);
     model.run_load(60, 1700, |_| 0);
