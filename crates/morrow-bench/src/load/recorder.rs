@@ -6,7 +6,7 @@ use std::io::{self, BufWriter, Write};
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::{Duration, Instant};
 
-use morrow_client::{UnknownCause, AttemptRecord, Outcome};
+use morrow_client::{AttemptRecord, Outcome, UnknownCause};
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, TransferId};
 use serde::Serialize;

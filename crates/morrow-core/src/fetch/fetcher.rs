@@ -8,7 +8,7 @@ use morrow_types::{Message, Network, ValidatorIndex, ValidatorSet};
 use super::sources::{Sources, list_reachable_peers};
 use crate::flow::MAX_QUEUED_ANSWERS;
 use crate::io::{Io, Timer};
-use crate::policy::delays::{FETCH_DELAY, MAX_FETCH_TIMEOUT};
+use crate::policy::delays::{FETCH_DELAY, MAX_FETCH_TIMEOUT, ROUND_TRIP};
 
 struct Request {
     /// The peers that claim to hold the data. With `None`, any peer may be asked.
@@ -57,6 +57,11 @@ impl<K: Copy + Ord> Fetcher<K> {
             (request.first_due_at, request.due_at) = (time, time);
         }
         self.due_at = self.due_at.min(request.due_at);
+    }
+
+    /// Returns whether most recent answers took longer than a round trip, as they do on a full link.
+    pub fn is_link_full(&self, io: &Io) -> bool {
+        self.sources.is_slower_than(io.get_delay(ROUND_TRIP))
     }
 
     pub fn contains(&self, key: &K) -> bool {
@@ -108,12 +113,14 @@ impl<K: Copy + Ord> Fetcher<K> {
         for peer in self.requests.values().flat_map(|request| &request.awaited) {
             open_counts[peer.as_usize()] += 1;
         }
+        let max_doubling_count = if self.is_link_full(io) { 0 } else { 2 };
         self.due_at = Duration::MAX;
         for (key, request) in &mut self.requests {
             if request.due_at <= io.now {
                 request.due_at = io.now + io.get_delay(FETCH_DELAY) / 2;
                 if let Some(message) = to_message(*key, io.now - request.first_due_at) {
-                    let count = self.first_peer_count << request.attempt_count.min(2);
+                    let count =
+                        self.first_peer_count << request.attempt_count.min(max_doubling_count);
                     request.choose_peers(io, &mut self.sources, &mut open_counts, count);
                     for peer in &request.awaited {
                         io.send(*peer, message.clone());

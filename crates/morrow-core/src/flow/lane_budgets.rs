@@ -10,6 +10,7 @@ use std::time::Duration;
 use morrow_types::{Change, ValidatorIndex, View};
 
 use super::allocation::allocate_rates;
+use super::congestion::CongestionWindow;
 use super::cost::Charge;
 use super::limits::LaneLimits;
 use crate::io::{Io, TokenBucket, get_drain_time};
@@ -47,6 +48,7 @@ struct LaneBudget {
 pub(crate) struct LaneBudgets {
     limits: LaneLimits,
     lanes: Vec<LaneBudget>,
+    pub congestion_window: CongestionWindow,
     total_rate: usize,
     spare_rate: usize,
     spare_bucket: TokenBucket,
@@ -74,6 +76,7 @@ impl LaneBudgets {
         let mut budgets = Self {
             limits,
             lanes: lanes.collect(),
+            congestion_window: CongestionWindow::new(io, limits.base_window_bytes, total_rate),
             total_rate,
             spare_rate: 0,
             spare_bucket: TokenBucket::default(),
@@ -233,10 +236,25 @@ impl LaneBudgets {
             .max(recent.map(|(_, cost)| cost).sum())
     }
 
-    /// Returns the cost that the owner of `lane` may have in batches that are not proposable. It ties
+    /// Returns the cost that the own lane may have in batches that are not proposable. It ties
     /// the owner to the speed of the real links and machines, if they are slower than the budget.
-    pub fn get_window(&self, io: &Io, lane: ValidatorIndex) -> usize {
-        self.limits.base_window_bytes + self.get_delivered_cost(io, lane)
+    pub fn get_own_window(&self, io: &Io) -> usize {
+        match self.congestion_window.is_log_late(io) {
+            true => self.congestion_window.get_cost(),
+            false => self.congestion_window.get_cost() + self.get_delivered_cost(io, io.index),
+        }
+    }
+
+    /// Returns whether the own lane may add a batch of `cost`. While the log is late, its batches stay
+    /// in the window until they are durable.
+    pub fn fits_own_window(&self, io: &Io, cost: usize) -> bool {
+        let used_cost = match self.congestion_window.is_log_late(io) {
+            true => self
+                .get_window_cost(io.index)
+                .max(self.get_held_bytes(io.index)),
+            false => self.get_window_cost(io.index),
+        };
+        used_cost == 0 || used_cost + cost <= self.get_own_window(io)
     }
 
     /// Returns the least window of `lane` at a receiver. It narrows only over a lease, so that a batch
@@ -253,8 +271,9 @@ impl LaneBudgets {
     /// Returns whether `cost` fits in the window of a peer's `lane`. The shared part is for batches
     /// that were sized for a wider window, and for an owner that restarts with a full one.
     pub fn fits_window(&self, io: &Io, lane: ValidatorIndex, cost: usize) -> bool {
+        let base_bytes = self.limits.base_window_bytes;
         let get_excess = |other: ValidatorIndex| {
-            let window = (self.get_window(io, other) + self.limits.base_window_bytes / 2)
+            let window = (base_bytes + base_bytes / 2 + self.get_delivered_cost(io, other))
                 .max(self.get_lease_window(io, other));
             (self.get_window_cost(other) + cost * usize::from(other == lane)).saturating_sub(window)
         };

@@ -6,10 +6,12 @@
 //! - `cost` prices a batch or a message in bytes.
 //! - `allocation` divides the network's data budget among the lanes.
 //! - `lane_budgets` applies each lane's rate, window and share of memory.
+//! - `congestion` narrows the own lane's window while its batches are late.
 //! - `submissions` holds the transfers that wait for the own lane's budget.
 //! - `peer_budgets` charges every message to its sender, and paces the answers.
 
 mod allocation;
+mod congestion;
 pub(crate) mod cost;
 mod lane_budgets;
 mod limits;
@@ -17,6 +19,7 @@ mod limits;
 mod peer_budgets;
 mod submissions;
 
+pub(crate) use self::congestion::get_congestion_delay;
 pub(crate) use self::lane_budgets::LaneBudgets;
 pub use self::limits::LaneLimits;
 

@@ -51,7 +51,8 @@ pub(super) fn send_batch(io: &mut Io, batch: &Arc<Batch>, holders: ValidatorSet)
     } else if recipients.len() == peer_count {
         io.broadcast_live_data(Message::Batch(Arc::clone(batch)));
     } else {
-        for peer in recipients {
+        let paused = io.peers.list_paused(io.now);
+        for peer in recipients.into_iter().filter(|peer| !paused.contains(peer)) {
             io.send(peer, Message::Batch(Arc::clone(batch)));
         }
     }

@@ -32,6 +32,7 @@ struct SentBatch {
     batch: Arc<Batch>,
     /// One for each transfer, or none for a batch of an earlier run.
     tickets: Vec<Ticket>,
+    created_at: Duration,
     sent_at: Duration,
     retransmission_count: u32,
 }
@@ -66,6 +67,7 @@ impl OwnLane {
         let sent = SentBatch {
             batch,
             tickets,
+            created_at: io.now,
             sent_at: io.now,
             retransmission_count: 0,
         };
@@ -122,6 +124,35 @@ impl OwnLane {
     /// A lane that moves has lost nothing yet, and repeating its batches would only slow it further.
     pub fn record_progress(&mut self, now: Duration) {
         self.progress_at = now;
+    }
+
+    /// Widens the window for the own batch `id`, which has just become proposable.
+    pub fn widen_window(&self, io: &Io, table: &mut LaneTable, id: &BatchId) {
+        if let Some(sent) = self.sent.get(&id.index).filter(|sent| sent.batch.id == *id) {
+            let byte_count = sent.batch.get_byte_count();
+            let charge = Charge::for_batch(&io.network, byte_count, sent.tickets.len());
+            (table.budgets.congestion_window).record_delivery(
+                io,
+                charge.cost,
+                io.now - sent.created_at,
+            );
+        }
+    }
+
+    /// Narrows the window if a batch of this run is late. One of an earlier run may be abandoned.
+    pub fn narrow_window(&self, io: &Io, table: &mut LaneTable) {
+        let first_index = table.get_store(io.index).get_ordered_index() + 1;
+        let oldest = self.sent.range(first_index..).find(|(_, sent)| {
+            !sent.tickets.is_empty() && !table.availability.is_proposable(&sent.batch.id)
+        });
+        if let Some((_, sent)) = oldest {
+            let pending_cost = table.budgets.get_window_cost(io.index);
+            (table.budgets.congestion_window).record_wait(
+                io,
+                pending_cost,
+                io.now - sent.created_at,
+            );
+        }
     }
 
     /// Returns whether the acknowledgement shows that more data has left the network's queues.

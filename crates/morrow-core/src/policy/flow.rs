@@ -1,6 +1,8 @@
 //! The delays of the lanes and of flow control. `journal/lane-budgets.md` and
 //! `journal/statement-slots.md` have the measurements behind them.
 
+use std::time::Duration;
+
 use crate::io::DeltaPercent;
 
 /// The size of an owner's token bucket. It holds the transfers of one short interval.
@@ -12,6 +14,11 @@ pub const MAX_FORCED_DEBT: DeltaPercent = DeltaPercent(2000);
 /// A lane's window holds its traffic of this period, which is about three times what a batch takes
 /// to become available.
 pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
+/// An own batch that is not proposable after this time shows congestion. Faulty validators alone
+/// delay it by less.
+pub const MAX_DELIVERY_DELAY: DeltaPercent = DeltaPercent(2 * WINDOW_PERIOD.0);
+/// A shorter delay shows no congestion, because Δ may be set below the real delay of the links.
+pub const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(1500);
 /// The submission queue holds what the lane can send in this time, and further transfers get `busy`.
 /// Clients learn of a queue only from that answer, so it is no longer than a full bucket needs.
 pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;

@@ -1,0 +1,129 @@
+//! The part of the own lane's window that does not follow its traffic.
+//!
+//! The base windows that receivers allow can hold many seconds of work for slow links or machines.
+//! An owner therefore uses less, and narrows its window further when a batch or a block is late. The
+//! excess of an overload is then refused, instead of waiting in queues until its lease ends.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use morrow_types::{MAX_TRANSFER_BYTES, View};
+
+use super::cost::Charge;
+use crate::io::Io;
+use crate::policy::flow::{MAX_DELIVERY_DELAY, MIN_CONGESTION_DELAY};
+
+/// The limit on the initial windows of all lanes together. The clients of an overload fill each of them
+/// before its owner has a late batch.
+const MAX_TOTAL_COST: usize = 4 << 20;
+/// What that limit leaves to one lane at least, so that a step of its traffic is not refused.
+const MIN_LANE_COST: usize = 280_000;
+
+/// Views that are this far below the current one are nearly always final.
+const FINALITY_LAG_VIEWS: u64 = 3;
+
+pub(crate) struct CongestionWindow {
+    cost: usize,
+    min_cost: usize,
+    /// The limit, unless the latest batch has shown that the network carries more.
+    initial_cost: usize,
+    max_cost: usize,
+    /// The views that are final and not yet durable here, each with the time of its finalization.
+    finalizations: VecDeque<(View, Duration)>,
+    durable_view: View,
+}
+
+/// Returns the wait of a batch or a submission that shows congestion.
+pub(crate) fn get_congestion_delay(io: &Io) -> Duration {
+    io.get_delay(MAX_DELIVERY_DELAY).max(MIN_CONGESTION_DELAY)
+}
+
+fn scale_cost(cost: usize, numerator: Duration, denominator: Duration) -> usize {
+    (cost as u128 * numerator.as_millis() / denominator.as_millis().max(1)) as usize
+}
+
+impl CongestionWindow {
+    pub fn new(io: &Io, base_window_bytes: usize, data_budget: usize) -> Self {
+        let lane_count = io.network.validator_count;
+        // A batch takes at most a third of the window, and must hold the largest transfer.
+        let min_cost = 3 * Charge::for_batch(&io.network, MAX_TRANSFER_BYTES, 1).cost;
+        let budget_cost = scale_cost(
+            data_budget,
+            get_congestion_delay(io) / 2,
+            Duration::from_secs(1),
+        );
+        let initial_cost = (MAX_TOTAL_COST / lane_count)
+            .max(MIN_LANE_COST)
+            .min(budget_cost / lane_count)
+            .max(min_cost)
+            .min(base_window_bytes);
+        Self {
+            cost: initial_cost,
+            min_cost,
+            initial_cost,
+            max_cost: base_window_bytes,
+            finalizations: VecDeque::new(),
+            durable_view: View(0),
+        }
+    }
+
+    pub fn get_cost(&self) -> usize {
+        self.cost
+    }
+
+    pub fn is_narrowed(&self) -> bool {
+        self.cost < self.initial_cost
+    }
+
+    /// Call while the finalized block of `block_view` is the next to sequence. Later blocks wait
+    /// behind it if `current_view` is far above it.
+    pub fn record_cut(&mut self, io: &Io, block_view: View, current_view: View) {
+        for view in [block_view, current_view.minus(FINALITY_LAG_VIEWS)] {
+            if view > (self.finalizations.back()).map_or(self.durable_view, |(view, _)| *view) {
+                self.finalizations.push_back((view, io.now));
+            }
+        }
+        // One late entry shows all that the earlier ones do.
+        while self.is_entry_late(io, 1) {
+            self.finalizations.pop_front();
+        }
+        if self.is_log_late(io) {
+            self.cost = self.cost.min(self.min_cost);
+        }
+    }
+
+    pub fn record_durability(&mut self, view: View) {
+        self.durable_view = view;
+        self.finalizations.retain(|(other, _)| *other > view);
+    }
+
+    fn is_entry_late(&self, io: &Io, index: usize) -> bool {
+        (self.finalizations.get(index))
+            .is_some_and(|(_, time)| io.now > *time + get_congestion_delay(io))
+    }
+
+    /// Returns whether a finalized block has waited too long to become durable. Each batch needs only
+    /// its fastest receivers to be proposable, but a block needs a quorum that holds all of them.
+    pub fn is_log_late(&self, io: &Io) -> bool {
+        self.is_entry_late(io, 0)
+    }
+
+    /// Widens the window for a batch of `cost` that became proposable after `delay`, by what the
+    /// rest of the allowed delay would have carried.
+    pub fn record_delivery(&mut self, io: &Io, cost: usize, delay: Duration) {
+        let increase = scale_cost(cost, get_congestion_delay(io).saturating_sub(delay), delay);
+        if !self.is_log_late(io) {
+            self.cost =
+                (self.cost + increase).min(increase.clamp(self.initial_cost, self.max_cost));
+        }
+    }
+
+    /// Narrows the window if the oldest of the batches of `pending_cost` has waited too long, to the
+    /// part of them that would have taken half of the allowed delay.
+    pub fn record_wait(&mut self, io: &Io, pending_cost: usize, delay: Duration) {
+        if delay > get_congestion_delay(io) {
+            let cost = scale_cost(pending_cost, get_congestion_delay(io) / 2, delay);
+            self.cost = self.cost.min(cost.max(self.min_cost));
+        }
+    }
+}
