@@ -10,6 +10,7 @@ The retry had the same card and skipped its owner, which got no share.
 ## Fix
 
 Only a handover erases a card. So `step` now requires `--absent` for every spare card if the current epoch began with a change that kept the shares.
+The first `step` treats an ordinary card of release 0.3.0 alike, because that release recorded no cards.
 
 Keeping a used spare card through a cancellation would give its owner a share in every case. It would also keep the cancelled share, which members promise to erase.
 

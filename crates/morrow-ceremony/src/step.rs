@@ -54,6 +54,12 @@ fn sign_messages(
         );
     }
 
+    if options.skip_late_approvals && matches!(progress.stage, Stage::Approvals | Stage::Signatures)
+    {
+        tracing::info!(
+            "verifying the encrypted shares of late members can take several seconds for each"
+        );
+    }
     let batch = participant.step_until_idle(&mut state.message_set, options);
     state.store_messages(batch.messages)?;
     let mut report = Report::new(

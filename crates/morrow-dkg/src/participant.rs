@@ -349,7 +349,6 @@ impl Participant {
         );
         if get_voters(&message_set.signatures, round).contains(self.index)
             || find_dealings(message_set, &received.transcript.dealings).is_err()
-            || validation.find_unrepaired(&received.transcript).is_some()
             || !(options.skip_late_approvals || message_set.list_unanswered(ballot).is_empty())
         {
             return Ok(None);
@@ -364,6 +363,10 @@ impl Participant {
             return Ok(
                 (!is_repeated).then(|| (Body::Accusation(accusation), vec![accusation.dealing]))
             );
+        }
+        // This follows the accusations, so that one exchange of reveals answers all of them.
+        if validation.find_unrepaired(&received.transcript).is_some() {
+            return Ok(None);
         }
         let mut support = list_transcript_support(message_set, ballot);
         support.extend(message_set.approvals[&ballot].values());

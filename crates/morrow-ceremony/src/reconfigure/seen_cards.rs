@@ -28,9 +28,16 @@ impl KeyStore {
         // The change that started this epoch may have cancelled one that this machine never saw.
         let current = &proposed.current.change;
         let may_follow_cancellation = current.epoch > 0 && !current.reshares;
+        // An ordinary card of an earlier release has no epoch either, but a resharing in progress continues.
+        let is_first_step = !self
+            .get_ceremony_directory(proposed.compute_digest())
+            .exists();
         let mut members = Vec::from_iter(
             (proposed.iter_cards())
-                .filter(|(_, card)| card.is_spare && may_follow_cancellation)
+                .filter(|(_, card)| {
+                    may_follow_cancellation
+                        && (card.is_spare || (card.epoch.is_none() && is_first_step))
+                })
                 .filter_map(|(id, _)| proposed.change.find_member(id)),
         );
         for entry in self.create_seen_cards_directory()?.read_dir()? {

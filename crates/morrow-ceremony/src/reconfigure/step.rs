@@ -221,7 +221,7 @@ fn check_reused_cards(
     members.retain(|member| !request.absent_members.contains(&member.id));
     ensure!(
         members.is_empty(),
-        "the card of {} has already served another change, or is a spare card after a change that kept the shares, so its secret may be erased; propose the change again with new cards. If their owners are absent, pass their ids with --absent, but {}",
+        "the card of {} has already served another change, or may be older than a change that kept the shares, so its secret may be erased; propose the change again with new cards. If their owners are absent, pass their ids with --absent, but {}",
         format_members(&members),
         describe_tolerance(
             proposed.change.members.len(),

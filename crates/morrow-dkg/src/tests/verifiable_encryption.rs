@@ -261,3 +261,22 @@ fn needed_messages_of_a_flooding_dealer_yield_the_skipped_share() {
     kinds.sort();
     assert_eq!(kinds, ["dealing", "proposal", "reveal", "signature"]);
 }
+
+#[test]
+fn one_step_accuses_every_dealer_that_cheats() {
+    let (ceremony, mut message_set) = Ceremony::new(7);
+    for dealer in [0, 1] {
+        message_set.insert(ceremony.deal_with_offset(dealer, &[6], 1));
+    }
+    let skip_late_reviews = true;
+    ceremony.step_until_idle(
+        &mut message_set,
+        0..6,
+        StepOptions {
+            skip_late_reviews,
+            ..Default::default()
+        },
+    );
+    ceremony.run_round(&mut message_set, 2..3, 0);
+    assert_eq!(list_cheaters(&message_set), [0, 1]);
+}

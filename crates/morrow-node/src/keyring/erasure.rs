@@ -98,14 +98,15 @@ pub fn erase_retired_secrets(
         Some(share) => read_first_epoch(&share.path.with_file_name(""))?.is_some(),
         None => current.change.has_departed(member),
     };
-    let mut result = erase_cards(config, current, status)
-        .and(erase_relocated_shares(config, current, keys))
-        .and(erase_later_shares(
-            config,
-            current,
-            status,
-            retires_undated_shares,
-        ));
+    let card_result = erase_cards(config, current, status);
+    // After a failure, the share's directory must stay for the next attempt to follow its link.
+    erase_relocated_shares(config, current, keys)?;
+    let mut result = card_result.and(erase_later_shares(
+        config,
+        current,
+        status,
+        retires_undated_shares,
+    ));
     if current.retires_sharing(genesis) {
         result = result.and(erase_genesis_share(config, genesis));
     }

@@ -226,3 +226,11 @@ fn card_of_a_rival_change_is_refused_without_its_owner() {
     network.approve_change(0..3, "rival");
     network.assert_member_failure(0, "step --channel rival", "(member 3) has already served");
 }
+
+#[test]
+fn card_whose_secret_is_lost_is_not_approved() {
+    let network = TestNetwork::start(&[]);
+    network.approve_refresh("retry");
+    network.run_script("rm validator-0/cards/*");
+    assert_retry_is_refused(&network, 0, "no longer has the secret of its card");
+}

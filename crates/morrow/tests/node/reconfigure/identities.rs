@@ -124,8 +124,8 @@ fn substitute_for_the_card_of_a_joiner_is_not_approved() {
     );
 }
 
-#[test]
-fn member_that_cannot_dial_connects_after_missing_the_replacement_of_its_identity() {
+/// Returns a network that has replaced the identity key of member 3 while that was stopped.
+fn replace_identity_of_stopped_member() -> TestNetwork {
     let mut network = TestNetwork::start(&[]);
     network.run_members(0..3, "card --directory . --output {id}.json");
     network.run_members(3..4, "card --directory . --output 3.json --new-identity");
@@ -137,6 +137,28 @@ fn member_that_cannot_dial_connects_after_missing_the_replacement_of_its_identit
         network.run_members(0..4, &format!("{command} --channel c"));
     }
     network.read_output("reconfigure submit --directory . --channel c --skip 3 --wait 90");
+    network
+}
+
+#[test]
+fn refused_member_that_has_not_left_reports_its_share_and_keeps_it() {
+    let mut network = replace_identity_of_stopped_member();
+    network.run_script("rm -r validator-3/epochs; morrow reconfigure propose --directory . --channel next --lane-weight 0=2");
+    // A second handover ends the admission of the replaced key.
+    network.approve_change(0..3, "next");
+    for command in ["ready", "skip --members 3"] {
+        network.run_members(0..3, &format!("{command} --channel next"));
+    }
+    network.read_output("reconfigure submit --directory . --channel next --skip 3 --wait 90");
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_log(3, "delete its key directory");
+    network.wait_for_metric(3, "morrow_retired_keys", 1.0);
+    assert_eq!(network.count_sharings(3), 1);
+}
+
+#[test]
+fn member_that_cannot_dial_connects_after_missing_the_replacement_of_its_identity() {
+    let mut network = replace_identity_of_stopped_member();
     let closed_address = network.get_address(4, 0);
     network.edit_config(3, |config| {
         config.peer.addresses[..3].fill(closed_address.clone())
