@@ -9,7 +9,10 @@ A block is pruned only if the later ones fill the period. All of them counted wi
 
 ## Fix
 
-Each counts with the interval of its own epoch, which the stored handovers give. Catch-up still uses the current interval to decide when to stop fetching old blocks. It also requires their age, so it can only fetch more than the period.
+Each counts with the interval of its own epoch, which the stored handovers give.
+
+Catch-up uses only the current interval. I took that to be harmless, but after a change to a longer one and a wipe, a tester got `UNAVAILABLE` for 25 s: catch-up had dropped blocks that storage still expected.
+So no block counts for less than the current interval.
 
 ## Test
 

@@ -63,13 +63,16 @@ impl Catalog {
     }
 
     /// Adds up the intervals of the blocks after `height` up to `last_height`, each in its own epoch.
+    /// None counts for less than the latest interval, by which catch-up stops fetching old blocks.
     pub fn sum_block_intervals_ms(&self, genesis: &Network, height: u64, last_height: u64) -> u64 {
         let epochs = self.block_intervals_ms.range(..last_height).rev();
+        let latest_ms =
+            (self.epoch_network.as_ref().unwrap_or(genesis).parameters).block_interval_ms;
         let (mut total_ms, mut end) = (0_u64, last_height);
         for (start, interval_ms) in epochs.chain([(&0, &genesis.parameters.block_interval_ms)]) {
             let block_count = end.saturating_sub(height.max(*start));
             (total_ms, end) = (
-                total_ms.saturating_add(block_count.saturating_mul(*interval_ms)),
+                total_ms.saturating_add(block_count.saturating_mul(latest_ms.max(*interval_ms))),
                 *start,
             );
         }

@@ -14,9 +14,9 @@ use super::window::DuplicateWindow;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Placement {
     At(u32),
-    /// Storage must answer: a duplicate, or an id that no block can order now or soon.
+    /// Storage must answer: a duplicate, an expired id, or a full window.
     Dropped,
-    /// A block can order it soon.
+    /// Only a later block can order its id.
     TooEarly,
 }
 
@@ -88,9 +88,6 @@ impl BodyInput {
         self.window.expire(network, timestamp_ms);
         let has_capacity =
             self.version == ProposalVersion::V1 || !self.window.is_full(network, timestamp_ms);
-        // A lane sends a transfer that was too early again with every block. One that was admitted
-        // under a wrong clock would take up the lane for as long as that clock was ahead.
-        let retry_until_ms = timestamp_ms.saturating_add(network.get_step_budget_ms());
         let mut last_created_ms = 0;
         let mut builder = BodyBuilder::default();
         builder.keys.reserve(self.count_transfers());
@@ -100,11 +97,8 @@ impl BodyInput {
             let transfers = hashed.batch.transfers.iter().enumerate();
             let placed = transfers.map(|(index, transfer)| {
                 let created_ms = transfer.get_id().get_created_ms();
-                let get_age = |time_ms| clock.get_id_age(network, created_ms, time_ms);
-                match get_age(timestamp_ms) {
-                    IdAge::TooEarly if get_age(retry_until_ms) != IdAge::TooEarly => {
-                        Placement::TooEarly
-                    }
+                match clock.get_id_age(network, created_ms, timestamp_ms) {
+                    IdAge::TooEarly => Placement::TooEarly,
                     IdAge::Current if has_capacity && self.window.insert(&hashed.keys[index]) => {
                         last_created_ms = created_ms.max(last_created_ms);
                         Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))

@@ -24,6 +24,8 @@ pub(crate) struct Resolutions {
     pub receipts: Vec<(Ticket, u32)>,
     /// Duplicates and expired transfers, which only storage can answer.
     pub lookups: Vec<(Ticket, Transfer)>,
+    /// Transfers that this validator admitted under a clock that is ahead of the network's.
+    pub early_tickets: Vec<Ticket>,
     /// Transfers that need another batch.
     pub(super) retries: Vec<(Ticket, Transfer)>,
 }
@@ -209,8 +211,8 @@ impl OwnLane {
         needs_probe
     }
 
-    /// Answers the tickets of the own batches that `block` has passed. A transfer is retried if it was
-    /// too early or its batch expired. A downloaded block has no `placements`, so storage answers.
+    /// Answers the tickets of the own batches that `block` has passed. A transfer is retried if
+    /// its batch expired. A downloaded block has no `placements`, so storage answers.
     pub fn resolve_tickets(
         &mut self,
         io: &mut Io,
@@ -244,9 +246,8 @@ impl OwnLane {
                     Some(Placement::Dropped) => {
                         resolutions.lookups.push((ticket, transfer.to_transfer()))
                     }
-                    Some(Placement::TooEarly) | None => {
-                        resolutions.retries.push((ticket, transfer.to_transfer()))
-                    }
+                    Some(Placement::TooEarly) => resolutions.early_tickets.push(ticket),
+                    None => resolutions.retries.push((ticket, transfer.to_transfer())),
                 }
             }
         }

@@ -282,7 +282,10 @@ fn id_that_one_wrong_clock_admitted_leaves_the_lane() {
     let mut cluster = start_cluster(None);
     set_clock_errors(&mut cluster, [YEAR_MS, 0, 0, 0]);
     let transfer = create_transfer(&mut cluster, YEAR_MS);
-    assert_eq!(get_answer(&mut cluster, 0, &transfer), Answer::Unknown);
+    assert_eq!(
+        get_answer(&mut cluster, 0, &transfer),
+        Answer::Refused(morrow_core::Refusal::TooEarly)
+    );
     assert_eq!(cluster.get_status(0).pending_transfer_count, 0);
 }
 
@@ -294,4 +297,28 @@ fn network_that_started_under_wrong_clocks_orders_ids_of_the_later_time() {
         set_clock_errors(&mut cluster, [0; 4]);
         order_transfer(&mut cluster, error_ms.max(0));
     }
+}
+
+#[test]
+fn validator_with_a_fast_clock_sends_early_ids_once_and_then_refuses_them() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3000);
+    set_clock_errors(&mut cluster, [120_000, 0, 0, 0]);
+    let transfer = create_transfer(&mut cluster, 120_000);
+    for _ in 0..3 {
+        let answer = get_answer(&mut cluster, 0, &transfer);
+        assert_eq!(answer, Answer::Refused(morrow_core::Refusal::TooEarly));
+    }
+    let batch_ids = cluster
+        .sent
+        .iter()
+        .filter_map(|(_, _, message)| match message {
+            Message::Batch(batch) => Some(batch.id),
+            _ => None,
+        });
+    assert_eq!(std::collections::BTreeSet::from_iter(batch_ids).len(), 1);
+    order_transfer(&mut cluster, 0);
+    cluster.run_for(90_000);
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
 }
