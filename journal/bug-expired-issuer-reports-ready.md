@@ -12,14 +12,15 @@ The fix of [the expired cross certificate](bug-expired-cross-certificate.md) che
 A reload refuses any new certificate that is outside its validity period.
 
 For an issuer that expires in place, no rule over the file is right: a chain with a needed intermediate looks like one with an unneeded cross-signature. The handshakes differ, though.
-The server is unready once a client has sent the alert `certificate_expired`, unless a client has completed a full handshake with as many invalid certificates in the chain.
+The server is unready once a client has ended a handshake after its ClientHello, unless a client has completed a full handshake with as many invalid certificates in the chain.
+We first counted only the alert `certificate_expired`, but a model that tested the fix found that a refusal by grpcio does not arrive as one.
 Validators, observers and gateways share this. Starting as unready would not do, because a load balancer would then send no client that could prove the chain.
 
 ## Cost
 
-The alert is not authenticated. Between the expiry of an unneeded certificate and the next handshake of a client, anyone who reaches the port can end readiness, which 0.3.0 did by itself.
+A refusal is not authenticated. Between the expiry of an unneeded certificate and the next handshake of a client, anyone who reaches the port can end readiness, which 0.3.0 did by itself.
 `--check` only warns.
 
 ## Tests
 
-`reload_refuses_a_new_expired_issuer` and `expired_issuer_ends_readiness_unless_a_client_accepts_the_chain`.
+`reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_needs_no_alert` and `expired_issuer_ends_readiness_unless_a_client_accepts_the_chain`.

@@ -8,6 +8,8 @@ Its next start notices the loss, and fetches them again.
 **Fix.** The check compares the cached entries with the file, logs it, and has the data log write them again with its next sync. The checking thread cannot write them
 itself, because it would race with the data log for the file. Marking the blocks as lost would have cost a fetch of intact blocks.
 
-**Cost.** None while the index is intact.
+A model that tested this found that a write after a truncation leaves a hole between valid ends. The periodic check now verifies every entry of the two newest files. In an older one, the scrub finds it.
 
-**Test.** `lost_files::cached_entries_of_a_lost_index_file_are_written_again`.
+**Cost.** Each check reads up to 4 MiB more.
+
+**Test.** `lost_files::cached_entries_of_a_lost_index_file_are_written_again` and `truncated_index_file_is_noticed_after_it_has_grown_again`.

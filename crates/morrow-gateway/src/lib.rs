@@ -92,6 +92,7 @@ impl Server {
                 (&settings.credentials.tls, &previous.credentials.tls)
             {
                 tls.chain.check_renewal(Some(&current.chain))?;
+                tls.inherit_verdicts(current);
             }
             Ok(settings)
         });

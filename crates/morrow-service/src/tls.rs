@@ -10,9 +10,9 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::{AlertDescription, HandshakeKind, ServerConfig};
+use rustls::{HandshakeKind, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::certificates::CertificateFile;
@@ -21,7 +21,7 @@ use crate::read_secret_file;
 /// A TLS 1.3 server.
 #[derive(Clone)]
 pub struct TlsServer {
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
     verdicts: Arc<ChainVerdicts>,
     /// The certificates that it presents.
     pub chain: Arc<CertificateFile>,
@@ -66,7 +66,7 @@ impl TlsServer {
     /// `config` must present `chain`.
     pub fn new(config: ServerConfig, chain: CertificateFile) -> Self {
         Self {
-            acceptor: Arc::new(config).into(),
+            config: config.into(),
             verdicts: Arc::default(),
             chain: chain.into(),
         }
@@ -77,21 +77,35 @@ impl TlsServer {
         &self,
         socket: S,
     ) -> io::Result<TlsStream<S>> {
-        let result = self.acceptor.accept(socket).await;
-        let expiry_alert = rustls::Error::AlertReceived(AlertDescription::CertificateExpired);
+        // A connection that ends before its ClientHello has not seen the chain.
+        let handshake = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let result = handshake.into_stream(self.config.clone()).await;
         let count = match &result {
             Ok(stream) if stream.get_ref().1.handshake_kind() != Some(HandshakeKind::Resumed) => {
                 &self.verdicts.accepted_count
             }
-            Err(error)
-                if error.get_ref().and_then(|it| it.downcast_ref()) == Some(&expiry_alert) =>
-            {
-                &self.verdicts.refused_count
-            }
+            Err(error) if is_ended_by_client(error) => &self.verdicts.refused_count,
             _ => return result,
         };
         count.fetch_max(self.chain.count_invalid_certificates(), Ordering::Relaxed);
         result
+    }
+
+    /// Keeps the verdicts of clients across a reload that leaves the chain unchanged.
+    pub fn inherit_verdicts(&self, previous: &Self) {
+        let [chain, previous_chain] =
+            [self, previous].map(|server| server.chain.certificates.iter().map(|it| &it.der));
+        if chain.eq(previous_chain) {
+            let [counts, previous_counts] = [self, previous].map(|server| {
+                [
+                    &server.verdicts.accepted_count,
+                    &server.verdicts.refused_count,
+                ]
+            });
+            for (count, previous) in counts.into_iter().zip(previous_counts) {
+                count.fetch_max(previous.load(Ordering::Relaxed), Ordering::Relaxed);
+            }
+        }
     }
 
     /// Returns whether a client has refused the chain for an invalid certificate, and none has accepted it.
@@ -100,4 +114,10 @@ impl TlsServer {
         refused_count.min(self.chain.count_invalid_certificates())
             > self.verdicts.accepted_count.load(Ordering::Relaxed)
     }
+}
+
+/// Some clients, such as grpcio, refuse a chain by closing the connection without an alert.
+fn is_ended_by_client(error: &io::Error) -> bool {
+    let tls_error = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(tls_error, None | Some(rustls::Error::AlertReceived(_)))
 }

@@ -40,7 +40,9 @@ impl BlockReader {
         };
         self.store.close_files();
         self.restore_intact_blocks()?;
-        FileCheck::new(&self.store, &manifest, Some(manifest.segment))?.mark_lost_blocks()
+        let mut check = FileCheck::new(&self.store, &manifest, Some(manifest.segment))?;
+        check.first_scanned_height = self.get_height().minus(HEIGHTS_PER_INDEX_FILE).0;
+        check.mark_lost_blocks()
     }
 }
 
@@ -48,6 +50,9 @@ pub(crate) struct FileCheck<'a> {
     store: &'a Store,
     /// The heights whose entries were in the index files when the manifest was written.
     indexed: Vec<(u64, u64)>,
+    /// Every entry is read of the index files that reach this height. They still grow, so a write
+    /// after their truncation leaves a hole between valid ends.
+    first_scanned_height: u64,
     /// The length of each segment that may have been longer. A missing one has length 0.
     short_segments: BTreeMap<u32, u64>,
     /// These hold no batches.
@@ -86,6 +91,7 @@ impl<'a> FileCheck<'a> {
         Ok(Self {
             store,
             indexed: manifest.held.clone(),
+            first_scanned_height: u64::MAX,
             short_segments,
             history_segments: manifest.history.highest_heights.keys().copied().collect(),
             has_short_reference: BTreeMap::new(),
@@ -119,14 +125,18 @@ impl<'a> FileCheck<'a> {
     }
 
     /// Checks `heights`, which are in one index file. A file that is too short, too old or foreign
-    /// has a wrong entry at one end of the range, so the other entries are read only then.
+    /// has a wrong entry at one end of the range, so the other heads are read only then.
     fn check_index(&mut self, heights: RangeInclusive<u64>) -> Result<()> {
         let store = self.store;
         let is_valid = |height| -> Result<bool> {
             let entry = store.read_index_entry(height);
             Ok(ignore_damage(entry.and_then(|entry| store.read_head(height, entry)))?.is_some())
         };
-        if is_valid(*heights.start())? && is_valid(*heights.end())? {
+        if is_valid(*heights.start())?
+            && is_valid(*heights.end())?
+            && (*heights.end() < self.first_scanned_height
+                || store.has_index_entries(heights.clone())?)
+        {
             return Ok(());
         }
         let index_name = get_index_name(heights.start() / HEIGHTS_PER_INDEX_FILE);

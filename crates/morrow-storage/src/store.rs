@@ -173,6 +173,13 @@ impl Store {
         Ok(entries)
     }
 
+    /// Returns whether the index file has a valid entry for each of `heights`, which are in that one file.
+    pub fn has_index_entries(&self, heights: RangeInclusive<u64>) -> Result<bool> {
+        let file = self.open_file(FileId::Index(heights.start() / HEIGHTS_PER_INDEX_FILE));
+        let entries = ignore_damage(file.and_then(|file| IndexEntry::read_run(&file, heights)))?;
+        Ok(entries.is_some_and(|entries| entries.iter().all(Option::is_some)))
+    }
+
     pub fn read_index_entry(&self, height: u64) -> Result<IndexEntry> {
         let file = self.open_file(FileId::Index(height / HEIGHTS_PER_INDEX_FILE))?;
         IndexEntry::read(&file, height)

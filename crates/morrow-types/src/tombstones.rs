@@ -159,6 +159,14 @@ mod tests {
         ) {
             let mut pages = vec![create_page(truth.clone(), 6); honest_count];
             pages.extend(lies.into_iter().map(|(heights, end)| create_page(heights, end)));
+            // The odd senders have later transfers, so only their heights may rise.
+            if let Some(page) = TombstonePage::combine_pages(&Vec::from_iter(&pages), 3, |prefix| prefix % 2 == 1) {
+                for prefix in 0..page.end_prefix {
+                    let tombstone = page.tombstones.iter().find(|it| it.sender_prefix == prefix);
+                    let (actual, expected) = (tombstone.map(|it| &it.height), truth.get(&prefix));
+                    prop_assert!(actual == expected || (actual > expected && prefix % 2 == 1));
+                }
+            }
             let combined = TombstonePage::combine_pages(&Vec::from_iter(&pages), 3, |_| false);
             let end_prefix = combined.as_ref().map(|page| page.end_prefix);
             prop_assert_eq!(combined, end_prefix.map(|end| create_page(truth, end)));

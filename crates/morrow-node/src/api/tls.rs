@@ -47,6 +47,9 @@ impl TlsSettings {
             clients.clone(),
             &["h2"],
         )?;
+        if let Some(previous) = previous {
+            server.inherit_verdicts(&previous.server);
+        }
         Ok(Self {
             server,
             clients,

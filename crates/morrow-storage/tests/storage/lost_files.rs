@@ -132,6 +132,16 @@ fn cached_entries_of_a_lost_index_file_are_written_again() {
     assert_eq!(count_missing(&reopen_disk(&disk).reader), 0);
 }
 
+#[test]
+fn truncated_index_file_is_noticed_after_it_has_grown_again() {
+    let (disk, mut chain) = write_history(START_MS);
+    let mut opened = reopen_disk(&disk);
+    write_file(&disk, INDEX_NAME, &read_file(&disk, INDEX_NAME)[..10 * 32]);
+    write_records(&mut opened, &chain.add_blocks(5, 1, 10_000));
+    let lost = opened.reader.check_files().unwrap();
+    assert_eq!(lost.iter_heights().next(), Some(Height(10)));
+}
+
 /// After a wipe, another block can have the location that the earlier index gives for a height.
 #[test]
 fn stale_index_entry_does_not_get_the_cached_head_of_another_block() {

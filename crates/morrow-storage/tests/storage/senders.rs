@@ -384,7 +384,15 @@ fn run_of_lost_blocks_does_not_answer_once_their_replacements_are_pruned() {
     assert_eq!(list_receipts(&opened.reader, RARE, 1).err(), Some(1));
     let mut indexer = SenderIndexer::new(&opened.reader);
     indexer.update_index().unwrap();
-    assert_eq!(indexer.list_gaps()[0].start, 51);
+    let gap = indexer.list_gaps().remove(0);
+    assert_eq!(gap.start, 51);
+    indexer.adopt_run(
+        opened
+            .reader
+            .write_tombstones(gap, std::iter::empty())
+            .unwrap(),
+    );
+    check_listing(&opened.reader, &chain, PublicKey([4; 32]), 1);
 }
 
 fn create_validator_options() -> Options {

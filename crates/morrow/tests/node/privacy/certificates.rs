@@ -247,6 +247,29 @@ fn reload_refuses_a_new_expired_issuer() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn expired_issuer_ends_readiness_unless_a_client_accepts_the_chain() {
+    check_expired_issuer(async |_, client| assert!(client.get_status().await.is_err())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refusal_of_an_expired_issuer_needs_no_alert() {
+    check_expired_issuer(async |network, _| {
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let config = rustls::ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(rustls::RootCertStore::empty())
+            .with_no_client_auth();
+        let mut client =
+            rustls::ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap();
+        let mut socket = std::net::TcpStream::connect(network.get_address(0, 1)).unwrap();
+        client.write_tls(&mut socket).unwrap();
+        client.read_tls(&mut socket).unwrap();
+    })
+    .await;
+}
+
+/// `refuse_chain` gets a client that needs the expired issuer.
+async fn check_expired_issuer(refuse_chain: impl AsyncFn(&TestNetwork, &Connector)) {
     let mut tls = TlsNetwork::initialize();
     let (first_certificate, root_client) = tls.create_client(YEAR);
     let mut parameters = rcgen::CertificateParams::default();
@@ -261,12 +284,13 @@ async fn expired_issuer_ends_readiness_unless_a_client_accepts_the_chain() {
     tls.write_file(CLIENT_FILE, &(first_certificate + &second_certificate));
     tls.network.start_validators(0..3);
 
-    assert!(root_client.get_status().await.is_err());
+    refuse_chain(&tls.network, &root_client).await;
     wait_until("/readyz names the issuer", || {
         (tls.network.get_http(0, "/readyz"))
             .is_some_and(|(code, reason)| code == 503 && reason.contains("issuer"))
     });
     issuer_client.get_status().await.unwrap();
+    tls.reload_config();
     assert!(root_client.get_status().await.is_err());
     tls.network.wait_until_ready(0);
 }
