@@ -12,7 +12,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 
 use crate::decision::find_state;
-use crate::log::{LogReader, Progress, find_first_height};
+use crate::log::{LogReader, Progress, find_first_height, record_branch};
 use crate::run::{Pass, Run};
 use crate::submissions::Submissions;
 use crate::{Order, Record, Reference, ReferenceState, Refusal, Settlement};
@@ -249,6 +249,8 @@ impl Payer {
         let record = &self.log.record;
         let next_height = record.execute(|it| Ok(it.get_cursor().next_height)).await?;
         let height = find_first_height(&self.log.client, next_height).await?;
+        let latest = self.log.client.fetch_latest_header().await?;
+        record_branch(&self.log.client, record, &latest).await?;
         record.execute(move |it| it.skip_blocks(height)).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));

@@ -85,7 +85,7 @@ pub(super) struct HeaderSource {
 }
 
 impl HeaderSource {
-    /// Returns the highest header that it has seen. The search succeeds at the first recent header,
+    /// Returns the newest header that it has seen. The search succeeds at the first recent header,
     /// or once f + 1 validators have sent their latest. `network` describes the latest known epoch.
     pub async fn find_latest_header(
         &self,
@@ -108,7 +108,7 @@ impl HeaderSource {
             }
         }
         (
-            headers.into_iter().max_by_key(|header| header.height),
+            headers.into_iter().max_by_key(|header| header.timestamp_ms),
             result,
         )
     }

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, SenderHistory};
-use morrow_types::{Height, LogHeader, RecoveryHistory};
+use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
 
 use super::pruning::is_pruned_anywhere;
 use crate::Record;
@@ -12,17 +12,40 @@ use crate::record::{TransactionError, UnconfirmedCursor};
 /// Fails unless the log still has the last block and the last transfer that `record` has read.
 pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
     let cursor = record.execute(|it| Ok(it.get_cursor().clone())).await?;
-    let (next_height, timestamp_height) = (cursor.next_height, cursor.get_timestamp_height());
-    let trusted_height = cursor.anchors.trusted_height.max(Height(1));
-    let transfer_height =
-        Some(cursor.anchors.last_transfer_height).filter(|it| *it >= trusted_height);
-    let mut is_confirmed = next_height <= trusted_height;
+    let (next_height, anchors) = (cursor.next_height, cursor.anchors);
+    let read_height = next_height.minus(1).max(anchors.last_transfer_height);
+    if read_height == Height(0) {
+        return Ok(());
+    }
+    let latest = client.fetch_latest_header().await;
+    let latest = latest.context("no validator could be reached")?;
+    // While the log is shorter than the record, only its latest header shows the loss.
+    record.check_headers(vec![latest]).await?;
+    let recoveries = fetch_recoveries(client, &latest).await?;
+    // The record's blocks above this height are lost, unless it has read them after the recovery.
+    let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
+    let branch_end = branch_ends
+        .find(|it| recoveries.get_branch_id(*it) == anchors.branch_id)
+        .unwrap_or_default();
+    let compare_block = |height| {
+        compare_block(
+            client,
+            record,
+            height,
+            (height > branch_end).then_some(&recoveries),
+        )
+    };
+    // The user's word does not cover a later recovery.
+    let trusted_height = anchors.trusted_height.clamp(Height(1), branch_end.plus(1));
+    let transfer_height = Some(anchors.last_transfer_height).filter(|it| *it >= trusted_height);
+    let (timestamp_height, mut is_confirmed) =
+        (cursor.get_timestamp_height(), next_height <= trusted_height);
     if let Some(height) = timestamp_height {
-        is_confirmed |= compare_block(client, record, height).await?;
+        is_confirmed |= compare_block(height).await?;
     }
     // A receipt can arrive before the cursor has reached its block.
     if let Some(height) = transfer_height.filter(|it| Some(*it) > timestamp_height) {
-        is_confirmed &= compare_block(client, record, height).await?;
+        is_confirmed &= compare_block(height).await?;
     }
     if is_confirmed {
         return Ok(());
@@ -30,23 +53,10 @@ pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
     let history = client.check_sender_history(record.get_sender(), transfer_height, idle_heights);
     match history.await? {
-        SenderHistory::Confirmed if transfer_height.is_none() => Ok(()),
         // After a recovery below it, the transfer at that height may be another one.
-        SenderHistory::Confirmed => {
-            let recoveries = fetch_recoveries(client, &client.fetch_latest_header().await?).await?;
-            let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX)]);
-            let keeps_transfer = |end| {
-                Some(end) >= transfer_height
-                    && recoveries.get_branch_id(end) == cursor.anchors.branch_id
-            };
-            ensure!(
-                branch_ends.any(keeps_transfer),
-                UnconfirmedCursor(next_height.minus(1))
-            );
-            Ok(())
-        }
+        SenderHistory::Confirmed if transfer_height <= Some(branch_end) => Ok(()),
         SenderHistory::Contradicted => record.report_lost_blocks().await,
-        SenderHistory::Unavailable => bail!(UnconfirmedCursor(next_height.minus(1))),
+        _ => bail!(UnconfirmedCursor(next_height.minus(1))),
     }
 }
 
@@ -69,17 +79,10 @@ async fn fetch_recoveries(client: &Client, header: &LogHeader) -> Result<Recover
 
 /// Like [`check_continuity`], but succeeds if the validators do not answer.
 pub async fn search_for_lost_blocks(client: &Client, record: &Record) -> Result<()> {
-    // While the log is shorter than the record, only its latest header shows the loss.
-    let compare_latest = async {
-        record
-            .check_headers(vec![client.fetch_latest_header().await?])
-            .await
-    };
-    let find_refusal = async { compare_latest.await.err().filter(is_refusal) };
-    let error = tokio::select! {
-        Some(error) = find_refusal => Some(error),
-        result = check_continuity(client, record) => result.err().filter(is_refusal),
-    };
+    let error = check_continuity(client, record)
+        .await
+        .err()
+        .filter(is_refusal);
     error.map_or(Ok(()), Err)
 }
 
@@ -89,10 +92,27 @@ pub fn is_refusal(error: &anyhow::Error) -> bool {
         || (error.downcast_ref()).is_some_and(|it: &TransactionError| it.is_damage)
 }
 
-/// Returns false if the block at `height` is pruned.
-async fn compare_block(client: &Client, record: &Record, height: Height) -> Result<bool> {
+/// Returns false if the block at `height` is pruned. A hostile node can still serve a lost block, so
+/// its branch is also compared with any `recoveries`.
+async fn compare_block(
+    client: &Client,
+    record: &Record,
+    height: Height,
+    recoveries: Option<&RecoveryHistory>,
+) -> Result<bool> {
     if let Some(header) = client.fetch_header(height).await {
-        return record.check_headers(vec![header]).await.map(|()| true);
+        record.check_headers(vec![header]).await?;
+        if let Some(latest) = recoveries {
+            let position = BranchPosition {
+                height,
+                recoveries: fetch_recoveries(client, &header).await?,
+                ..BranchPosition::default()
+            };
+            if latest.excludes_block(&position) {
+                record.report_lost_blocks().await?;
+            }
+        }
+        return Ok(true);
     }
     ensure!(
         is_pruned_anywhere(client, height).await,

@@ -43,6 +43,8 @@ pub struct LogImport<'a> {
     record: &'a Record,
     /// The headers of the first and the latest block.
     headers: Option<(LogHeader, LogHeader)>,
+    /// The branch of the latest block.
+    branch_id: u64,
     uncommitted_headers: Vec<LogHeader>,
     transfers: Vec<Receipt>,
     committed_at: Instant,
@@ -54,6 +56,7 @@ impl<'a> LogImport<'a> {
         Self {
             record,
             headers: None,
+            branch_id: 0,
             uncommitted_headers: Vec::new(),
             transfers: Vec::new(),
             committed_at: Instant::now(),
@@ -64,6 +67,8 @@ impl<'a> LogImport<'a> {
     pub async fn add_block(&mut self, block: &VerifiedBlock) -> Result<()> {
         let header = *block.get_header();
         self.uncommitted_headers.push(header);
+        let clock = ClockState::decode(self.record.get_network(), block.get_lane_indexes());
+        self.branch_id = clock.recoveries.get_branch_id(header.height);
         let continued = self
             .headers
             .filter(|(_, last)| last.height.plus(1) == header.height);
@@ -86,7 +91,7 @@ impl<'a> LogImport<'a> {
         self.record
             .check_headers(std::mem::take(&mut self.uncommitted_headers))
             .await?;
-        let transfers = std::mem::take(&mut self.transfers);
+        let (transfers, branch_id) = (std::mem::take(&mut self.transfers), self.branch_id);
         let commit = self.record.execute(move |tables| {
             for receipt in &transfers {
                 tables.settle_transfer(receipt, tables.stores_receipts())?;
@@ -94,6 +99,7 @@ impl<'a> LogImport<'a> {
             let (cursor, next_height) = (tables.get_cursor(), last.height.plus(1));
             if (first.height..=next_height).contains(&cursor.next_height) {
                 cursor.anchors.trusted_height = next_height;
+                cursor.anchors.branch_id = branch_id;
             }
             tables.advance_cursor(first.height, next_height, last.timestamp_ms)
         });

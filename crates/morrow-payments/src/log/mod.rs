@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+pub use continuity::record_branch;
 use continuity::search_for_lost_blocks;
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};

@@ -5,7 +5,7 @@ mod api;
 mod credentials;
 mod faults;
 mod node_lists;
-mod property;
+pub mod property;
 mod readiness;
 mod slow_clients;
 mod state_file;

@@ -7,8 +7,10 @@ use morrow_client::get_unix_ms;
 use rustix::process::Signal;
 
 use super::{Account, SHORT_LIFETIME, wait_for_time};
+use crate::gateway::property::hostile_api::start_hostile_api;
+use crate::observer::OBSERVER;
 use crate::peer_connections::proxy::Proxies;
-use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
+use crate::support::{TWIN, TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
 
 #[test]
 fn block_that_takes_longer_than_a_round_of_downloads_is_read() {
@@ -93,6 +95,28 @@ fn repeat_of_a_lost_payment_is_refused() {
     assert_failure(&output, 1, "has replaced blocks");
 }
 
+/// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
+#[test]
+fn hostile_member_cannot_hide_the_loss_of_a_block() {
+    let mut network = start_with_backups(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.format_single("r1", 1));
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 10;
+    network.read_output(&format!(
+        "observe --directory . --data-directory observer --to-height {height}"
+    ));
+    restore_backups(&mut network);
+    network.read_blocks(0, height + 10);
+    let (mut nodes, address) = (network.read_nodes(), network.get_address(TWIN, 0));
+    network.start_observer(&format!("--node http://{}", network.get_address(TWIN, 1)));
+    let observer_url = format!("http://{}", network.get_address(OBSERVER, 1));
+    let _hostile_api = start_hostile_api(&address, observer_url, |_| ());
+    nodes.nodes[0].url = format!("http://{address}");
+    network.write_file("hostile.json", serde_json::to_vec(&nodes).unwrap());
+    let output = network.run_client(&(account.format_single("r1", 1) + " --nodes hostile.json"));
+    assert_failure(&output, 1, "has replaced blocks");
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_repeat_of_a_lost_payment_is_refused_during_an_outage() {
@@ -117,6 +141,9 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
         ["lost", "copied", "unused", "idle"].map(|name| Account::generate(&network, name));
     let format_copy_command = |line: String| line + " --state copy.state --adopt-state";
     network.run_json(&lost.format_single("r1", 1));
+    let skipping = Account::generate(&network, "skipping");
+    network.run_json(&skipping.format_single("r1", 1));
+    network.run_json(&skipping.format_command("reconcile", "--skip-pruned"));
     network.read_blocks(0, 100);
     for account in [&copied, &unused] {
         network.run_json(&account.format_command("reconcile", ""));
@@ -130,7 +157,11 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     let height = lost_height.max(paid_height.as_u64().unwrap()) + 20;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
-    for (account, expected) in [(&copied, "--skip-pruned"), (&lost, "has replaced blocks")] {
+    for (account, expected) in [
+        (&copied, "--skip-pruned"),
+        (&lost, "has replaced blocks"),
+        (&skipping, "has replaced blocks"),
+    ] {
         assert_failure(
             &network.run_client(&account.format_single("r1", 1)),
             1,
