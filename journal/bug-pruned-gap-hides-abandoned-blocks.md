@@ -19,7 +19,7 @@ There are two questions, and each now has one rule.
 - **Do two blocks share a branch?** Each block certifies the recoveries before it: the last height that each kept, and 8 bytes of the next proposal's digest.
   The sequencer derives an entry from the chain alone, when a proposal's parent view is a recovery view. Wipes, changes and pruning cannot lose the list.
 - **Which branch is current?** The one that f + 1 members report. No rule on the blocks alone can work, because two restores of one backup yield branches that are symmetric.
-  A validator ignores blocks of another branch, does not count their holders toward readiness, and exits if f + 1 members hold them.
+  A validator ignores blocks of another branch, does not count their holders toward readiness, and exits if f + 1 members hold them. `bug-returning-validator-and-replay-stop-network.md` has since restricted that exit.
 
 An observer asks its sources for their branch at its start, and whenever its log stops growing. It takes that of more than f sources that are a majority of the answers, leaves a source of another branch,
 and exits if its own blocks are abandoned. The first version asked only during a stall. In a run on real processes, an observer whose log ended below the fork then followed the returning validator.

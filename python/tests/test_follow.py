@@ -147,3 +147,21 @@ def test_silent_source_does_not_hide_that_a_block_is_pruned(mock: MockNetwork) -
     mock.set_streamers(create_streamer([]), refuse_stream)
     with pytest.raises(UnavailableError, match="pruned"):
         next(mock.create_client().follow(1, unavailable_timeout_s=0.5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_known_issue_follower_takes_an_abandoned_block(mock: MockNetwork) -> None:
+    """Validator 0 serves an abandoned branch, and the others answer later than it does."""
+    abandoned = mock.log.append_block([mock.log.create_transfer(1)])
+    mock.log.blocks.clear()
+    current = mock.log.append_block([mock.log.create_transfer(2)])
+
+    def stream_late(
+        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        is_cancelled = threading.Event()
+        if context.add_callback(is_cancelled.set) and not is_cancelled.wait(30):
+            yield from encode_chunks(current)
+
+    mock.set_streamers(create_streamer([abandoned]), stream_late)
+    assert list(mock.create_client().follow(1, 1)) == [current]

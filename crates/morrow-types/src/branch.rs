@@ -63,6 +63,11 @@ impl RecoveryHistory {
         recovery.map_or(GENESIS_BRANCH_ID, |recovery| recovery.branch_id)
     }
 
+    /// Returns whether these recoveries are those of `earlier`, followed by at least one more.
+    pub fn extends_history(&self, earlier: &Self) -> bool {
+        self != earlier && self.0.starts_with(&earlier.0)
+    }
+
     /// Returns whether `block` neither precedes nor follows the latest of these recoveries.
     pub fn excludes_block(&self, block: &BranchPosition) -> bool {
         let other = &block.recoveries;

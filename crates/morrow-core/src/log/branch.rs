@@ -1,9 +1,9 @@
 //! Keeps the log on one branch after a recovery.
 //!
 //! Any two blocks show whether they share a branch, but not which branch is current: a network can
-//! be restored twice, and its clocks can have been wrong. So the current branch is the one that
-//! f + 1 members report. A validator ignores the blocks of every other branch, and stops if its own
-//! log is on one. A log that ends before a fork fits both branches, so a starting validator follows
+//! be restored twice, and its clocks can have been wrong. So running members decide. A validator
+//! ignores the blocks of every other branch, and stops if enough members show that its own is
+//! abandoned. A log that ends before a fork fits both branches, so a starting validator follows
 //! no peer until the *survey* of its peers' branches has ended.
 
 use std::sync::Arc;
@@ -77,12 +77,23 @@ impl Log {
             && !self.sync.downloads.filter.reports.contains_key(&peer)
     }
 
-    /// Records that `peer` has shown its branch. A quorum includes f + 1 honest members.
+    /// Returns whether quorum - 1 of `responders` list the same recoveries. This validator may know
+    /// no branch, so fewer could be as many abandoned holders as current ones.
+    fn has_agreement(&self, io: &Io, responders: ValidatorSet) -> bool {
+        let reports = &self.sync.downloads.filter.reports;
+        let peers = responders.iter().filter(|it| !self.is_report_pending(*it));
+        let get_branch_id =
+            |report: &BranchReport| report.recoveries.get_branch_id(Height(u64::MAX));
+        let mut branch_ids =
+            Vec::from_iter(peers.map(|it| reports.get(&it).map_or(0, get_branch_id)));
+        branch_ids.sort_unstable();
+        (branch_ids.chunk_by(u64::eq)).any(|group| group.len() + 1 >= io.network.quorum)
+    }
+
+    /// Records that `peer` has shown its branch.
     pub fn record_responder(&mut self, io: &Io, peer: ValidatorIndex) {
-        if !self.is_report_pending(peer) {
-            self.survey.responders.insert(peer);
-        }
-        if self.survey.responders.len() + 1 >= io.network.quorum {
+        self.survey.responders.insert(peer);
+        if self.is_survey_open(io) && self.has_agreement(io, self.survey.responders) {
             self.survey.deadline = Duration::ZERO;
         }
     }
@@ -101,12 +112,8 @@ impl Log {
     /// Returns whether `handover` is on the current branch. `responders` have answered the survey
     /// from a later epoch.
     pub fn accepts_handover(&self, io: &Io, handover: &Handover, responders: ValidatorSet) -> bool {
-        let responder_count = responders
-            .iter()
-            .filter(|it| !self.is_report_pending(*it))
-            .count();
         let (filter, header) = (&self.sync.downloads.filter, &handover.certified.header);
-        (!self.is_survey_open(io) || responder_count + 1 >= io.network.quorum)
+        (!self.is_survey_open(io) || self.has_agreement(io, responders))
             && !filter.is_abandoned(&io.network, header, &handover.lane_indexes)
     }
 
@@ -160,7 +167,10 @@ impl Log {
         }
     }
 
-    /// Stops the validator if f + 1 members are on another branch. `height` is the last one of `from`.
+    /// Stops the validator if its log is abandoned. `height` is the last one of `from`.
+    ///
+    /// An abandoned branch can have 2f reporters: f hostile ones, and f that missed the recovery. So
+    /// fewer than a quorum count only if they prove a recovery that follows all of this log's.
     pub(super) fn record_report(
         &mut self,
         io: &mut Io,
@@ -169,14 +179,21 @@ impl Log {
         report: BranchReport,
     ) {
         let has_conflict = report.has_conflict;
+        let proves_recovery = report.recoveries.iter_heights().next().is_some();
         self.sync.downloads.filter.reports.insert(from, report);
         self.record_responder(io, from);
         let reports = &self.sync.downloads.filter.reports;
         let threshold = io.network.get_honest_threshold();
-        if has_conflict && reports.values().filter(|it| it.has_conflict).count() >= threshold {
+        let conflicts = reports.values().filter(|it| it.has_conflict);
+        let own_recoveries = &self.tip.clock.recoveries;
+        let successors =
+            (conflicts.clone()).filter(|it| it.recoveries.extends_history(own_recoveries));
+        if has_conflict
+            && (successors.count() >= threshold || conflicts.count() >= io.network.quorum)
+        {
             let height = height.min(self.tip.height);
             io.emit(Event::Diverged { height });
-        } else if reports.len() >= threshold {
+        } else if proves_recovery || reports.len() >= threshold {
             self.record_recovery(io);
         }
     }

@@ -26,7 +26,8 @@ pub(super) struct HeaderFilter {
 }
 
 impl HeaderFilter {
-    /// Returns whether the block is on another branch than the log, or than f + 1 members.
+    /// Returns whether the block is on another branch than the log, or than f + 1 members whose
+    /// branch includes the log.
     pub fn is_abandoned(
         &self,
         network: &Network,
@@ -44,8 +45,13 @@ impl HeaderFilter {
             // Another block at a sequenced height of the same branch must stop the validator.
             false => tip.has_other_branch(&block),
         };
-        let objections = (self.reports.values()).filter(|it| it.recoveries.excludes_block(&block));
+        let objections = (self.reports.values())
+            .filter(|it| !it.has_conflict && it.recoveries.excludes_block(&block));
+        // No abandoned branch extends the current one, so one such proof is enough.
+        let is_superseded =
+            (objections.clone()).any(|it| it.recoveries.extends_history(&block.recoveries));
         has_conflict
+            || is_superseded
             || objections.count() >= network.get_honest_threshold()
             || (self.digests.get(&header.height))
                 .is_some_and(|digest| *digest != header.compute_digest())

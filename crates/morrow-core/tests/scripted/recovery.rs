@@ -164,10 +164,8 @@ fn replay_certificates(cluster: &mut Cluster) {
     }
 }
 
-#[test]
-fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
-    let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
-    replay_certificates(&mut cluster);
+/// `from` sends the last header on the disk of validator 3.
+fn replay_header(cluster: &mut Cluster, from: usize, recipients: Range<usize>) {
     let reader = morrow_storage::open_reader(cluster.nodes[3].disk.clone(), &cluster.network);
     let reader = reader.unwrap();
     let chunk = reader.read_chunk(reader.get_height(), 0).unwrap().unwrap();
@@ -175,7 +173,40 @@ fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
         certified: chunk.certified,
         lane_indexes: chunk.lane_indexes,
     });
-    (0..3).for_each(|to| cluster.inject(3, to, Message::DurableHeader(header.clone())));
+    recipients.for_each(|to| cluster.inject(from, to, Message::DurableHeader(header.clone())));
+}
+
+/// Validator 2 is hostile, and validator 3 has missed the latest recovery.
+#[test]
+fn abandoned_branch_with_2f_reporters_neither_stops_a_validator_nor_blocks_its_downloads() {
+    for mut cluster in [abandon_branch(10_000).0, restore_twice_and_replay()] {
+        cluster.cut_power(3);
+        let receipt = order_transfer(&mut cluster);
+        cluster.set_filter(|from, _, message| {
+            from != 2 || !matches!(message, Message::DurableHeader(_))
+        });
+        let subject = Subject::Nullify {
+            view: cluster.get_status(0).view.plus(1000),
+        };
+        for from in [2, 3] {
+            replay_header(&mut cluster, from, 0..2);
+            cluster.inject(from, 0, Message::Certificate(cluster.certify(subject)));
+        }
+        cluster.handle(0, Input::BlockDamaged(receipt.certified.header.height));
+        cluster.run_for(5000);
+        assert!(!has_diverged(&cluster, 0) && !has_diverged(&cluster, 1));
+        assert!(!cluster.list_certified(0).contains(&subject));
+        cluster.sent.clear();
+        cluster.run_for(10_000);
+        assert!(!(cluster.sent.iter()).any(|it| matches!(it, (0, _, Message::GetBlock { .. }))));
+    }
+}
+
+#[test]
+fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
+    let (mut cluster, first) = abandon_branch(JUMP_DISTANCE_MS);
+    replay_certificates(&mut cluster);
+    replay_header(&mut cluster, 3, 0..3);
     cluster.run_for(5000);
     let second = order_transfer(&mut cluster);
     assert_eq!(cluster.read_log(0), [first.transfer, second.transfer]);
@@ -530,6 +561,32 @@ fn wiped_validator_does_not_follow_its_first_peer_to_an_abandoned_branch() {
     assert!(!has_diverged(&cluster, 0));
     assert_eq!(cluster.read_log(0), [receipt.transfer]);
     assert!(cluster.get_status(0).is_caught_up);
+}
+
+#[test]
+fn wiped_validator_between_f_peers_of_each_branch_takes_the_current_one() {
+    let clusters = [
+        (abandon_branch(30_000).0, 10_000),
+        (restore_twice_and_replay(), 500),
+    ];
+    for (mut cluster, pause_ms) in clusters {
+        for index in [2, 3] {
+            cluster.cut_power(index);
+        }
+        cluster.nodes[2].disk.wipe();
+        cluster.set_filter(|from, to, message| match (from, message) {
+            (0, Message::BlockChunk(_)) => false,
+            _ => from != 1 && to != 1,
+        });
+        cluster.start(3);
+        cluster.start(2);
+        cluster.run_for(pause_ms);
+        cluster.cut_power(3);
+        cluster.heal();
+        cluster.run_for(10_000);
+        assert!(!(0..3).any(|index| has_diverged(&cluster, index)));
+        assert_eq!(cluster.read_log(2), cluster.read_log(0));
+    }
 }
 
 #[test]
