@@ -45,7 +45,9 @@ impl HeaderFilter {
             // Another block at a sequenced height of the same branch must stop the validator.
             false => tip.has_other_branch(&block),
         };
+        // The log alone decides the branch of the heights that it has passed.
         let objections = (self.reports.values())
+            .filter(|_| block.height > tip.height)
             .filter(|it| !it.has_conflict && it.recoveries.excludes_block(&block));
         // No abandoned branch extends the current one, so one such proof is enough.
         let is_superseded =
