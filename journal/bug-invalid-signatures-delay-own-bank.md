@@ -22,7 +22,15 @@ client. What a client has queued before its pause is still checked.
 
 `many_invalid_signatures_pause_only_their_client`.
 
-## Not confirmed
+## Measurement
 
-On the release build, the finder's script still failed in two of two runs. The own bank's median was 669 and 677 ms beside the invalid flood, and 244 and 268 ms beside a valid one, with no `busy` answer.
-About 630 ms is the usual median with one-second blocks. So the valid flood probably turns on the short interval, which the paused one no longer does. That was not checked, and **the bug counts as open** until it is.
+The finder's script still failed, because its baseline is a valid flood. That starts the short block interval, which a paused flood does not. The right baseline has no flood.
+These are the own bank's medians in three alternating runs of 12 s, with four validators on an idle machine with 32 cores:
+
+| Flood | 0.3.0 | With the fix | Short interval, with the fix |
+|---|---|---|---|
+| None | 614 to 621 ms | 615 to 621 ms | Never |
+| 1 signature in 16 invalid | 1,793 to 1,841 ms | 627 to 686 ms | Never |
+| Valid | 355 to 364 ms | 357 to 422 ms | In each run |
+
+The isolation is not complete. Beside the invalid flood, the p99 was 1.13, 1.59 and 1.66 s, against 1.10 s without a flood, and 2.3 to 2.7 s in 0.3.0.
