@@ -1,6 +1,7 @@
 //! One dealer's polynomial: its commitments, their proof and the encrypted shares.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Element, Field, G1, G2, Group, GroupKey, Polynomial, PublicShare, Scalar};
@@ -152,14 +153,23 @@ pub struct ReceivedDealing {
     g1_polynomial: OnceLock<Result<Polynomial<G1>, DealingError>>,
     g2_polynomial: OnceLock<Result<Polynomial<G2>, DealingError>>,
     verdict: OnceLock<Result<(), DealingError>>,
-    /// The results of [`Self::has_invalid_encryption`], by recipient.
-    encryption_verdicts: OnceLock<Vec<OnceLock<bool>>>,
+    /// By recipient.
+    share_verdicts: OnceLock<Vec<ShareVerdicts>>,
+}
+
+/// The results of the public checks of one recipient's share.
+#[derive(Default)]
+struct ShareVerdicts {
+    has_invalid_encryption: OnceLock<bool>,
+    public_share: OnceLock<Option<Box<G1>>>,
+    /// By revealed value.
+    reveals: Mutex<BTreeMap<[u8; 32], bool>>,
 }
 
 impl ReceivedDealing {
     pub fn new(roster: Arc<Roster>, dealer: ValidatorIndex, dealing: Arc<Dealing>) -> Self {
         Self {
-            encryption_verdicts: OnceLock::new(),
+            share_verdicts: OnceLock::new(),
             roster,
             dealer,
             dealing,
@@ -224,11 +234,8 @@ impl ReceivedDealing {
 
     /// Returns whether the verifiable encryption for `recipient` proves the dealer dishonest.
     pub fn has_invalid_encryption(&self, recipient: ValidatorIndex) -> bool {
-        let create_cells = || vec![OnceLock::new(); self.roster.get_member_count()];
-        let verdict = self
-            .encryption_verdicts
-            .get_or_init(create_cells)
-            .get(recipient.as_usize());
+        let verdict =
+            (self.get_share_verdicts(recipient)).map(|verdicts| &verdicts.has_invalid_encryption);
         let Some((verdict, shares)) = verdict.zip(self.dealing.verifiable_shares.as_ref()) else {
             return false;
         };
@@ -243,7 +250,35 @@ impl ReceivedDealing {
         self.compute_public_share(recipient) == Some(G1::generator() * *share)
     }
 
-    pub fn compute_public_share(&self, recipient: ValidatorIndex) -> Option<G1> {
+    /// Returns the share of `holder`, if `bytes` encode it.
+    pub fn verify_reveal(&self, holder: ValidatorIndex, bytes: [u8; 32]) -> Option<Scalar> {
+        let (share, verdicts) = (
+            Scalar::from_bytes(&bytes)?,
+            self.get_share_verdicts(holder)?,
+        );
+        let expected = (verdicts.public_share)
+            .get_or_init(|| self.compute_public_share(holder).map(Box::new))
+            .as_deref()?;
+        let mut reveals = verdicts.reveals.lock().expect("no check panics");
+        (reveals
+            .entry(bytes)
+            .or_insert_with(|| G1::generator() * share == *expected))
+        .then_some(share)
+    }
+
+    fn get_share_verdicts(&self, recipient: ValidatorIndex) -> Option<&ShareVerdicts> {
+        let create_verdicts = || {
+            self.roster
+                .iter_members()
+                .map(|_| ShareVerdicts::default())
+                .collect()
+        };
+        self.share_verdicts
+            .get_or_init(create_verdicts)
+            .get(recipient.as_usize())
+    }
+
+    fn compute_public_share(&self, recipient: ValidatorIndex) -> Option<G1> {
         Some(self.get_g1_polynomial().ok()?.evaluate_share(recipient.0))
     }
 

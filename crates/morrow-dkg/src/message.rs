@@ -3,6 +3,7 @@
 //! A file is `"morrow-dkg"`, a `u32` version, the ceremony id, the author's index, the body and an
 //! Ed25519 signature, in Borsh encoding.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -220,6 +221,14 @@ impl Message {
             _ => None,
         }
     }
+}
+
+/// Iterates over the first entry for each dealing, which bounds the work that one reveal causes.
+pub fn iter_distinct_reveals(shares: &[RevealedShare]) -> impl Iterator<Item = &RevealedShare> {
+    let mut dealings = BTreeSet::new();
+    shares
+        .iter()
+        .filter(move |share| dealings.insert(share.dealing))
 }
 
 fn get_signed_bytes(digest: &Digest) -> Vec<u8> {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use morrow_crypto::{Digest, Field, Scalar};
+use morrow_crypto::Digest;
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use crate::dealing::ReceivedDealing;
-use crate::message::{Ballot, Body, RevealedShare};
+use crate::message::{Ballot, Body, RevealedShare, iter_distinct_reveals};
 use crate::transcript::ReceivedTranscript;
 use crate::validation::ValidationResult;
 use crate::{DealingError, Fault, Message, Roster, Round};
@@ -104,9 +104,9 @@ impl MessageSet {
                     it.shares.len() < self.roster.get_quorum()
                         && !it.shares.contains_key(&message.author)
                 })
-                && Scalar::from_bytes(&revealed.share).is_some_and(|share| {
-                    self.dealings[&revealed.dealing].check_share(message.author, &share)
-                })
+                && self.dealings[&revealed.dealing]
+                    .verify_reveal(message.author, revealed.share)
+                    .is_some()
         };
         match &message.body {
             Body::Proposal(round, transcript) => {
@@ -117,7 +117,7 @@ impl MessageSet {
             }
             Body::Signature(own) => signed_ballots.any(|ballot| ballot == own),
             Body::Dealing(_) => is_decided(&message.get_digest()),
-            Body::Reveal(shares) => shares.iter().any(is_missing),
+            Body::Reveal(shares) => iter_distinct_reveals(shares).any(is_missing),
             _ => false,
         }
     }

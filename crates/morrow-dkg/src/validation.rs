@@ -1,13 +1,13 @@
 //! What a message set proves: who cheated, which dealings are exposed, and which seed shares are valid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use morrow_crypto::{Digest, Field, G1, Group, Scalar, SignedShares, Verifier};
+use morrow_crypto::{Digest, Scalar, SignedShares, Verifier};
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
 use crate::genesis::get_seed_statement;
-use crate::message::{Accusation, Body, Complaint, RevealedShare};
+use crate::message::{Accusation, Body, Complaint, RevealedShare, iter_distinct_reveals};
 use crate::transcript::Transcript;
 use crate::{DealingError, Message, MessageSet, TranscriptError};
 
@@ -51,8 +51,6 @@ pub struct Exposure {
     pub shares: BTreeMap<ValidatorIndex, Scalar>,
     /// The digests of the messages that hold `shares`.
     pub reveals: Vec<Digest>,
-    /// By holder, so that each further reveal costs one multiplication.
-    public_shares: BTreeMap<ValidatorIndex, Option<G1>>,
 }
 
 #[derive(Default)]
@@ -71,6 +69,10 @@ impl ValidationResult {
     pub fn derive(message_set: &MessageSet) -> Self {
         let mut validation = Self::default();
         validation.check_equivocations(message_set);
+        let proposed = BTreeSet::from_iter(
+            (message_set.transcripts.values())
+                .flat_map(|received| received.transcript.iter_digests()),
+        );
         for (digest, dealing) in &message_set.dealings {
             if let Err(error) = message_set.check_dealing(digest) {
                 let offense = Offense::MalformedDealing(error);
@@ -92,7 +94,9 @@ impl ValidationResult {
         for message in message_set.messages.values() {
             match &message.body {
                 Body::Reveal(shares) => {
-                    for share in shares {
+                    for share in iter_distinct_reveals(shares)
+                        .filter(|share| proposed.contains(&share.dealing))
+                    {
                         validation.check_reveal(message_set, message, share);
                     }
                 }
@@ -212,11 +216,7 @@ impl ValidationResult {
             return;
         }
         let dealing = &message_set.dealings[&revealed.dealing];
-        let expected = *(exposure.public_shares.entry(author))
-            .or_insert_with(|| dealing.compute_public_share(author));
-        match Scalar::from_bytes(&revealed.share)
-            .filter(|&share| Some(G1::generator() * share) == expected)
-        {
+        match dealing.verify_reveal(author, revealed.share) {
             Some(share) => {
                 exposure.shares.insert(author, share);
                 exposure.reveals.push(message.get_digest());

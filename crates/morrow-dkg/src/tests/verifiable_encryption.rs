@@ -280,3 +280,40 @@ fn one_step_accuses_every_dealer_that_cheats() {
     ceremony.run_round(&mut message_set, 2..3, 0);
     assert_eq!(list_cheaters(&message_set), [0, 1]);
 }
+
+#[test]
+fn reveal_is_checked_only_for_its_first_share_of_a_proposed_dealing() {
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    let dealings = [
+        ceremony.deal_with_offset(DEALER, &[RECIPIENT], 1),
+        ceremony.deal_honestly(1),
+    ];
+    let dealing = dealings[0].get_digest();
+    dealings
+        .iter()
+        .for_each(|message| message_set.insert(message.clone()));
+    message_set.insert(accuse_dealer(&ceremony, &dealings[0], RECIPIENT));
+    for (author, invalid_count) in [(1, 0), (2, 1)] {
+        let share = message_set.dealings[&dealing]
+            .find_share(to_index(author), &ceremony.members[author].secret);
+        let shares = std::iter::repeat_n([1; 32], invalid_count).chain([share.unwrap().to_bytes()]);
+        let body = Body::Reveal(
+            shares
+                .map(|share| RevealedShare { dealing, share })
+                .collect(),
+        );
+        message_set.insert(ceremony.sign(author, body));
+    }
+    assert!(
+        message_set.get_validation().exposures[&dealing]
+            .shares
+            .is_empty()
+    );
+    message_set.insert(ceremony.propose(&message_set, 0, &dealings).0);
+    assert_eq!(
+        message_set.get_validation().exposures[&dealing]
+            .shares
+            .len(),
+        1
+    );
+}
