@@ -31,4 +31,5 @@ or of which at most f peers still have the address and the identity key that it 
 
 ## Tests
 
-`member_that_was_down_at_its_removal_erases_its_share` has the assertion that was expected to fail before. `repeated_refusals_by_more_than_f_peers_are_reported` covers the report.
+`member_that_was_down_at_its_removal_erases_its_share` has the assertion that was expected to fail before. `refused_member_that_has_not_left_reports_its_share_and_keeps_it` covers the report.
+`known_issue_removed_member_that_reaches_only_f_peers_erases_its_share` is expected to fail.

@@ -1,7 +1,7 @@
-# The status page gave wrong diagnoses (narrowed)
+# The status page gave wrong diagnoses
 
 A model found it in release 0.3.0. A joiner that reached no peer showed no problem, and a validator with an old log called
-prepared members unprepared. The page also blamed the local machine when most peers failed, and it shows the old margin for a few
+prepared members unprepared. The page also blamed the local machine when most peers failed, and it showed the old margin for a few
 seconds after a quorum is lost.
 
 ## Cause
@@ -17,7 +17,8 @@ neither function.
 One validator cannot tell a failed majority from a partition. But a peer that still answers shows that the machine has a network, so the page
 now says "Probably local" only if none does.
 
-The old margin remains. A silent peer equals a slow one until a timeout, and a shorter timeout would show failures that are none.
+The page kept saying that one more failure would stop the network until the stall was reported. It now says at once that no quorum is reachable.
+A peer that is silent on an open connection still equals a slow one until a timeout, and a shorter timeout would show failures that are none.
 
 ## Cost
 
@@ -25,5 +26,5 @@ None.
 
 ## Test
 
-`test_joiner_and_departed_member_blame_no_network`, `test_page_needs_no_recent_browser` and
+`test_lost_quorum_is_shown_before_the_stall`, `test_joiner_and_departed_member_blame_no_network`, `test_page_needs_no_recent_browser` and
 `test_failed_majority_is_not_blamed_on_this_machine`.

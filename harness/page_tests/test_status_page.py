@@ -255,3 +255,13 @@ def test_failed_majority_is_not_blamed_on_this_machine(
     expect(pages[0].locator("tr", has_text="disconnected")).to_have_count(4)
     expect(pages[0].locator("#headline")).not_to_have_text("This validator is starting")
     assert find_figure(pages[0], "Problem").inner_text() == "Network-wide or a partition"
+
+
+def test_lost_quorum_is_shown_before_the_stall(processes: Processes, pages: list[Page]) -> None:
+    headline = pages[0].evaluate("""async () => {
+        const report = await (await fetch("/status.json")).json();
+        Object.assign(report, {uptime_ms: 60000, unready_reason: null, stall: null});
+        report.members.slice(4).forEach((member) => member.is_connected = false);
+        return diagnoseMargin(report, listValidators(report)).headline;
+    }""")
+    assert headline == "Fewer than a quorum of validators are reachable"

@@ -129,7 +129,10 @@ function diagnoseMargin(report, validators) {
   const advice = `${counts}${dependence} ${isSafeToStop ? "It is safe to stop one validator." : "Do not stop any validator."}`;
   if (margin === 0) {
     const hasOffender = validators.some(({ offenses }) => offenses.length > 0);
-    const headline = hasOffender ? "The network tolerates no further fault" : "One more failure would stop the network";
+    // A stall is reported only after a timeout, which a closed connection need not wait for.
+    const reachableCount = validators.filter(({ state }) => !["disconnected", "silent"].includes(state)).length;
+    const headline = reachableCount < report.quorum ? "Fewer than a quorum of validators are reachable"
+      : hasOffender ? "The network tolerates no further fault" : "One more failure would stop the network";
     return { state: "no-margin", level: "bad", headline, advice, scope, margin };
   }
   const isDegraded = isLocal || 2 * margin <= validators.length - report.quorum;

@@ -14,14 +14,36 @@ fn prepare_replacement() -> TestNetwork {
     network
 }
 
-#[test]
-fn member_that_was_down_at_its_removal_erases_its_share() {
+/// Starts the removed member once no peer admits it. It has the addresses of `peer_count` peers.
+fn start_member_after_its_removal(peer_count: usize) -> TestNetwork {
     let mut network = prepare_replacement();
     network.stop_validator(0, Signal::KILL);
     network.read_output(SUBMIT);
     network.read_output("reconfigure rehearse --directory . --timeout 90");
     (1..5).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 2.0));
+    let closed_address = network.get_address(5, 0);
+    network.edit_config(0, |config| {
+        config.peer.addresses[1 + peer_count..].fill(closed_address.clone())
+    });
     network.spawn(0, network.create_validator_command(0));
+    network
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_removed_member_that_reaches_only_f_peers_erases_its_share() {
+    let network = start_member_after_its_removal(1);
+    network.wait_for_log(0, "cannot connect to peer");
+    assert_eq!(
+        network.count_sharings(0),
+        0,
+        "known issue: the share remains"
+    );
+}
+
+#[test]
+fn member_that_was_down_at_its_removal_erases_its_share() {
+    let network = start_member_after_its_removal(3);
     wait_until("the share is erased", || network.count_sharings(0) == 0);
     // It learns of its removal, and of no later epoch.
     network.wait_for_metric(0, "morrow_epoch", 1.0);
