@@ -108,14 +108,6 @@ impl Scenario {
                     .read_output("reconfigure rehearse --directory . --add 1");
                 self.network.start_validators(4..5);
             }
-            // No process follows the log for `submit`, so after one slow step its file can lack pruned
-            // blocks for good. Only that file can give the answer `OtherSpelling`.
-            if step > MIN_STEP_COUNT && !self.count_answers().contains_key(&Answer::OtherSpelling) {
-                self.replace_state(
-                    SUBMIT,
-                    &back_up_state(&self.get_state_path(step as usize % 2)),
-                );
-            }
             pruned_step_count +=
                 u32::from(self.network.get_metric(0, "morrow_first_height") > 20.0);
             self.run_step(step);
