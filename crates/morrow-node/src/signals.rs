@@ -67,6 +67,10 @@ impl Snapshot {
         self.api_problem.or(find_reason([
             (self.activity.is_disk_stalled(), WRITE_STALL),
             (self.is_read_stalled, READ_STALL),
+            (
+                self.activity.is_disk_full,
+                "the disk is too full for new transfers",
+            ),
             (self.is_outdated(), THREAD_STALL),
             (
                 status.voting == VotingState::Following,

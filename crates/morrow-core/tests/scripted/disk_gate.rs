@@ -40,6 +40,40 @@ fn stalled_disk_stops_messages_and_submissions_until_its_sync() {
 }
 
 #[test]
+fn full_disks_store_no_new_transfer_and_resume_with_more_space() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2_000);
+    (1..4).for_each(|index| cluster.handle(index, Input::DiskSpace { is_full: true }));
+    let transfer = cluster.create_transfer();
+    let refused = cluster.submit(1, &transfer);
+    assert_eq!(
+        cluster.answers.get(&refused),
+        Some(&Answer::Refused(Refusal::Behind))
+    );
+    let (ticket, height) = (
+        cluster.submit(0, &transfer),
+        cluster.get_status(1).durable_height,
+    );
+    cluster.run_until(|cluster| cluster.get_status(1).durable_height > height.plus(5));
+    assert_eq!(cluster.read_log(1), []);
+
+    (1..4).for_each(|index| cluster.handle(index, Input::DiskSpace { is_full: false }));
+    cluster.wait_for_receipt(ticket);
+}
+
+#[test]
+fn validator_with_the_only_full_disk_follows_the_log() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2_000);
+    cluster.handle(1, Input::DiskSpace { is_full: true });
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
+    cluster.run_for(2_000);
+    assert_eq!(cluster.read_log(1), [transfer]);
+}
+
+#[test]
 fn disk_that_syncs_only_its_oldest_write_stays_stalled() {
     let mut cluster = start_with_held_write();
     cluster.run_for(10_000);

@@ -24,6 +24,8 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A check opens every segment, so the pause after it is this multiple of its duration.
 const FILE_CHECK_PAUSE_FACTOR: u32 = 50;
 const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(600);
+/// The space between the refusal of new transfers and the stop, for batches in flight and empty blocks.
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Without this pause, a short history would be scrubbed continuously.
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(3_600);
@@ -136,7 +138,7 @@ impl Reader {
         self.metrics
             .damaged_reads
             .inc_by(self.blocks.was_damaged_at_start().into());
-        let mut warned_at: Option<Instant> = None;
+        let (mut warned_at, mut is_full) = (None::<Instant>, false);
         loop {
             self.monitor
                 .track_read(|| check_directory(data_directory))?;
@@ -146,9 +148,8 @@ impl Reader {
             let (level, space) = self.monitor.track_read(|| self.blocks.check_space())?;
             self.metrics.disk_free_bytes.set(space.free_bytes as i64);
             self.metrics.disk_total_bytes.set(space.total_bytes as i64);
-            self.metrics
-                .disk_stop_bytes
-                .set(self.blocks.get_stop_bytes(space) as i64);
+            let stop_bytes = self.blocks.get_stop_bytes(space);
+            self.metrics.disk_stop_bytes.set(stop_bytes as i64);
             let free_mib = space.free_bytes / MIB as u64;
             match level {
                 SpaceLevel::Sufficient => {}
@@ -163,6 +164,15 @@ impl Reader {
                      limits.disk_stop_mib; add space or set retention_hours, then restart"
                 ),
             }
+            let was_full = is_full;
+            is_full = space.free_bytes < stop_bytes + MAX_RESERVE_BYTES.min(space.total_bytes / 50);
+            if is_full && !was_full {
+                tracing::warn!(
+                    free_mib,
+                    "refusing new transfers until the disk has more space"
+                );
+            }
+            self.inputs.send(Input::DiskSpace { is_full });
             std::thread::sleep(MAINTENANCE_INTERVAL);
         }
     }
