@@ -9,8 +9,8 @@ use crate::io::Io;
 use crate::policy::delays::ROUND_TRIP;
 use crate::policy::flow::MAX_ANSWER_BACKLOG;
 
-const MIN_COUNT: f64 = 2.0;
-const INITIAL_COUNT: f64 = 4.0;
+/// The path to one peer may carry only a small part of the link's rate.
+const MIN_COUNT: f64 = 6.0;
 const MAX_COUNT: f64 = 18.0;
 /// A smaller chunk fills no link, so its delay has another cause.
 const MIN_LARGE_CHUNK_BYTES: usize = 32 << 10;
@@ -26,7 +26,7 @@ pub(super) struct DownloadLimit {
 impl Default for DownloadLimit {
     fn default() -> Self {
         Self {
-            count: INITIAL_COUNT,
+            count: MIN_COUNT,
             base_byte_time: None,
         }
     }
