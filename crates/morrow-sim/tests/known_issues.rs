@@ -8,8 +8,15 @@ fn run_scenario(text: &str) -> Report {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_slow_validators_hold_transfers_without_an_outcome() {
-    let report = run_scenario(include_str!("known_issues/slow-validators.toml"));
+fn known_issue_overload_under_attack_is_not_shed() {
+    let report = run_scenario(include_str!("known_issues/large-memos.toml"));
+    assert!(report.violations.is_empty(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_overload_of_slow_links_delays_some_receipts() {
+    let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
     assert!(
         report.latency_ms.get_percentiles().max < 10_000.0,
         "known issue"

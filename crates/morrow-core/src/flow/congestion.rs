@@ -22,6 +22,9 @@ const MIN_LANE_COST: usize = 280_000;
 /// Views that are this far below the current one are nearly always final.
 const FINALITY_LAG_VIEWS: u64 = 3;
 
+/// For how many congestion delays a sign of a queue counts.
+const QUEUEING_MEMORY: u32 = 10;
+
 pub(crate) struct CongestionWindow {
     cost: usize,
     min_cost: usize,
@@ -31,6 +34,8 @@ pub(crate) struct CongestionWindow {
     /// The views that are final and not yet durable here, each with the time of its finalization.
     finalizations: VecDeque<(View, Duration)>,
     durable_view: View,
+    /// Until when a sign of a queue at a link or a processor counts.
+    queueing_until: Duration,
 }
 
 /// Returns the wait of a batch or a submission that shows congestion.
@@ -64,6 +69,7 @@ impl CongestionWindow {
             max_cost: base_window_bytes,
             finalizations: VecDeque::new(),
             durable_view: View(0),
+            queueing_until: Duration::ZERO,
         }
     }
 
@@ -73,6 +79,25 @@ impl CongestionWindow {
 
     pub fn is_narrowed(&self) -> bool {
         self.cost < self.initial_cost
+    }
+
+    /// Call when data waits for a link or a processor. Without such a sign, a delay may come from
+    /// slow syncs or from an outage, which less data does not shorten.
+    pub fn record_queueing(&mut self, io: &Io) {
+        self.queueing_until = io.now + get_congestion_delay(io) * QUEUEING_MEMORY;
+    }
+
+    /// A probe waits behind the data on the bulk connection, and for no disk.
+    pub fn record_probe(&mut self, io: &Io, round_trip: Duration) {
+        if round_trip > get_congestion_delay(io) / 3 {
+            self.record_queueing(io);
+        }
+    }
+
+    /// Returns whether a block has waited long enough to look for queues.
+    pub fn needs_probe(&self, io: &Io) -> bool {
+        (self.finalizations.front())
+            .is_some_and(|(_, time)| io.now > *time + get_congestion_delay(io) / 2)
     }
 
     /// Call while the finalized block of `block_view` is the next to sequence. Later blocks wait
@@ -105,13 +130,16 @@ impl CongestionWindow {
     /// Returns whether a finalized block has waited too long to become durable. Each batch needs only
     /// its fastest receivers to be proposable, but a block needs a quorum that holds all of them.
     pub fn is_log_late(&self, io: &Io) -> bool {
-        self.is_entry_late(io, 0)
+        io.now < self.queueing_until && self.is_entry_late(io, 0)
     }
 
     /// Widens the window for a batch of `cost` that became proposable after `delay`, by what the
     /// rest of the allowed delay would have carried.
     pub fn record_delivery(&mut self, io: &Io, cost: usize, delay: Duration) {
         let increase = scale_cost(cost, get_congestion_delay(io).saturating_sub(delay), delay);
+        if io.now >= self.queueing_until {
+            self.cost = self.cost.max(self.initial_cost);
+        }
         if !self.is_log_late(io) {
             self.cost =
                 (self.cost + increase).min(increase.clamp(self.initial_cost, self.max_cost));
@@ -121,7 +149,7 @@ impl CongestionWindow {
     /// Narrows the window if the oldest of the batches of `pending_cost` has waited too long, to the
     /// part of them that would have taken half of the allowed delay.
     pub fn record_wait(&mut self, io: &Io, pending_cost: usize, delay: Duration) {
-        if delay > get_congestion_delay(io) {
+        if io.now < self.queueing_until && delay > get_congestion_delay(io) {
             let cost = scale_cost(pending_cost, get_congestion_delay(io) / 2, delay);
             self.cost = self.cost.min(cost.max(self.min_cost));
         }

@@ -15,6 +15,7 @@ use super::table::LaneTable;
 use crate::body::Placement;
 
 use crate::flow::cost::Charge;
+use crate::flow::get_congestion_delay;
 use crate::io::{BatchStage, Event, Io, Ticket};
 use crate::policy::delays::get_retransmission_timeout;
 
@@ -142,7 +143,8 @@ impl OwnLane {
     }
 
     /// Narrows the window if a batch of this run is late. One of an earlier run may be abandoned.
-    pub fn narrow_window(&self, io: &Io, table: &mut LaneTable) {
+    /// Returns whether a batch has waited long enough to look for queues.
+    pub fn narrow_window(&self, io: &Io, table: &mut LaneTable) -> bool {
         let first_index = table.get_store(io.index).get_ordered_index() + 1;
         let oldest = self.sent.range(first_index..).find(|(_, sent)| {
             !sent.tickets.is_empty() && !table.availability.is_proposable(&sent.batch.id)
@@ -155,6 +157,7 @@ impl OwnLane {
                 io.now - sent.created_at,
             );
         }
+        oldest.is_some_and(|(_, sent)| io.now > sent.created_at + get_congestion_delay(io) / 2)
     }
 
     /// Returns whether the acknowledgement shows that more data has left the network's queues.

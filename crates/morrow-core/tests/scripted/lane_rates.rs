@@ -61,6 +61,25 @@ fn busy_lane_borrows_from_its_first_second_and_returns_the_loan() {
 }
 
 #[test]
+fn slow_syncs_do_not_narrow_the_window() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3000);
+    for node in &mut cluster.nodes {
+        node.log_sync_time = std::time::Duration::from_millis(1700);
+    }
+    for _ in 0..100 {
+        for _ in 0..8 {
+            let transfer = cluster.create_large_transfer();
+            cluster.submit(0, &transfer);
+        }
+        cluster.run_for(200);
+    }
+    let refusal = Answer::Refused(Refusal::Overloaded);
+    assert!(!cluster.answers.values().any(|answer| *answer == refusal));
+    assert!(!cluster.read_log(0).is_empty());
+}
+
+#[test]
 fn saturated_lanes_send_in_proportion_to_their_weights() {
     let mut cluster = start_cluster(LanePolicy {
         weight: 5,

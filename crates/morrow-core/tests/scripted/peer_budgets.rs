@@ -48,6 +48,25 @@ fn invented_statements_displace_no_honest_one() {
 }
 
 #[test]
+fn request_that_precedes_the_acknowledgement_of_a_slow_chunk_is_served() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > Height(2));
+    let create_request = |height| Message::GetBlock {
+        height: Height(height),
+        position: 0,
+    };
+    cluster.sent.clear();
+    cluster.inject(3, 0, create_request(1));
+    cluster.run_for(1000);
+    cluster.inject(3, 0, create_request(2));
+    cluster.inject(3, 0, Message::ProbeAcknowledgement(u64::MAX));
+    cluster.run_for(100);
+    let is_chunk = |message: &&Message| matches!(message, Message::BlockChunk(_));
+    assert_eq!(cluster.iter_sent(0).filter(is_chunk).count(), 2);
+}
+
+#[test]
 fn control_answers_are_charged_by_their_size() {
     let mut cluster = Cluster::start_all(4);
     cluster.run_for(2000);

@@ -187,7 +187,10 @@ impl Reporter {
 
 /// Returns whether the API, the disk or the consensus thread is the reason for not being ready.
 fn has_local_fault(snapshot: &Snapshot) -> bool {
-    snapshot.api_problem.is_some() || snapshot.is_disk_stalled() || snapshot.is_outdated()
+    snapshot.api_problem.is_some()
+        || snapshot.is_disk_stalled()
+        || snapshot.activity.is_disk_full
+        || snapshot.is_outdated()
 }
 
 /// One series per validator and offense, so that each new one raises an alert of its own.
