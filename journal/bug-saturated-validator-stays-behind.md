@@ -1,16 +1,36 @@
-# A validator on a full link or core stays behind
+# A validator on a full link or core stayed behind
 
-Found by a model that tested catch-up and floods in the simulator and on real machines, on 0.3.0. **This bug is open.**
-A validator whose link carries under about 1.7 times the live traffic does not catch up until the load falls.
+Found by a model that tested catch-up and floods in the simulator and on real machines, on 0.3.0.
+A validator whose link carried under about 1.7 times the live traffic did not catch up until the load fell.
 
 ## Cause
 
-Peers keep sending it live batches, which it cannot use yet and later downloads again as blocks.
+Peers kept sending it live batches, which it could not use yet and later downloaded again as blocks.
 
-## State
+## Fix
 
-The simulator shows it with ten validators, also after [the fix of downloads](bug-reference-load-catch-up.md). Sending no live data to a peer that is behind was not tried yet, and the case of a full core was not run.
+After 10Δ of downloads it sends `PauseLiveData`, and peers leave it out of their broadcasts of batches and shards. The transport has a broadcast with exceptions for that,
+because a hostile peer could otherwise make every validator encode each shard 149 times. A peer can pause only its own data.
 
-## Test
+The hard part was the end of a pause.
 
-`known_issue_validator_on_a_full_link_stays_behind` in `morrow-sim` is expected to fail.
+| Rule | Result |
+|---|---|
+| End within one block of the network | The link of 1.5 times the load caught up. On [slow paths](bug-per-peer-limit-blocks-catch-up.md) the pause never ended. |
+| End once the latest block is being downloaded | Those paths recovered. Links below the live traffic fell behind again within 5 s, and in 70 s all validators were never caught up at once. |
+| **The same, and a repeated pause lasts 150Δ longer** | Chosen. The extension ends when blocks become small, because the lanes may then be waiting for this validator's reports. |
+
+The simulator used to end its floods with the clients' load, which hid this bug. They now last for the whole run.
+
+## Results
+
+With 16 validators, saturated lanes and links below the budget, 0.3.0 had a lag of 49 s after 60 s. The largest lag is now 16 and 22 s in two seeds, and every validator catches up during the flood.
+With the first rule, `saturate-lanes` at 150 validators and seed 1 ran for 30 s with a largest lag of 10.6 s. 0.3.0 had reached 9.8 s in a run of half that length. The run of 300 s that first failed was not repeated, and a full core was not run.
+
+## Cost
+
+A paused validator reports no batches, so it counts as a fault for the lanes. One whose link cannot carry the live data still falls behind between pauses. Hostile peers can ignore a pause, within [their limits](bug-snapshot-flood-fills-link.md).
+
+## Tests
+
+`saturated-link.toml` and `saturated-lanes.toml` in `morrow-sim`.

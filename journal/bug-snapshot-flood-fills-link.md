@@ -1,16 +1,30 @@
-# Unrequested snapshots fill a validator's link
+# Unrequested snapshots filled a validator's link
 
-Found by a model that tested attacks on 150 machines, on 0.3.0. **This bug is open.**
+Found by a model that tested attacks on 150 machines, on 0.3.0.
 49 peers sent one validator 123 MB/s. With their votes withheld, the p99 rose to 3.7 s.
 
 ## Cause
 
-Each peer has its own limit, and their sum exceeds the link.
+A validator read up to 128 MiB/s of bulk data from each peer, because one limit covered both live data and downloads.
 
-## State
+## Fix
 
-Nothing was tried yet. A simulation with 16 validators on 100 Mbit/s did not show it: its p99 was 1.4 to 1.5 s with and without the flood. The test therefore checks the limits, not the delay.
+The transport now remembers its requests. Their answers are free, and everything else shares a limit that follows from what an honest peer sends: 1.8 MB/s at 150 validators.
+An answer without a request counts eight times. A requested snapshot counts once, because its sender can cause the request.
 
-## Test
+A penalty for snapshots alone would have moved the attack to repeated batches, which honest peers also send. One limit for all peers together would let hostile ones use it up.
 
-`known_issue_hostile_peers_can_fill_a_link_within_their_limits` in `morrow-node` is expected to fail.
+## Results
+
+Seven real processes ran with a budget of 4 MB/s, two attackers, and links of 64 Mbit/s set by `tc`. In three runs each, the victim received 7.3 to 7.9 MB/s under 0.3.0, and 0.8 to 0.9 MB/s with the fix.
+The machine was too busy to compare latencies.
+
+## Cost, and what remains
+
+Answers to a validator's earlier process count eight times, which can delay that peer's data after a restart.
+With other messages, 49 peers can still send 87 MB/s of bulk data and 44 MB/s of control messages, which together exceed 1 Gbit/s. Nothing at the receiver stops a host that ignores TCP's window.
+
+## Tests
+
+`hostile_peers_cannot_fill_a_link_within_their_limits`, which covers the bulk channel, `unrequested_answer_delays_the_next_read` and `requested_answers_do_not_count_toward_the_rate_limit` in `morrow-node`.
+`known_issue_both_channels_together_can_fill_a_link` is expected to fail.

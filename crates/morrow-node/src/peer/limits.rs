@@ -82,6 +82,16 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_both_channels_together_can_fill_a_link() {
+        let budget = morrow_types::DEFAULT_DATA_BUDGET;
+        let [control, bulk] = [Channel::Control, Channel::Bulk]
+            .map(|channel| MeshLimits::new(channel, 150, &Parameters::default(), budget));
+        let byte_rate = 49 * (control.cost_per_second + bulk.cost_per_second);
+        assert!(byte_rate < 1_000_000_000 / 8, "known issue");
+    }
+
+    #[test]
     fn hostile_peers_cannot_fill_a_link_within_their_limits() {
         let limits = MeshLimits::new(
             Channel::Bulk,
