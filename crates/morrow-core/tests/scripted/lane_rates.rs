@@ -64,10 +64,9 @@ fn busy_lane_borrows_from_its_first_second_and_returns_the_loan() {
 fn slow_syncs_do_not_narrow_the_window() {
     let mut cluster = Cluster::start_all(4);
     cluster.run_for(3000);
-    for node in &mut cluster.nodes {
-        node.log_sync_time = std::time::Duration::from_millis(1700);
-    }
-    for _ in 0..100 {
+    for step in 0..100 {
+        // Each data log syncs once in 2.4 s.
+        (cluster.nodes.iter_mut()).for_each(|node| node.is_data_held = step % 12 != 0);
         for _ in 0..8 {
             let transfer = cluster.create_large_transfer();
             cluster.submit(0, &transfer);
