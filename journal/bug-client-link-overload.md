@@ -35,3 +35,5 @@ In Python, a burst above 256 KiB takes more than one block. In Rust, requests ar
 ## Test
 
 `excess_over_the_capacity_of_the_own_link_is_shed` in `morrow`, and `test_transfers_beyond_the_window_are_not_queued_for_the_link` in Python. The earlier expected failure modeled lanes that never refuse, and had no link.
+
+A model that tested the fix found that an exception in `submit_all` left its transfers in the window for good. Abandoned requests now leave it, which `test_exception_of_the_iterable_frees_the_window` tests.

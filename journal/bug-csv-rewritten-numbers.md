@@ -21,7 +21,7 @@ Comparing a row with only the latest equal payment was proposed. It refuses two 
 before `1005`. Applying the new rule within one file would refuse any file with mixed references, although a spreadsheet rewrites all rows at once.
 
 No rule is exact. `01/05/2027` and `05/01/2027` are either one payment or two, with the same input. The second is refused if the first is an earlier payment with the same receiver, amount and
-currency. A monthly series never has such a pair, and a daily one of equal payments has 66 a year. Two new rows of one file stay payable, and so do dates that start with the year.
+currency. Every choice of leading zeros is looked up, since a model that tested the first version paid `01/05/2027` and `5/1/2027`. A monthly series never has such a pair, and a daily one of equal payments has 66 a year. Two new rows of one file stay payable, and so do dates that start with the year.
 
 ## Cost
 

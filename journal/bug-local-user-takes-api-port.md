@@ -23,3 +23,13 @@ Linux only. A validator or proxy under another user needs the variable. Lookups 
 ## Test
 
 `listener_of_another_user_gets_no_transfer`, in Rust and in Python. Both need root.
+
+## Gaps in the first version
+
+A model that tested the fix found three.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A gateway that refused every server was ready, and logged nothing. | The client logs the refusal, and the gateway is not ready. | The Rust test above |
+| The Python client kept a connection that another user had accepted before the validator started. | Whenever the listener changes, the accepted sockets are checked too. That user can still keep the port refused. | `test_connection_that_another_user_has_accepted_blocks_the_port` |
+| The Python client refused a port that a NAT rule redirects. | A port without a listener is accepted if a connection succeeds. | None in the suite, because it needs such a rule |

@@ -11,8 +11,9 @@ from unittest.mock import patch
 import grpc
 import pytest
 
+from devnet import wait_until
 from mock_network import MockNetwork, fail_call, wait_for_cancellation
-from morrow_client import Acknowledged, Unknown, UnknownCause
+from morrow_client import Acknowledged, Transfer, Unknown, UnknownCause
 from morrow_client._connection import Connection
 from morrow_client._proto import morrow_pb2 as proto
 from test_submit import BUSY, order_transfers, respond_with
@@ -96,13 +97,7 @@ def test_stall_causes_few_resends(mock: MockNetwork) -> None:
 def test_transfers_beyond_the_window_are_not_queued_for_the_link(mock: MockNetwork) -> None:
     """No receipt arrives, as behind a full link, so the window keeps its size of 256 KiB."""
     mock.set_responders(wait_for_cancellation)
-    key, network = mock.log.key, mock.log.network
-    transfers = [
-        key.sign_transfer(
-            network, receiver=key.public_key, amount=1, currency="EUR", memo=bytes(4096)
-        )
-        for _ in range(200)
-    ]
+    transfers = create_large_transfers(mock)
     with patch.object(
         Connection, "start_call", autospec=True, side_effect=Connection.start_call
     ) as start_call:
@@ -110,3 +105,28 @@ def test_transfers_beyond_the_window_are_not_queued_for_the_link(mock: MockNetwo
     messages = {call.args[2] for call in start_call.call_args_list if call.args[1] == "Submit"}
     assert len(messages) <= 64
     assert outcomes[-1] == Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
+
+
+def test_exception_of_the_iterable_frees_the_window(mock: MockNetwork) -> None:
+    receipt, _ = order_transfers(mock)
+    mock.set_responders(wait_for_cancellation)
+    client = mock.create_client(1)
+
+    def iter_transfers() -> Iterator[Transfer]:
+        yield from create_large_transfers(mock)
+        window = client._router.window
+        wait_until("the window is full", lambda: not window.has_capacity(time.monotonic()))
+        raise LookupError
+
+    with pytest.raises(LookupError):
+        client.submit_all(iter_transfers())
+    mock.set_responders(respond_with(receipt))
+    assert client.submit(receipt.transfer, timeout_s=20) == Acknowledged(receipt)
+
+
+def create_large_transfers(mock: MockNetwork) -> list[Transfer]:
+    key, network, memo = mock.log.key, mock.log.network, bytes(4096)
+    return [
+        key.sign_transfer(network, receiver=key.public_key, amount=1, currency="EUR", memo=memo)
+        for _ in range(200)
+    ]

@@ -1,13 +1,14 @@
 """Without TLS, transfers go only to a server of a trusted local user."""
 
 import os
+import socket
 from contextlib import closing
 from dataclasses import replace
 
 import pytest
 
 from mock_network import MockNetwork
-from morrow_client import Client, Unknown
+from morrow_client import Client, Node, Unknown
 from proxy import Proxy
 
 OTHER_USER_ID = 65_534
@@ -35,3 +36,17 @@ def test_listener_of_another_user_gets_no_transfer(
     assert isinstance(outcome, Unknown)
     assert (mock.validators[0].call_count == 0) == is_refused
     assert (f"local user {OTHER_USER_ID}" in str(outcome)) == is_refused
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a socket of another user needs root")
+def test_connection_that_another_user_has_accepted_blocks_the_port(mock: MockNetwork) -> None:
+    network = replace(mock.log.network, is_development=False)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()),
+        listener.accept()[0] as accepted,
+        Client(network, [Node(0, f"http://127.0.0.1:{listener.getsockname()[1]}")]) as client,
+    ):
+        os.fchown(accepted.fileno(), OTHER_USER_ID, -1)
+        outcome = client.submit(mock.log.create_transfer(0), timeout_s=1)
+    assert f"local user {OTHER_USER_ID}" in str(outcome)

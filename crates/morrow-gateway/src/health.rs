@@ -1,6 +1,7 @@
 //! Follows the log, watches the node list and the certificate, and reports whether payments can work.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -29,6 +30,10 @@ impl Gateway {
             )
         } else if self.payer.get_record().has_recent_failure() {
             Some("a transaction of the state file has just failed, as on a full disk")
+        } else if self.is_blocked_by_server_user.load(Ordering::Relaxed) {
+            Some(
+                "a validator without TLS runs as an untrusted local user; see the log and MORROW_SERVER_USER_IDS",
+            )
         } else if self.capacity.payments.is_exhausted() {
             Some("the payments in progress have reached --max-pending")
         } else {
@@ -58,6 +63,10 @@ pub async fn monitor_health(server: Server) {
 async fn log_problems(gateway: &Gateway, readiness: &mut SignalLog) {
     let mut certificates = CertificateLog::default();
     loop {
+        let is_blocked = gateway.client.is_blocked_by_server_user().await;
+        gateway
+            .is_blocked_by_server_user
+            .store(is_blocked, Ordering::Relaxed);
         certificates.record_report(gateway.check_certificates());
         readiness.record_state(gateway.get_unready_reason());
         gateway

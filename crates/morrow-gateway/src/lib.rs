@@ -19,6 +19,7 @@ mod server;
 mod token_member;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -62,6 +63,8 @@ struct Gateway {
     capacity: Arc<Capacity>,
     metrics: Arc<Metrics>,
     shutdown: CancellationToken,
+    /// True until the first check.
+    is_blocked_by_server_user: AtomicBool,
 }
 
 /// A handle to the gateway. Clones share it.
@@ -79,6 +82,7 @@ impl Server {
             capacity: Capacity::new(limits.max_pending_count).into(),
             metrics: Metrics::new()?.into(),
             shutdown: CancellationToken::new(),
+            is_blocked_by_server_user: true.into(),
         };
         Ok(Self(watch::Sender::new(gateway.into())))
     }
@@ -106,6 +110,7 @@ impl Server {
             capacity: previous.capacity.clone(),
             metrics: previous.metrics.clone(),
             shutdown: previous.shutdown.clone(),
+            is_blocked_by_server_user: true.into(),
         }));
         Ok(())
     }

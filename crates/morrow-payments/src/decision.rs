@@ -356,7 +356,10 @@ fn find_other_locale(tables: &mut Tables, order: &Order) -> Result<Option<Refusa
     if let Some(entry) = find_other_notation(tables, fingerprint, &text)? {
         return Ok(Some(Refusal::OtherNotation(entry.reference)));
     }
-    swap_day_and_month(&text).map_or(Ok(None), |it| find_rewriting(tables, fingerprint, &it))
+    let mut dates = swap_day_and_month(&text).into_iter();
+    dates
+        .find_map(|it| find_rewriting(tables, fingerprint, &it).transpose())
+        .transpose()
 }
 
 /// Returns an equal payment whose reference may be `text` in another notation, unless an equal

@@ -148,13 +148,19 @@ pub fn confirm_match(key: &str, earlier: &Reference, new: &Reference) -> bool {
     }
 }
 
-/// Returns the normalized `text` with its day and month exchanged, if that is another date. A date
-/// that starts with its year has one reading in every locale.
-pub fn swap_day_and_month(text: &str) -> Option<String> {
-    let date = get_regex!(r"^(0?[1-9]|1[0-2])([-/]|\. ?)(0?[1-9]|1[0-2])([^0-9].*|)$");
-    let (_, [first, separator, second, rest]) =
-        date.is_match(text).then(|| date.captures(text))??.extract();
-    (first != second).then(|| format!("{second}{separator}{first}{rest}"))
+/// Lists the normalized `text` with its day and month exchanged, with and without leading zeros, if
+/// that is another date. A date that starts with its year has one reading in every locale.
+pub fn swap_day_and_month(text: &str) -> Vec<String> {
+    let date = get_regex!(r"^0?([1-9]|1[0-2])([-/]|\. ?)0?([1-9]|1[0-2])([^0-9].*|)$");
+    let groups = date.is_match(text).then(|| date.captures(text)).flatten();
+    match groups.map(|it| it.extract().1) {
+        Some([first, separator, second, rest]) if first != second => {
+            [(1, 1), (1, 2), (2, 1), (2, 2)]
+                .map(|(left, right)| format!("{second:0>left$}{separator}{first:0>right$}{rest}"))
+                .into()
+        }
+        _ => Vec::new(),
+    }
 }
 
 fn find_boolean_number(normalized: &str) -> Option<&'static str> {

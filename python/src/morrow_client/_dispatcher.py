@@ -126,8 +126,11 @@ class Dispatcher(Generic[Result]):
                     next_tick = time.monotonic() + _TICK_S
         finally:
             for pending in self._pending.values():
-                for call in pending.calls.values():
-                    call.future.cancel()
+                self._abandon_request(pending)
+
+    def _abandon_request(self, pending: Pending[Result]) -> None:
+        for call in pending.calls.values():
+            call.future.cancel()
 
     def _start_request(self, pending: Pending[Result]) -> None:
         self._pending[pending.index] = pending

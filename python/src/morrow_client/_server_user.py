@@ -5,10 +5,12 @@ import os
 import socket
 import struct
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
 from ipaddress import ip_address
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from .errors import MorrowError
@@ -26,14 +28,21 @@ class ServerUserError(MorrowError):
     """No trusted user listens on a validator's port."""
 
 
+class _Socket(NamedTuple):
+    is_listener: bool
+    user_id: int
+    inode: str
+
+
 class ServerUserCheck:
     """Checks the listener of one loopback URL."""
 
     def __init__(self, url: str) -> None:
         parts = urlsplit(url.strip())
-        self._port, host = parts.port or 0, parts.hostname or ""
+        self._port, host = parts.port or 80, parts.hostname or ""
         self._hosts = ["127.0.0.1", "::1"] if host == "localhost" else [host]
         self._result: tuple[float, str | None] = -math.inf, None
+        self._approved_listeners: list[_Socket] = []
 
     def find_problem(self) -> str | None:
         """Returns why no transfer may be sent at present."""
@@ -43,25 +52,45 @@ class ServerUserCheck:
         return self._result[1]
 
     def _inspect_listeners(self) -> str | None:
-        user_ids = {_find_listener_owner(host, self._port) for host in self._hosts}
-        for user_id in user_ids:
-            if user_id is not None and not _is_trusted(user_id):
+        listeners = [it for host in self._hosts if (it := _find_listener(host, self._port))]
+        if listeners and listeners == self._approved_listeners:
+            return None
+        # A NAT rule can serve a port that has no listener.
+        if not listeners and not any(_can_connect(it, self._port) for it in self._hosts):
+            return "no process listens there"
+        # An earlier listener may have left connections, so accepted sockets count too.
+        for user_id in {
+            it.user_id for host in self._hosts for it in _iter_sockets(host, self._port)
+        }:
+            if not _is_trusted(user_id):
                 return (
-                    f"local user {user_id} listens there, so no transfer is sent without TLS; "
+                    f"local user {user_id} serves that port, so no transfer is sent without TLS; "
                     f"if that user runs the validator, set {_USER_IDS_VARIABLE}={user_id}"
                 )
-        return "no process listens there" if user_ids == {None} else None
+        self._approved_listeners = listeners
+        return None
+
+
+def _can_connect(host: str, port: int) -> bool:
+    with suppress(OSError), socket.create_connection((host, port), _REFUSAL_LIFETIME_S / 4):
+        return True
+    return False
 
 
 @cache
 def _has_socket_tables() -> bool:
     """Only Linux lists its sockets, and a sandbox may hide them."""
     with suppress(OSError), socket.create_server(("127.0.0.1", 0)) as listener:
-        return _find_listener_owner(*listener.getsockname()) is not None
+        return _find_listener(*listener.getsockname()) is not None
     return False
 
 
-def _find_listener_owner(host: str, port: int) -> int | None:
+def _find_listener(host: str, port: int) -> _Socket | None:
+    return next((it for it in _iter_sockets(host, port) if it.is_listener), None)
+
+
+def _iter_sockets(host: str, port: int) -> Iterator[_Socket]:
+    """Yields the open sockets that serve `host` and `port`."""
     hosts, table_names = [host, "::"], ["tcp6"]
     if ":" not in host:
         hosts, table_names = [*hosts, str(ip_address(0)), f"::ffff:{host}"], ["tcp", "tcp6"]
@@ -70,9 +99,8 @@ def _find_listener_owner(host: str, port: int) -> int | None:
         with suppress(FileNotFoundError), Path("/proc/net", name).open("rb", 1024) as table:
             for row in table:
                 fields = row.decode().split()
-                if fields[1] in addresses and fields[3] == _LISTEN_STATE:
-                    return int(fields[7])
-    return None
+                if fields[1] in addresses and fields[9] != "0":
+                    yield _Socket(fields[3] == _LISTEN_STATE, int(fields[7]), fields[9])
 
 
 def _format_address(host: str, port: int) -> str:

@@ -53,10 +53,17 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         super()._start_request(pending)
 
     def _finish_request(self, pending: Pending[Outcome], result: Outcome, now: float) -> None:
+        self._release_request(pending)
+        super()._finish_request(pending, result, now)
+
+    def _abandon_request(self, pending: Pending[Outcome]) -> None:
+        self._release_request(pending)
+        super()._abandon_request(pending)
+
+    def _release_request(self, pending: Pending[Outcome]) -> None:
         with self._router.lock:
             self._router.record_outcome()
             self._leave_window(pending)
-        super()._finish_request(pending, result, now)
 
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
         sent_at = pending.calls[connection].started_at

@@ -14,6 +14,7 @@ use super::attempt_log::{AttemptLog, AttemptRecord};
 use super::epoch_tracker::EpochTracker;
 use super::expiry_queue::{ExpiryQueue, ProofResult};
 use super::get_unix_ms;
+use super::server_user::USER_IDS_VARIABLE;
 use super::stream::{RequestSender, StreamEvent, SubmitStream};
 use super::submitter_group::SubmitterGroup;
 use crate::{Client, Input, Outcome, Output, Statistics, Submitter, SubmitterConfig, UnknownCause};
@@ -338,6 +339,10 @@ impl Driver {
                 if !self.failures.contains_key(&validator) {
                     tracing::debug!(%validator, reason, "submit stream closed");
                     self.attempt_log.record_disconnection(instant, validator);
+                }
+                let names_user = |reason: &String| reason.contains(USER_IDS_VARIABLE);
+                if names_user(&reason) && !self.failures.get(&validator).is_some_and(names_user) {
+                    tracing::warn!("{reason}");
                 }
                 self.failures.insert(validator, reason);
                 if let Some(outbox) = self.outboxes.get_mut(&validator) {

@@ -10,13 +10,15 @@ use morrow_crypto::CertificateVerifier;
 use morrow_types::{
     BlockChunk, ClockState, Height, LogHeader, Network, RecoveryHistory, hash_lane_indexes,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
 
 /// With fast blocks, an ordinary error of the local clock is longer than several of them.
 const MIN_RECENT_AGE_MS: u64 = 2000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the other nodes are awaited once f + 1 have pruned a block.
+const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of validators that have been asked doubles after each such delay.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
@@ -45,15 +47,19 @@ impl Client {
                 status.ok().and_then(Result::ok).filter(|it| it.is_ready),
             )
         });
-        let (mut unready_header, mut is_pruned) = (None, false);
-        while let Some(answer) = answers.next().await {
+        let (mut unready_header, mut pruned_count) = (None, 0);
+        let mut deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             match answer {
                 (Some(header), Some(_)) => return Some(header),
-                (None, Some(status)) => is_pruned |= status.first_height > height.0,
+                (None, Some(status)) => pruned_count += usize::from(status.first_height > height.0),
                 (header, None) => unready_header = unready_header.or(header),
             }
+            if pruned_count >= epochs.get_network().get_honest_threshold() {
+                deadline = deadline.min(Instant::now() + PRUNED_BLOCK_TIMEOUT);
+            }
         }
-        unready_header.filter(|_| !is_pruned)
+        unready_header.filter(|_| pruned_count == 0)
     }
 
     /// Returns the recoveries that the block with the verified `header` certifies.

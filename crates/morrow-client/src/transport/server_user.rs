@@ -3,12 +3,42 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
-const USER_IDS_VARIABLE: &str = "MORROW_SERVER_USER_IDS";
+use super::Client;
+
+pub const USER_IDS_VARIABLE: &str = "MORROW_SERVER_USER_IDS";
 /// The start of the line of `/etc/passwd` for the user of the documented installation.
 const SERVICE_USER_PREFIX: &str = "morrow:";
 /// The kernel lists listeners first, and formats only as many sockets as a read asks for.
 const READ_BYTES: usize = 1024;
+/// These limit the wait for streams that are still opening.
+const MAX_POLL_COUNT: usize = 25;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Client {
+    /// Returns whether no validator takes submissions, and one is refused for its local user.
+    pub async fn is_blocked_by_server_user(&self) -> bool {
+        let has_plaintext = self
+            .get_connectors()
+            .any(|it| !it.get_url().contains("https://"));
+        if self.shared.allows_any_server_user || !has_plaintext {
+            return false;
+        }
+        for _ in 0..MAX_POLL_COUNT {
+            let snapshot = self.get_snapshot().await;
+            let is_refused = snapshot
+                .failures
+                .values()
+                .any(|it| it.contains(USER_IDS_VARIABLE));
+            if is_refused || snapshot.ready_count > 0 {
+                return snapshot.ready_count == 0;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        false
+    }
+}
 
 /// Fails if Linux shows that an untrusted user owns the server at the loopback `address`. The caller
 /// has connected, so that either the listener or the accepted socket is listed.

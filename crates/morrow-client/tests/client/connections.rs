@@ -191,3 +191,12 @@ async fn silent_validator_does_not_hide_that_a_block_is_pruned() {
         .unwrap_err();
     assert!(error.to_string().contains("pruned"), "{error}");
 }
+
+/// The silent node's requests would time out after 5 s.
+#[tokio::test]
+async fn silent_node_does_not_delay_the_search_for_a_pruned_header() {
+    let mock = MockNetwork::start(&[Pruned, Pruned, Pruned, SlowStatus(60_000)]).await;
+    let client = mock.create_client(ClientConfig::default());
+    let result = timeout(Duration::from_millis(4900), client.fetch_header(Height(1))).await;
+    assert_eq!(result, Ok(None));
+}

@@ -11,11 +11,19 @@ use crate::record::{TransactionError, UnconfirmedCursor};
 
 /// Fails unless the log still has the last block and the last transfer that `record` has read.
 pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
+    Ok(compare_with_log(client, record).await??)
+}
+
+/// The inner error means that `record` may lack payments, but nothing suggests that its own are lost.
+async fn compare_with_log(
+    client: &Client,
+    record: &Record,
+) -> Result<Result<(), UnconfirmedCursor>> {
     let cursor = record.execute(|it| Ok(it.get_cursor().clone())).await?;
     let (next_height, anchors) = (cursor.next_height, cursor.anchors);
     let read_height = next_height.minus(1).max(anchors.last_transfer_height);
     if read_height == Height(0) {
-        return Ok(());
+        return Ok(Ok(()));
     }
     let latest = client.fetch_latest_header().await;
     let latest = latest.context("no validator could be reached")?;
@@ -48,15 +56,17 @@ pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
         is_confirmed &= compare_block(height).await?;
     }
     if is_confirmed {
-        return Ok(());
+        return Ok(Ok(()));
     }
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
     let history = client.check_sender_history(record.get_sender(), transfer_height, idle_heights);
+    let error = UnconfirmedCursor(next_height.minus(1));
     match history.await? {
+        SenderHistory::Contradicted => record.report_lost_blocks().await.map(Ok),
         // After a recovery below it, the transfer at that height may be another one.
-        SenderHistory::Confirmed if transfer_height <= Some(branch_end) => Ok(()),
-        SenderHistory::Contradicted => record.report_lost_blocks().await,
-        _ => bail!(UnconfirmedCursor(next_height.minus(1))),
+        _ if transfer_height > Some(branch_end) => bail!(error),
+        SenderHistory::Confirmed => Ok(Ok(())),
+        SenderHistory::Unavailable => Ok(Err(error)),
     }
 }
 
@@ -79,7 +89,7 @@ async fn fetch_recoveries(client: &Client, header: &LogHeader) -> Result<Recover
 
 /// Like [`check_continuity`], but succeeds if the validators do not answer.
 pub async fn search_for_lost_blocks(client: &Client, record: &Record) -> Result<()> {
-    let error = check_continuity(client, record)
+    let error = compare_with_log(client, record)
         .await
         .err()
         .filter(is_refusal);

@@ -109,7 +109,7 @@ impl LogReader {
         if compared_at.is_none_or(|it| it.elapsed() >= COMPARISON_LIFETIME) {
             // The future is large and rarely needed.
             let search = Box::pin(search_for_lost_blocks(&self.client, &self.record));
-            let result = timeout(MAX_COMPARISON_WAIT.min(self.timeout / 2), search).await;
+            let result = timeout(MAX_COMPARISON_WAIT.min(self.timeout), search).await;
             result.unwrap_or(Ok(()))?;
             *compared_at = Some(Instant::now());
         }

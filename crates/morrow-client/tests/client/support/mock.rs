@@ -428,6 +428,7 @@ impl Validator for MockValidator {
             is_ready: !matches!(self.behavior, Behavior::Unavailable | Behavior::Unready),
             durable_height: height,
             finalized_height: height,
+            first_height: u64::from(self.behavior == Behavior::Pruned) * height.saturating_add(2),
             ..Default::default()
         };
         if let Ok(nonce) = request.get_ref().nonce[..].try_into() {

@@ -259,3 +259,17 @@ fn assert_paid_once(network: &TestNetwork, account: &Account, count: u64, receip
         assert_eq!(transfer["amount"], get_amount(receipt));
     }
 }
+
+/// Runs a gateway until its `/readyz` names `expected`.
+pub fn wait_for_unready_reason(
+    network: &TestNetwork,
+    account: &Account,
+    flags: &str,
+    expected: &str,
+) {
+    let gateway = GatewayProcess::spawn(network, account, 0, flags);
+    wait_until(expected, || {
+        let response = gateway.client.try_request("GET /readyz", "");
+        response.is_some_and(|(_, body)| body.contains(expected))
+    });
+}

@@ -157,6 +157,12 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     let height = lost_height.max(paid_height.as_u64().unwrap()) + 20;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    // One node confirms nothing, which is no reason to withhold a recorded payment.
+    network.run_json(&format!(
+        "{} --node http://{}",
+        idle.format_single("r1", 1),
+        network.get_address(0, 1)
+    ));
     for (account, expected) in [
         (&copied, "--skip-pruned"),
         (&lost, "has replaced blocks"),

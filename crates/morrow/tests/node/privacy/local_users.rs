@@ -99,6 +99,12 @@ fn listener_of_another_user_gets_no_transfer() {
     let output = network.run_client(&format!("{line} --timeout 5"));
     assert_failure(&output, 1, "MORROW_SERVER_USER_IDS=65534");
     account.assert_paid(&network, []);
+    crate::gateway::wait_for_unready_reason(
+        &network,
+        &account,
+        &format!("--node http://{address}"),
+        "untrusted local user",
+    );
     let mut command = network.create_client_command(&line);
     let output = command.env("MORROW_SERVER_USER_IDS", "1, 65534").output();
     assert!(output.unwrap().status.success());
