@@ -31,3 +31,4 @@ Two header requests for each repeat, and up to 7 s while every node is silent.
 Models that tested the fix found two. The search for a pruned header waited 5 s for one paused node, which used up a short timeout. It now ends 1 s after f + 1 nodes report the pruning
 (`silent_node_does_not_delay_the_search_for_a_pruned_header`). And a file that merely could not be confirmed also withheld its recorded payments. It now only pays nothing new. That refusal remains for an idle file of 0.3.0 whose key
 last paid with `--id`, because the sender index cannot tell that transfer from another copy's payment.
+`known_issue_converted_file_pays_after_a_pruned_transfer_with_an_explicit_id` is expected to fail.

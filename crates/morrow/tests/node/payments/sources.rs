@@ -153,7 +153,8 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     network.run_json(&format_copy_command(copied.format_single("r1", 1)));
     let paid_height = network.run_json(&idle.format_single("r1", 1))[0]["height"].take();
     network.write_file("old-branch.state", idle.read_state());
-    reset_branch_id(&network.directory.path().join("old-branch.state"));
+    // With branch 0, its last transfer was lost and then replaced at the same height.
+    reset_anchors(&network.directory.path().join("old-branch.state"), 3..4);
     let height = lost_height.max(paid_height.as_u64().unwrap()) + 20;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
@@ -184,6 +185,27 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let id = morrow_types::TransferId::new(get_unix_ms() + 20_000, &rand::random());
+    let line = account.format_single("r1", 1);
+    network.run_json(&line.replace("--reference r1", &format!("--id {id}")));
+    network.run_json(&account.format_single("r2", 2));
+    // A conversion leaves this state for a key whose last transfer has no entry.
+    reset_anchors(&account.state_path, 0..2);
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
+    network.read_blocks(0, height);
+    prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    let output = network.run_client(&line);
+    assert!(
+        output.status.success(),
+        "known issue: the transfer may be another copy's"
+    );
+}
+
+#[test]
 fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
     let account = Account::generate(&network, "bank");
@@ -200,15 +222,16 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
     network.run_json(&account.format_single("r2", 2));
 }
 
-/// Makes the state file at `path` one whose last transfer was lost, and replaced at the same height.
-fn reset_branch_id(path: &std::path::Path) {
-    // It follows the row's prefix, the number of networks and three other fields.
-    const OFFSET: usize = 16 + 4 + 3 * 8;
+/// Zeroes the fields at `indexes` of the `Anchors` in the state file at `path`.
+fn reset_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>) {
+    // They follow the row's prefix and the number of networks.
+    const OFFSET: usize = 16 + 4;
     let connection = rusqlite::Connection::open(path).unwrap();
     let query = "SELECT summary FROM account";
     let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();
-    assert_ne!(summary[OFFSET..][..8], [0; 8]);
-    summary[OFFSET..][..8].fill(0);
+    for field in &mut summary[OFFSET..].as_chunks_mut().0[indexes] {
+        assert_ne!(std::mem::take::<[u8; 8]>(field), [0; 8]);
+    }
     let values = (&summary, crc32fast::hash(&summary));
     connection
         .execute("UPDATE account SET summary = ?, checksum = ?", values)
