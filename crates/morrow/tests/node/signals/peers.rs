@@ -78,6 +78,7 @@ async fn only_proof_of_an_earlier_epoch_survives_a_wipe_of_its_holder() {
     network.start_validators(0..VALIDATOR_COUNT);
     network.wait_until_safe_to_stop(0);
     super::recovery::restart_with_empty_disk(network, 0);
+    network.wait_until_ready(0);
     wait_until("the proof has returned", || {
         export_proofs(network) == expected
     });
