@@ -454,15 +454,37 @@ fn start_does_not_prune_the_blocks_of_a_truncated_run() {
     }
 }
 
+fn write_unindexed_history(used_percent: u64) -> (MemoryDisk, Chain) {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_options(None)).unwrap();
+    (0..400).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[BUSY])));
+    disk.set_capacity(Some(disk.get_used_bytes() * 100 / used_percent));
+    (disk, chain)
+}
+
 #[test]
 fn unindexed_directory_on_a_full_volume_is_pruned() {
-    for used_percent in [99, 100] {
-        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
-        let mut opened = open_disk(&disk, create_options(None)).unwrap();
-        (0..400).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[BUSY])));
-        disk.set_capacity(Some(disk.get_used_bytes() * 100 / used_percent));
+    for (disk, mut chain) in [99, 100].map(write_unindexed_history) {
         check_pruning(&disk, &mut chain);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_crash_while_a_volume_without_a_free_byte_is_pruned_loses_index_entries() {
+    let is_index_complete = |skipped_count| {
+        let disk = write_unindexed_history(100).0;
+        disk.fail_operation(skipped_count, morrow_storage::DiskFault::PowerCut);
+        open_disk(&disk, create_validator_options()).err()?;
+        disk.lose_power(skipped_count);
+        disk.set_capacity(None);
+        let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+        let mut indexer = SenderIndexer::new(&reader);
+        indexer.update_index().unwrap();
+        Some(indexer.list_gaps().is_empty())
+    };
+    let mut results = (0..).step_by(20).map_while(is_index_complete);
+    assert!(results.all(|is_complete| is_complete), "known issue");
 }
 
 #[test]
