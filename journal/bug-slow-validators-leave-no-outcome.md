@@ -26,7 +26,8 @@ Slower growth, a threshold of half the time and windows of 64 KB gave 14 to 23 s
 
 The slowest receipts miss the target of 10 s. Their transfers probably wait at the slowest validators, which the quorum leaves up to 40 s behind, or in clients that have not begun to shed.
 
-**The fix is not confirmed for slow processors.** The case on real processes failed with and without it, on a machine with a load average above 100. Both builds acknowledged under 25,000 of 546,000 transfers there.
+**Slow processors still leave transfers without an outcome.** In `slow-processors.toml`, 67,024 of 254,749 have none 12 s after the load, against 166,698 under 0.3.0. With processors that are three times slower again, both versions acknowledge under 3%.
+The case on real processes fails with and without the fix. Those runs compare nothing, because the machine was so busy that the load generator was up to 60 s late.
 
 ## Cost
 
@@ -35,4 +36,5 @@ The simulated reference load got no `busy`, and its p99 was 1,346 ms before and 
 
 ## Tests
 
-`slow-validators.toml` in `morrow-sim` requires an outcome for every transfer. `known_issue_overload_of_slow_links_delays_some_receipts` is expected to fail.
+`slow-validators.toml` in `morrow-sim` requires an outcome for every transfer. `known_issue_overload_of_slow_links_delays_some_receipts` and
+`known_issue_slow_processors_hold_transfers_without_an_outcome` are expected to fail.

@@ -8,6 +8,13 @@ fn run_scenario(text: &str) -> Report {
 
 #[test]
 #[should_panic(expected = "known issue")]
+fn known_issue_slow_processors_hold_transfers_without_an_outcome() {
+    let report = run_scenario(include_str!("known_issues/slow-processors.toml"));
+    assert!(report.violations.is_empty(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
 fn known_issue_overload_under_attack_is_not_shed() {
     let report = run_scenario(include_str!("known_issues/large-memos.toml"));
     assert!(report.violations.is_empty(), "known issue");
