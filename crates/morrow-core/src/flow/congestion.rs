@@ -4,10 +4,10 @@
 //! An owner therefore uses less, and narrows its window further when a batch or a block is late. The
 //! excess of an overload is then refused, instead of waiting in queues until its lease ends.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use morrow_types::{MAX_TRANSFER_BYTES, View};
+use morrow_types::{MAX_TRANSFER_BYTES, ValidatorIndex, View};
 
 use super::cost::Charge;
 use crate::io::Io;
@@ -36,6 +36,8 @@ pub(crate) struct CongestionWindow {
     durable_view: View,
     /// Until when a sign of a queue at a link or a processor counts.
     queueing_until: Duration,
+    /// When each peer last acknowledged a probe late.
+    late_probes: BTreeMap<ValidatorIndex, Duration>,
 }
 
 /// Returns the wait of a batch or a submission that shows congestion.
@@ -70,6 +72,7 @@ impl CongestionWindow {
             finalizations: VecDeque::new(),
             durable_view: View(0),
             queueing_until: Duration::ZERO,
+            late_probes: BTreeMap::new(),
         }
     }
 
@@ -87,10 +90,16 @@ impl CongestionWindow {
         self.queueing_until = io.now + get_congestion_delay(io) * QUEUEING_MEMORY;
     }
 
-    /// A probe waits behind the data on the bulk connection, and for no disk.
-    pub fn record_probe(&mut self, io: &Io, round_trip: Duration) {
+    /// A probe waits behind the data on the bulk connection, and for no disk. Up to f peers may be
+    /// late on purpose.
+    pub fn record_probe(&mut self, io: &Io, peer: ValidatorIndex, round_trip: Duration) {
         if round_trip > get_congestion_delay(io) / 3 {
-            self.record_queueing(io);
+            self.late_probes.insert(peer, io.now);
+            let max_age = get_congestion_delay(io) * QUEUEING_MEMORY;
+            self.late_probes.retain(|_, time| io.now < *time + max_age);
+            if self.late_probes.len() >= io.network.get_honest_threshold() {
+                self.record_queueing(io);
+            }
         }
     }
 

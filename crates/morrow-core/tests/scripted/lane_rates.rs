@@ -65,6 +65,7 @@ fn slow_syncs_do_not_narrow_the_window() {
     let mut cluster = Cluster::start_all(4);
     cluster.run_for(3000);
     for step in 0..100 {
+        cluster.inject(3, 0, Message::ProbeAcknowledgement(0));
         // Each data log syncs once in 2.4 s.
         (cluster.nodes.iter_mut()).for_each(|node| node.is_data_held = step % 12 != 0);
         for _ in 0..8 {
