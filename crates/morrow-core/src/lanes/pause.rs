@@ -8,7 +8,7 @@ use std::time::Duration;
 use morrow_types::Message;
 
 use crate::io::Io;
-use crate::policy::flow::{PAUSE_DELAY, PAUSE_EXTENSION, PAUSE_TIMEOUT};
+use crate::policy::flow::{PAUSE_DELAY, PAUSE_EXTENSION, PAUSE_REPEAT_PERIOD, PAUSE_TIMEOUT};
 
 /// A smaller block does not show that the lanes work without this validator's reports.
 const MIN_LARGE_BLOCK_BYTES: u64 = 32 << 10;
@@ -59,9 +59,9 @@ impl LiveDataPause {
             return;
         }
         if !std::mem::replace(&mut self.is_active, true) {
-            let extension = io.get_delay(PAUSE_EXTENSION);
-            let is_repeated = (self.ended_at).is_some_and(|time| io.now < time + extension);
-            self.extension = extension * u32::from(is_repeated);
+            let period = io.get_delay(PAUSE_REPEAT_PERIOD);
+            let is_repeated = (self.ended_at).is_some_and(|time| io.now < time + period);
+            self.extension = io.get_delay(PAUSE_EXTENSION) * u32::from(is_repeated);
         }
         self.request_at = Some(io.now + io.get_delay(PAUSE_TIMEOUT) / 3);
         io.broadcast(Message::PauseLiveData(true));

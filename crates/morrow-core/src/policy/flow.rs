@@ -27,8 +27,10 @@ pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;
 pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);
 /// How long a validator downloads blocks beside the live data, before it asks its peers to pause that.
 pub const PAUSE_DELAY: DeltaPercent = DeltaPercent(1000);
-/// A pause that starts this soon after another one outlasts the catch-up by as long.
-pub const PAUSE_EXTENSION: DeltaPercent = DeltaPercent(15_000);
+/// A pause that starts this soon after another one is extended.
+pub const PAUSE_REPEAT_PERIOD: DeltaPercent = DeltaPercent(15_000);
+/// How long an extended pause outlasts the catch-up. A failed return to live data can cost 200Δ.
+pub const PAUSE_EXTENSION: DeltaPercent = DeltaPercent(60_000);
 /// A pause ends after this time unless it is renewed, because the message that ends it may be lost.
 pub const PAUSE_TIMEOUT: DeltaPercent = DeltaPercent(2000);
 /// The size of the token bucket for bulk answers.
