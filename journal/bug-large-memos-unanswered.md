@@ -1,6 +1,6 @@
 # Two attacks with large memos left transfers without a receipt
 
-Found by a model that tested attacks on 150 machines, on 0.3.0. **This bug is only narrowed.**
+Found by a model that tested attacks on 150 machines, on 0.3.0. **This bug is open.**
 Under `censor-deadline` and `repeat-shards` with memos of 1,500 bytes, 7% of the transfers had no receipt at the end of the run.
 
 ## Reproduction
@@ -17,10 +17,10 @@ Seven real processes on links of 40 Mbit/s left 36% unfinished under 0.3.0, on a
 
 ## State
 
-The [congestion window](bug-slow-validators-leave-no-outcome.md) answers the first cause. For the second, the Rust client now also suspends a validator that late receipts have overtaken, and gives it none of the excess.
+The [congestion window](bug-slow-validators-leave-no-outcome.md) answered the first cause while one slow peer could narrow it. That [let one peer cause refusals](bug-slow-disk-collapses-lane-windows.md), so it now takes f + 1, and no longer helps here. For the second, the Rust client now also suspends a validator that late receipts have overtaken, and gives it none of the excess.
 Keeping the excess from every suspended validator was wrong, because late refusals suspend honest ones too. The Python client has the same condition, and is unchanged.
 
-The third cause is open. Successive builds left 3,000 to 15,000 transfers without an outcome 6 s after the load. Given time, all were acknowledged, the last after 47 s instead of 58 s.
+The third cause is open. The earlier builds left 3,000 to 15,000 transfers without an outcome 6 s after the load, and the final one leaves 23,240. Given time, 0.3.0 acknowledged all of them, the last after 58 s.
 
 ## Tests
 

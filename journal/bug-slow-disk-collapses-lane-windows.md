@@ -9,12 +9,13 @@ The window took every late block for a queue. Less data does not shorten a sync,
 
 ## Fix
 
-A window shrinks only after a sign of a queue that involves no disk: a slow probe, or slow checks of votes.
+A window shrinks only after a sign of a queue that involves no disk: slow probes to f + 1 peers, or slow checks of votes.
+At first one slow probe sufficed, and the same model brought the collapse back with one delayed link.
 A threshold above the lowest recent delay was rejected, because empty blocks need no sync of batches, and would keep that minimum low.
 
 ## Cost
 
-A hostile peer can acknowledge probes late, and so bring the refusals back while honest disks are that slow. A busy processor beside a slow disk does the same.
+Full links of at most f validators narrow no window, even if [every block needs them](bug-large-memos-unanswered.md). A busy processor beside a slow disk still causes the refusals.
 
 ## Test
 

@@ -15,6 +15,15 @@ fn known_issue_slow_processors_hold_transfers_without_an_outcome() {
 
 #[test]
 #[should_panic(expected = "known issue")]
+fn known_issue_link_below_the_live_traffic_falls_behind_again() {
+    let mut scenario =
+        Scenario::from_toml(include_str!("../scenarios/saturated-lanes.toml")).unwrap();
+    scenario.network.ingress_mbit_s = Some(45);
+    assert!(run(&scenario).unwrap().violations.is_empty(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
 fn known_issue_overload_under_attack_is_not_shed() {
     let report = run_scenario(include_str!("known_issues/large-memos.toml"));
     assert!(report.violations.is_empty(), "known issue");
