@@ -22,3 +22,4 @@ Hostile validators can cause about five more checks a second at 150 validators, 
 ## Tests
 
 `invalid_share_for_an_invented_subject_is_attributed` in `morrow-core`. `votes_for_invented_subjects_start_four_jobs_for_each_signer` replaces a test that expected no job.
+`known_issue_invalid_share_beyond_the_budget_is_attributed` is expected to fail.

@@ -30,7 +30,7 @@ Without a budget, hostile peers could take turns at returning, and keep the fact
 | Last waiting receipt | 6.4 to 11.2 | 3.9 to 6.2 | 2.7 to 6.2 |
 
 The expected-failure test had asked for the last receipt within 5 s. A run without attackers misses that too, with no gap of over 0.3 s between blocks, so the rest is presumably the clients' retry delay.
-The test now asks for the first block within 1.5 s.
+A new test asks for the first block within 1.5 s. A reader called that weaker, so `known_issue_receipts_follow_an_outage_within_five_seconds` keeps the old assertion.
 
 ## Cost
 

@@ -4,11 +4,19 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 
 | Area | Suspicion |
 |---|---|
-| Payments | `find_other_notation` takes a converted entry without a fingerprint as proof that its notation is in use. |
-| Clients | An empty last page of a listing is not confirmed. The payer's `is_recent` uses the timing of genesis. |
-| Recovery | With seven validators, a wiped one may take an abandoned handover from a stale one. `reconfigure recover` has not run after a change of members. Once, after more than f wipes, a validator was ready while one block behind. |
-| Storage | An outdated copy of a closed history segment may escape `FileCheck`. An export without a range during a backfill may succeed with part of the blocks. A batch that is found damaged in `start_segment` records no loss. |
-| Sender index | A lasting error in `load_runs` stops retention. At a start, `find_first_unindexed` trusts files by their names. The gate for wipes ignores expired blocks that are not yet indexed. The transfer has run only with four honest validators. |
-| Members | With split clocks, a change may remove a validator whose time the others depend on. A `key_file` that links to the current share may erase it. |
-| API | A plain grpcio client with 600 queued, cancelled calls on a small connection outlived its deadlines after the request to reconnect. Morrow's Python client did not. Small connections also got three `PROTOCOL_ERROR`s. |
-| Services | `observe` dies of SIGTERM while it opens its data. The memory of 16,384 unauthenticated gateway connections is not measured. |
+| Payments | Two ISO dates that were made from one misread cell are paid as two. `--assume-unpaid` cannot know a spelling that 0.3.0 sent under the same id. An interrupted CSV file with both swapped dates may be refused when it is resumed. An idle file with a short node list may withhold stored receipts. |
+| Clients | `Driver::finish_expiries` restarts its timeout after a change of epoch. Python's `is_overtaken` counts only timely receipts, so a silent validator may take an overload's excess. With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
+| Lanes | `saturate-withhold` with 16 validators, 2,000 transfers a second and 40 Mbit/s starved honest lanes in a simulation. Under heavy contention for processors, an early form of the congestion window refused far more than no window. One nearly full disk beside f stopped validators probably stops payments. Catch-up on a full core has not been run. |
+| Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |
+| Storage | A failed merge of the index left its `.tmp` file once. A full user quota may bypass `free_space`. `archive verify` accepts an archive without any handover, as 0.1.0 and 0.2.0 wrote them. |
+| Sender index | Its files are never scrubbed, so `/safez` can count damaged copies. `choose_heights` never fetches below a gap that all peers share. `check_sender_index` ignores holders that are down and gaps in an index. The transfer has met liars only in a property test. |
+| API | Under 600 cancelled calls of grpcio, small connections got a few `PROTOCOL_ERROR`s. Go's and Java's gRPC, nginx and Envoy have not met the header filter. The memory of 16,384 unauthenticated gateway connections is not measured. |
+
+These were refuted:
+
+| Suspicion | Result |
+|---|---|
+| A `key_file` that links to the current share erases it. | A test shows that it does not. The [opposite fault](bug-linked-share-survives-retirement.md) was real. |
+| `reconfigure recover` fails after a change of members. | It worked on real processes after two changes. |
+| An export during a backfill omits stored blocks. | It has all of them, and now warns. |
+| Queued, cancelled calls outlive their deadlines. | grpcio does so against its own server too, unless its retries are off. |

@@ -375,11 +375,28 @@ fn finalization_that_ends_a_guard_is_forwarded_at_once() {
 
 #[test]
 fn invalid_share_for_an_invented_subject_is_attributed() {
+    assert!(is_invalid_share_attributed(0));
+    assert!(is_invalid_share_attributed(3));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_invalid_share_beyond_the_budget_is_attributed() {
+    assert!(is_invalid_share_attributed(5), "known issue");
+}
+
+/// The share is for an invented subject, and follows `valid_count` valid votes for others.
+fn is_invalid_share_attributed(valid_count: u64) -> bool {
     let (mut cluster, hostile, honest) = start_without_leader(4, 1);
-    let subject = Subject::Notarize {
-        view: View(1),
+    let create_subject = |index| Subject::Notarize {
+        view: View(1 + index),
         proposal: Digest::ZERO,
     };
+    for subject in (0..valid_count).map(create_subject) {
+        let vote = cluster.sign_vote(hostile[0], subject);
+        cluster.inject(hostile[0], honest[0], Message::Vote(vote));
+    }
+    let subject = create_subject(valid_count);
     let statement = subject.to_vote_statement(&cluster.network);
     let shares = cluster.nodes[hostile[0]]
         .signer
@@ -390,7 +407,7 @@ fn invalid_share_for_an_invented_subject_is_attributed() {
         honest[0],
         Message::Vote(Vote { subject, shares }),
     );
-    cluster.run_until(|cluster| cluster.get_status(honest[0]).view > View(12));
+    cluster.run_until(|cluster| cluster.get_status(honest[0]).view > View(12 + valid_count));
     let is_blame = |event: &Event| {
         matches!(
             event,
@@ -400,5 +417,5 @@ fn invalid_share_for_an_invented_subject_is_attributed() {
             }
         )
     };
-    assert!(cluster.nodes[honest[0]].events.iter().any(is_blame));
+    cluster.nodes[honest[0]].events.iter().any(is_blame)
 }
