@@ -16,15 +16,14 @@ Adding each exception to each page would have ended every contradiction, but wou
 | Item | State |
 |---|---|
 | Five views are certain only up to 54 validators. | A committee of f + 1 would make them certain, with longer guarded views. The pages state the probability. |
-| No time to a block or a receipt is promised. | None is possible before stabilization. After it, [raised timeouts](bug-outage-raises-timeouts.md) and [overload](bug-slow-validators-leave-no-outcome.md) still prevent a useful bound. |
+| No time to a block or a receipt is promised. | None is possible before stabilization. After it, [overload](bug-slow-validators-leave-no-outcome.md) still prevents a useful bound. |
 | The gateway and one Python process are not shown to sustain 20,000 transfers a second, and the example ledger has no margin. | Their pages say so. Nothing was measured again. |
-| P5 names the sender of every invalid share. | [Some shares are never checked](bug-invalid-share-not-attributed.md). P5 also omits the chance of 2^-47 for a late vote, and that validators can disagree about wrong proofs and torsion. A vote with an invalid identity signature proves nothing about its sender. |
+| P5 names the sender of every invalid share. | P5 now names the [budget](bug-invalid-share-not-attributed.md) beyond which shares are not checked. It still omits the chance of 2^-47 for a late vote, and that validators can disagree about wrong proofs and torsion. A vote with an invalid identity signature proves nothing about its sender. |
 | A wrong clock expires nothing early. | A hostile leader [no longer confirms a step](bug-hostile-validator-confirms-step.md). A step of up to 150 s is still followed, and can halve an id's lifetime. |
 | A wrong clock prunes nothing early. | The [loss of three quarters](bug-fast-clocks-prune-early.md) of the period is fixed. It can still be 150 s short, which only `clocks.md` says. |
-| A change of members keeps every promise. | [Skipped members can lose the group key](bug-skipped-members-lose-key.md). |
+| A change of members keeps every promise. | [A member without a usable card can still cost the group key](bug-skipped-members-lose-key.md). |
 | No client or peer can exhaust a validator. | A listed client can saturate the link or the API threads, as `security.md` says, and [peers can fill the link](bug-snapshot-flood-fills-link.md). |
-| P4 holds under attack. | A [saturated validator stays behind](bug-saturated-validator-stays-behind.md). The 18 scenarios without a row in `stalls.md`, among them `split-vote`, were not run again at 150 validators. |
-| `MorrowDiskNearlyFull` warns before the stop. | On a volume of up to 12.5 GiB, both come at 2% free. Only `MorrowDiskFilling` warns there. |
+| P4 holds under attack. | The 18 scenarios without a row in `stalls.md`, among them `split-vote`, were not run again at 150 validators. |
 
 ### Corrected, because the stronger promise is impossible
 

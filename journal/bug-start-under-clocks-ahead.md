@@ -15,6 +15,8 @@ After a quorum's machines boot, no fix exists. Compare a boot after an outage of
 case it must have the later time, or receipts are misdated. Every released client takes such a header for proof that earlier ids are never ordered, and pays again under a new id. Ordering those ids after the correction would pay twice.
 
 If only the processes restart, the boot clock could witness the time between the runs. That was not built. It would need a stored boot id and a flag to confirm a correct step, and it does not cover the usual trigger, a boot before synchronization.
+The same two cases also return there. While a host suspends a virtual machine, the guest's boot clock can stand still, so a real outage looks like a step between two runs. Today a restart corrects that lag, as the released documents say.
+With the stored boot clock it would not, and receipts would be misdated for a day. The tests of long outages, among them that of `bug-outages-stop-retention.md`, make exactly this restart and require the later time.
 
 The answer `expired` stays true, and both clients, `submit` and the gateway date new ids by block time.
 

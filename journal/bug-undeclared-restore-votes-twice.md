@@ -43,8 +43,9 @@ because A's inputs are the same in both runs. That takes state that no snapshot 
 
 ## Cost
 
-Each vote waits for two syncs instead of one. `storage-vote-log.md` measured about 0.3 ms for each. All fixes of this release together moved the p99 of seven local validators at 20,000 transfers/s
+Each vote waits for two syncs instead of one. `storage-vote-log.md` measured about 0.3 ms for each. The first fixes of this release, this one among them, moved the p99 of seven local validators at 20,000 transfers/s
 from 1,119 to 1,127 ms to 1,127 to 1,130 ms, in three alternating runs each of `morrow bench load --rate 20000 --duration 15 --warmup 3` on an idle 32-core AMD EPYC.
+A second comparison gave 1,123 to 1,129 ms for 1866875, and 1,120 to 1,129 ms for 89f662e.
 A validator that is moved by copying its data directory recovers first. If more than f are copied at once, `bug-moved-devnet-never-resumes.md` applies.
 
 ## Test
