@@ -309,7 +309,7 @@ Global___NotYetKnown: _TypeAlias = NotYetKnown  # noqa: Y015
 
 @_typing.final
 class Receipt(_message.Message):
-    """Proves that a transfer is in a block that a quorum has synced with its finalization."""
+    """Proves that a transfer is in a block that a quorum attests to have synced with its finalization."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
