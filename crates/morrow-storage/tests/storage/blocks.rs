@@ -1,6 +1,6 @@
 //! Writing, reading and restoring blocks without faults.
 
-use morrow_storage::{MemoryDisk, Options};
+use morrow_storage::{MemoryDisk, Options, StorageError};
 use morrow_types::{DataRecord, Height, MAX_CHUNK_BYTES, MAX_MEMO_BYTES};
 
 use crate::chain::*;
@@ -173,4 +173,30 @@ fn unordered_batches_are_not_copied_at_every_append() {
     );
     let file_count = morrow_storage::Disk::list_files(&disk).unwrap().len();
     assert!(file_count < 60, "{file_count} files");
+}
+
+/// The block of the longer gap would go to a history segment.
+#[test]
+fn block_that_its_successor_does_not_name_is_refused() {
+    for height in [2, 30] {
+        let [chain, abandoned] = [1_000, 1_001].map(|interval_ms| {
+            let mut chain = Chain::new(create_network());
+            chain.add_blocks(31, 1, interval_ms);
+            chain
+        });
+        let get_record = |chain: &Chain, height: u64| {
+            DataRecord::Block(chain.blocks[height as usize - 1].clone())
+        };
+        let mut opened = open_disk(&create_disk(), Options::default()).unwrap();
+        write_records(
+            &mut opened,
+            &[get_record(&chain, 1), get_record(&chain, height + 1)],
+        );
+        let result = opened.data_log.append(&get_record(&abandoned, height));
+        assert!(
+            matches!(result, Err(StorageError::UnlinkedBlock(it)) if it == Height(height)),
+            "{result:?}"
+        );
+        assert_eq!(opened.reader.read_header(Height(height)).unwrap(), None);
+    }
 }
