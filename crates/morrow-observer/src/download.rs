@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Observer;
 
-const MAX_HEIGHT: Height = Height(u64::MAX);
+pub const MAX_HEIGHT: Height = Height(u64::MAX);
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time without a new block after which sources are asked whether they have pruned it.
 const PRUNING_PROBE_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,11 +27,7 @@ const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 impl Observer {
     /// Stores every missing block at `heights`, or fails if no source provides one.
     pub async fn fill_range(&self, heights: RangeInclusive<Height>) -> Result<()> {
-        let gaps = self.list_gaps(heights);
-        if !gaps.is_empty() {
-            self.survey_sources().await?;
-        }
-        for gap in gaps {
+        for gap in self.list_gaps(heights) {
             self.fill_gap(gap).await??;
         }
         Ok(())
@@ -39,7 +35,8 @@ impl Observer {
 
     /// Stores new blocks without end. It skips the ones that the sources have pruned.
     pub(crate) async fn follow_log(&self) -> Result<()> {
-        self.survey_sources().await?;
+        self.refresh_survey().await?;
+        let mut recoveries = self.source_recoveries.subscribe();
         let mut sources = self.sources.subscribe();
         let follow_after =
             |height: Height| self.create_follower(self.get_sources(), height.plus(1), None);
@@ -49,7 +46,11 @@ impl Observer {
             let later_block = tokio::select! {
                 result = follower.next_block() => match result {
                     Ok(block) => {
-                        height = self.store_block(block.expect("the follower has no last height")).await?;
+                        let block = block.expect("the follower has no last height");
+                        match self.store_current_block(block).await? {
+                            Some(stored_height) => height = stored_height,
+                            None => follower = follow_after(height),
+                        }
                         continue;
                     }
                     Err(error) => {
@@ -62,13 +63,20 @@ impl Observer {
                     follower = follow_after(height);
                     continue;
                 }
+                _ = recoveries.changed() => {
+                    follower = follow_after(height);
+                    continue;
+                }
             };
             let Some(block) = later_block else {
                 sleep(RETRY_DELAY).await;
                 continue;
             };
             let missing_height = height.0 + 1;
-            height = self.store_block(block).await?;
+            let Some(stored_height) = self.store_current_block(block).await? else {
+                continue;
+            };
+            height = stored_height;
             tracing::warn!(
                 missing_height,
                 height = height.0,
@@ -86,7 +94,7 @@ impl Observer {
             for gap in gaps.iter().rev() {
                 if let Err(error) = self.fill_gap(gap.clone()).await? {
                     if let Some(block) = self.find_later_block(gap.clone(), 1).await {
-                        self.store_block(block).await?;
+                        self.store_current_block(block).await?;
                         self.replica.sink.flush().await;
                         continue;
                     }
@@ -108,6 +116,7 @@ impl Observer {
 
     /// The outer error is fatal. The inner one says why the sources did not provide a block.
     async fn fill_gap(&self, gap: RangeInclusive<Height>) -> Result<Result<()>> {
+        self.refresh_survey().await?;
         let mut sources = self.sources.subscribe();
         let follow_from = |height| {
             let mut follower = self.create_follower(self.get_sources(), height, Some(*gap.end()));
@@ -125,7 +134,10 @@ impl Observer {
                 }
             };
             match result.map_err(anyhow::Error::from) {
-                Ok(Some(block)) => next_height = self.store_block(block).await?.plus(1),
+                Ok(Some(block)) => match self.store_current_block(block).await? {
+                    Some(height) => next_height = height.plus(1),
+                    None => follower = follow_from(next_height),
+                },
                 result => break result.map(drop),
             };
         };

@@ -30,6 +30,7 @@ pub struct Observer {
     tip: watch::Sender<BranchPosition>,
     /// The result of the latest survey of the sources.
     source_recoveries: watch::Sender<RecoveryHistory>,
+    survey_times: watch::Sender<branch::SurveyTimes>,
     /// Held while handovers are fetched, so that each is stored once.
     handover_lock: Mutex<()>,
 }
@@ -49,6 +50,7 @@ impl Observer {
             verifier,
             sources: watch::Sender::new(sources),
             source_recoveries: watch::Sender::default(),
+            survey_times: watch::Sender::default(),
             handover_lock: Mutex::default(),
         }
     }

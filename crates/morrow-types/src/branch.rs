@@ -63,6 +63,33 @@ impl RecoveryHistory {
         recovery.map_or(GENESIS_BRANCH_ID, |recovery| recovery.branch_id)
     }
 
+    /// Returns whether the id of the branch that has the block at `height` was evicted.
+    pub fn is_branch_evicted(&self, height: Height) -> bool {
+        self.get_branch_id(height) == UNKNOWN_BRANCH_ID
+    }
+
+    /// Returns the height of the first block after the evicted branches, if there are any.
+    pub fn find_first_listed_height(&self) -> Option<Height> {
+        let height = self.0.get(1)?.height;
+        self.is_branch_evicted(height).then(|| height.plus(1))
+    }
+
+    /// Restores evicted recoveries from `earlier`, which are those of the block at
+    /// [`Self::find_first_listed_height`]. Returns false if that block is on another branch.
+    /// The result can exceed the limit of a block.
+    pub fn restore_evicted(&mut self, earlier: &Self) -> bool {
+        let is_ancestor = earlier.0.len() > 2 && earlier.0.last() == self.0.get(1);
+        if is_ancestor {
+            self.0.splice(..2, earlier.0.iter().copied());
+        }
+        is_ancestor
+    }
+
+    /// Returns whether `block` is in the log that has exactly these recoveries.
+    pub fn includes_block(&self, block: &BranchPosition) -> bool {
+        self.get_branch_id(block.height) == block.recoveries.get_branch_id(block.height)
+    }
+
     /// Returns whether these recoveries are those of `earlier`, followed by at least one more.
     pub fn extends_history(&self, earlier: &Self) -> bool {
         self != earlier && self.0.starts_with(&earlier.0)
@@ -71,8 +98,7 @@ impl RecoveryHistory {
     /// Returns whether `block` neither precedes nor follows the latest of these recoveries.
     pub fn excludes_block(&self, block: &BranchPosition) -> bool {
         let other = &block.recoveries;
-        self.0.last().is_some_and(|last| !other.0.contains(last))
-            && self.get_branch_id(block.height) != other.get_branch_id(block.height)
+        self.0.last().is_some_and(|last| !other.0.contains(last)) && !self.includes_block(block)
     }
 }
 
@@ -148,6 +174,22 @@ mod tests {
             let other = create_position(height, recoveries);
             let conflicts = [tip.conflicts_with(&other), other.conflicts_with(&tip)];
             assert_eq!(conflicts, [is_conflict_expected; 2], "{other:?}");
+        }
+    }
+
+    #[test]
+    fn restored_history_separates_every_old_branch_from_its_abandoned_blocks() {
+        let recoveries = Vec::from_iter((1..=50).map(|byte| (u64::from(byte) * 10, byte)));
+        let mut history = create_position(999, &recoveries).recoveries;
+        while let Some(Height(height)) = history.find_first_listed_height() {
+            let earlier = &recoveries[..height as usize / 10];
+            let sibling = [&earlier[..earlier.len() - 1], &[(height - 1, 99)]].concat();
+            assert!(!history.restore_evicted(&create_position(height, &sibling).recoveries));
+            assert!(history.restore_evicted(&create_position(height, earlier).recoveries));
+        }
+        for (count, &(height, _)) in recoveries.iter().enumerate() {
+            assert!(!history.excludes_block(&create_position(height, &recoveries[..count])));
+            assert!(history.excludes_block(&create_position(height + 1, &recoveries[..count])));
         }
     }
 

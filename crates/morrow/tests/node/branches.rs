@@ -11,16 +11,30 @@ fn stop_validators(network: &mut TestNetwork) {
     }
 }
 
+fn move_validators(network: &mut TestNetwork) {
+    stop_validators(network);
+    network.run_script(
+        "for data in validator-?/data; do cp -a $data copy && rm -r $data && mv copy $data; done",
+    );
+    network.start_validators(0..4);
+}
+
+fn recover_from_genesis(network: &mut TestNetwork) {
+    network.run_script("rm -r validator-?/data");
+    for index in 0..4 {
+        let mut command = network.create_validator_command(index);
+        command.arg("--accept-lost-votes");
+        network.spawn(index, command);
+    }
+    (0..4).for_each(|index| network.wait_until_ready(index));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn network_resumes_after_every_data_directory_is_copied() {
     let mut network = TestNetwork::start(&[]);
     let height = get_max_height(&network.submit_transfers(5, 0).await);
     let blocks = network.read_blocks(0, height);
-    stop_validators(&mut network);
-    network.run_script(
-        "for data in validator-?/data; do cp -a $data copy && rm -r $data && mv copy $data; done",
-    );
-    network.start_validators(0..4);
+    move_validators(&mut network);
     network.submit_transfers(5, 0).await;
     assert!(network.read_blocks(3, height) == blocks);
 }
@@ -33,13 +47,7 @@ async fn observer_with_abandoned_blocks_stores_no_other_branch_and_exits() {
     network.stop_validator(OBSERVER, Signal::TERM);
     let later_height = get_max_height(&network.submit_transfers(1, 0).await) + 1;
     stop_validators(&mut network);
-    network.run_script("rm -r validator-?/data");
-    for index in 0..4 {
-        let mut command = network.create_validator_command(index);
-        command.arg("--accept-lost-votes");
-        network.spawn(index, command);
-    }
-    network.wait_until_ready(0);
+    recover_from_genesis(&mut network);
     network.read_blocks(0, later_height);
 
     network.read_output(&format!(
@@ -60,4 +68,29 @@ async fn observer_with_abandoned_blocks_stores_no_other_branch_and_exits() {
     network.start_observer("");
     assert_eq!(network.wait_for_exit(OBSERVER).code(), Some(1));
     assert!((network.read_log(OBSERVER)).contains("the sources have abandoned the stored block"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn observer_that_was_paused_during_a_recovery_takes_no_abandoned_block() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("observe --directory . --data-directory stale --to-height 3");
+    stop_validators(&mut network);
+    let sources = [TWIN, 0, 1].map(|index| network.get_node_flag(index));
+    network.start_observer(&sources.join(" "));
+    network.wait_for_log(OBSERVER, "block stream failed");
+    network.signal_validator(OBSERVER, Signal::STOP);
+    recover_from_genesis(&mut network);
+    let expected = network.read_blocks(0, 3);
+
+    // The first source follows only itself, so it keeps serving the abandoned blocks.
+    let line = format!(
+        "observe --directory . --data-directory stale --listen {} {}",
+        network.get_address(TWIN, 1),
+        sources[0]
+    );
+    let command = network.create_client_command(&line);
+    network.spawn_with_log(TWIN, command, std::process::Stdio::null());
+    assert!(network.read_blocks(TWIN, 3) != expected);
+    network.signal_validator(OBSERVER, Signal::CONT);
+    assert!(network.read_blocks(OBSERVER, 3) == expected);
 }
