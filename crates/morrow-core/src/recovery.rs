@@ -21,6 +21,8 @@ use crate::tally::Tally;
 /// How long peers get to supply a later block, before a validator votes to resume without it or
 /// reports it as missing.
 pub(crate) const MISSING_BLOCK_TIMEOUT: DeltaPercent = DeltaPercent(3000);
+/// The last recoveries of an epoch need a flag, so that moves leave room for a real loss of state.
+const RESERVED_RECOVERY_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -34,6 +36,14 @@ pub(crate) struct Recovery {
 pub(crate) fn get_recovery_view(consensus: &Consensus, log: &Log) -> Option<View> {
     let view = consensus.get_view().max(log.get_tip_proposal().0);
     view.get_recovery_view(log.get_sequenced_height())
+}
+
+/// Returns the number of recoveries that the epoch has room for, if all of them are reserved.
+pub(crate) fn count_reserved_recoveries(consensus: &Consensus, log: &Log) -> Option<usize> {
+    let views = std::iter::successors(get_recovery_view(consensus, log), |view| {
+        view.get_recovery_view(Height(0))
+    });
+    Some(views.count()).filter(|count| *count <= RESERVED_RECOVERY_COUNT)
 }
 
 pub(crate) fn get_tip_relation(consensus: &Consensus, log: &Log) -> TipRelation {
@@ -69,7 +79,10 @@ impl Recovery {
         let has_successor = is_behind || consensus.store.get_finalized_view() > tip_view;
         let is_permitted = match restart.accepts_lost_votes {
             true => restart.has_required_answers(io, voter, consensus.get_view()),
-            false => restart.is_network_copied(io, voter, consensus.get_view()),
+            false => {
+                restart.is_network_copied(io, voter, consensus.get_view())
+                    && count_reserved_recoveries(consensus, log).is_none()
+            }
         };
         let is_requested = is_permitted
             && match (self.discard_height == Some(height), has_successor) {

@@ -174,6 +174,8 @@ pub struct Status {
     pub finalized_view: View,
     /// The lowest view with a finalization whose blocks no peer has supplied, while the log stalls.
     pub missing_finalized_view: Option<View>,
+    /// The number of recoveries that the epoch has room for, if that limit prevents the next one.
+    pub remaining_recovery_count: Option<usize>,
     /// The highest sequenced block.
     pub finalized_height: Height,
     /// The highest durable block.

@@ -89,15 +89,26 @@ impl Snapshot {
         ]))
     }
 
-    /// Adds the finalized view whose blocks are missing, because an operator may have to give them up.
+    /// Adds the causes that need an operator: the limit on recoveries, or missing finalized blocks.
     pub fn describe_unready_reason(&self) -> Option<String> {
         let (reason, height) = (self.get_unready_reason()?, self.status.finalized_height);
-        Some(match self.status.missing_finalized_view {
-            Some(view) => format!(
-                "{reason}; view {view} is final, but no peer has supplied its blocks above height {height}"
-            ),
-            None => reason.to_owned(),
-        })
+        Some(
+            match (
+                self.status.remaining_recovery_count,
+                self.status.missing_finalized_view,
+            ) {
+                (Some(0), _) => format!(
+                    "{reason}; the epoch has no recovery left, so start from the original data directories, or export archives and run a new key ceremony"
+                ),
+                (Some(count), _) => format!(
+                    "{reason}; the data directories are copies, and the epoch's remaining recoveries ({count}) need a flag: restart every validator with --accept-lost-votes, then start a new epoch with `morrow reconfigure`"
+                ),
+                (None, Some(view)) => format!(
+                    "{reason}; view {view} is final, but no peer has supplied its blocks above height {height}"
+                ),
+                (None, None) => reason.to_owned(),
+            },
+        )
     }
 
     /// Voting means that consensus votes leave for enough peers to form a quorum.
@@ -295,7 +306,8 @@ impl Snapshot {
 
     fn get_out_of_service_reason(&self) -> Option<String> {
         let twin = (self.status.has_twin).then_some("another process uses this validator's key");
-        (twin.or(self.get_unready_reason()).map(str::to_owned))
+        (twin.map(str::to_owned))
+            .or_else(|| self.describe_unready_reason())
             .or_else(|| self.get_abstention_reason())
             .or_else(|| {
                 self.get_incomplete_reason()

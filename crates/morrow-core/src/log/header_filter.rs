@@ -42,6 +42,10 @@ impl HeaderFilter {
             && block.recoveries.iter_heights().all(|it| it != tip.height);
         let has_conflict = match block.height > tip.height {
             true => tip.conflicts_with(&block) || omits_recovery,
+            // Only the digest in its successor identifies such a block. Storage checks it too.
+            false if tip.recoveries.is_branch_evicted(block.height) => {
+                block.recoveries.iter_heights().next() != tip.recoveries.iter_heights().next()
+            }
             // Another block at a sequenced height of the same branch must stop the validator.
             false => tip.has_other_branch(&block),
         };

@@ -1,6 +1,7 @@
 //! More than f validators lose state.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use morrow_core::{Event, Input, Sender, VotingState};
@@ -436,7 +437,8 @@ fn repair_stores_no_block_of_an_abandoned_branch() {
     repair_from_abandoned_branch(3000);
 }
 
-fn restore_twice_and_replay() -> Cluster {
+/// Validator 3 is down, with the log of the first restore.
+fn restore_twice() -> Cluster {
     let mut cluster = start_cluster();
     let backups = take_backups(&cluster);
     for (validator_count, duration_ms) in [(4, 20_000), (3, 0)] {
@@ -445,6 +447,11 @@ fn restore_twice_and_replay() -> Cluster {
         wait_for_new_blocks(&mut cluster);
         cluster.run_for(duration_ms);
     }
+    cluster
+}
+
+fn restore_twice_and_replay() -> Cluster {
+    let mut cluster = restore_twice();
     replay_certificates(&mut cluster);
     cluster.start(3);
     cluster.run_for(5000);
@@ -555,6 +562,24 @@ fn known_issue_replayed_vote_makes_a_starting_validator_recover() {
     assert!(matches!(state, VotingState::Starting { .. }), "known issue");
 }
 
+/// Validator 2 is hostile. Validator 3 returns, and its certificates arrive before its header.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_abandoned_certificate_with_enough_witnesses_stalls_blocks() {
+    let mut cluster = restore_twice();
+    for subject in cluster.list_certified(3) {
+        let message = Message::Certificate(cluster.certify(subject));
+        for (from, to) in [(2, 0), (3, 0), (2, 1), (3, 1)] {
+            cluster.inject(from, to, message.clone());
+        }
+    }
+    replay_header(&mut cluster, 3, 0..3);
+    cluster.run_for(10_000);
+    let height = cluster.get_status(0).durable_height;
+    cluster.run_for(60_000);
+    assert!(cluster.get_status(0).durable_height > height, "known issue");
+}
+
 #[test]
 fn wiped_validator_does_not_follow_its_first_peer_to_an_abandoned_branch() {
     let (cluster, receipt) = wipe_beside_abandoned_branch(500);
@@ -628,6 +653,77 @@ fn copied_network_resumes_without_a_flag_or_a_loss() {
         let votes = cluster.list_votes(index);
         assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
     }
+}
+
+fn move_network(cluster: &mut Cluster) {
+    (0..4).for_each(|index| stop_and_copy(cluster, index));
+    (0..4).for_each(|index| cluster.start(index));
+}
+
+fn repeat_moves(cluster: &mut Cluster, move_count: usize) {
+    for _ in 0..move_count {
+        move_network(cluster);
+        wait_for_new_blocks(cluster);
+    }
+}
+
+#[test]
+fn moves_leave_the_last_recoveries_of_an_epoch_to_the_flag() {
+    let mut cluster = start_cluster();
+    repeat_moves(&mut cluster, 23);
+    for expected_count in (0..=8).rev() {
+        move_network(&mut cluster);
+        cluster.run_for(20_000);
+        let status = cluster.get_status(0);
+        assert_ne!(status.voting, VotingState::Voting);
+        assert_eq!(status.remaining_recovery_count, Some(expected_count));
+        if expected_count > 0 {
+            accept_lost_votes(&mut cluster, 0..4, None);
+            wait_for_new_blocks(&mut cluster);
+            assert_eq!(cluster.get_status(0).remaining_recovery_count, None);
+        }
+    }
+}
+
+/// Returns the abandoned log of a first restore, whose branch id 16 moves have evicted since.
+fn evict_abandoned_branch() -> (Cluster, BlockReader) {
+    let mut cluster = restore_twice();
+    cluster.run_for(30_000);
+    let disk = cluster.nodes[3].disk.take_snapshot();
+    let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
+    cluster.nodes[3].disk.wipe();
+    cluster.start(3);
+    cluster.run_until(|cluster| cluster.get_status(3).voting == VotingState::Voting);
+    repeat_moves(&mut cluster, 16);
+    (cluster, abandoned)
+}
+
+#[test]
+fn backfill_takes_only_the_linked_blocks_of_evicted_branches() {
+    let (mut cluster, abandoned) = evict_abandoned_branch();
+    cluster.cut_power(3);
+    cluster.nodes[3].disk.wipe();
+    cluster.start(3);
+    serve_abandoned_blocks(&mut cluster, 3, &abandoned);
+    cluster.run_until(|cluster| cluster.get_status(3).is_whole);
+    assert_eq!(cluster.read_log(3), cluster.read_log(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_abandoned_block_of_an_evicted_branch_stops_a_repair() {
+    let (mut cluster, abandoned) = evict_abandoned_branch();
+    cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
+    cluster.handle(0, Input::BlockDamaged(abandoned.get_height()));
+    // The cluster panics on a storage error, where a process exits.
+    let repair = AssertUnwindSafe(|| serve_abandoned_blocks(&mut cluster, 0, &abandoned));
+    let error = catch_unwind(repair)
+        .err()
+        .and_then(|it| it.downcast::<String>().ok());
+    assert!(
+        !error.is_some_and(|it| it.contains("UnlinkedBlock")),
+        "known issue"
+    );
 }
 
 #[test]
