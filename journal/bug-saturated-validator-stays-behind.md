@@ -36,3 +36,4 @@ A paused validator reports no batches, so it counts as a fault for the lanes. On
 ## Tests
 
 `saturated-link.toml` and `saturated-lanes.toml` in `morrow-sim`. `known_issue_link_below_the_live_traffic_falls_behind_again` is expected to fail.
+So is `known_issue_flood_leaves_the_slowest_link_behind`, with links of 4 Mbit/s, which had passed only because its flood ended.
