@@ -9,3 +9,4 @@ A model suspected it from the code, and another proved it with a storage test. A
 **Cost.** Each check reads up to four damaged blocks of a gap, instead of one, and stops there.
 
 **Test.** `read_errors::readable_block_returns_although_its_successor_stays_damaged`.
+The expected failure `known_issue_readable_block_returns_below_a_damaged_header` shows the open case.

@@ -24,3 +24,4 @@ A refusal is not authenticated. Between the expiry of an unneeded certificate an
 ## Tests
 
 `reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_needs_no_alert` and `expired_issuer_ends_readiness_unless_a_client_accepts_the_chain`.
+The expected failure `known_issue_anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires` shows the unauthenticated refusal.

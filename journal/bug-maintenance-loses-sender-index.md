@@ -13,3 +13,4 @@ Counting a fetching validator as out of service would fail its peers' signals to
 **Cost.** Maintenance waits for the transfer. The status has the new field `first_indexed_height`. The check does not see a wipe between `propose` and the handover, and believes what members claim.
 
 **Tests.** `change_must_leave_enough_holders_of_the_sender_index`, and the check of `lacks_sender_index` in `wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch`.
+The expected failure `known_issue_change_is_refused_if_index_holders_are_wiped_after_its_proposal` deletes the sender files of three members between `propose` and `submit`. No test covers a wipe after `submit`.

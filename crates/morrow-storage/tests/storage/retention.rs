@@ -384,6 +384,29 @@ fn period_that_is_set_after_a_recovery_frees_the_fetched_blocks() {
     assert_eq!(scrub_blocks(&reader, usize::MAX), [0; 0]);
 }
 
+/// Without a period, release 0.3.0 wrote every fetched block to an ordinary segment. Gaps of 9
+/// blocks, which are too short for a history segment, produce that layout.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_period_frees_fetched_blocks_in_ordinary_segments() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    chain.add_blocks(100, 10, 10_000);
+    let gap_heights = (1..100).rev().filter(|height| height % 10 != 0);
+    let heights = (10..=100).step_by(10).chain(gap_heights);
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    for height in heights {
+        write_records(&mut opened, &[chain.fetch_block(height)]);
+    }
+    let full_bytes = disk.get_used_bytes();
+    let reader = open_disk(&disk, create_options(200_000)).unwrap().reader;
+    assert!(reader.get_first_height() > Height(70));
+    let used_bytes = disk.get_used_bytes();
+    assert!(
+        used_bytes < full_bytes * 3 / 4,
+        "known issue: {used_bytes} of {full_bytes} bytes stay in use"
+    );
+}
+
 #[test]
 fn power_cut_during_a_recovery_loses_no_synced_block() {
     let (mut chain, options) = (Chain::new(create_network()), create_options(300_000));

@@ -184,6 +184,48 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     network.run_json(&copied.format_single("r2", 2));
 }
 
+/// Two sets of data directories hold two logs from one genesis, so no block certifies a recovery.
+/// The surviving log is written first, which puts its payment below the cursor of the lost one.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
+    let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
+    network.run_script("for path in validator-*; do cp -a $path/data $path/other; done");
+    let swap_logs = |network: &mut TestNetwork| {
+        for index in 0..VALIDATOR_COUNT {
+            network.stop_validator(index, Signal::TERM);
+        }
+        network.run_script(
+            "for path in validator-*; do (cd $path; mv data old; mv other data; mv old other); done",
+        );
+        network.start_validators(0..VALIDATOR_COUNT);
+    };
+    network.start_validators(0..VALIDATOR_COUNT);
+    let account = Account::generate(&network, "bank");
+    let copy_command = account.format_single("r2", 2) + " --state copy.state --adopt-state";
+    let paid_height = network.run_json(&copy_command)[0]["height"]
+        .as_u64()
+        .unwrap();
+
+    swap_logs(&mut network);
+    network.read_blocks(0, paid_height + 20);
+    let lost_command = account.format_single("r1", 1);
+    network.run_json(&lost_command);
+    // A client cannot choose the height of its transfer, so `last_transfer_height` is overwritten.
+    set_anchors(&account.state_path, 0..1, paid_height);
+    let heights =
+        (0..VALIDATOR_COUNT).map(|index| network.get_metric(index, "morrow_durable_height"));
+    let pruned_height = heights.fold(0.0, f64::max) as u64 + 20;
+
+    swap_logs(&mut network);
+    network.read_blocks(0, pruned_height);
+    prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
+    assert!(
+        !network.run_client(&lost_command).status.success(),
+        "known issue: the transfer of r2 at height {paid_height} confirms the lost payment r1"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
@@ -224,13 +266,18 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
 
 /// Zeroes the fields at `indexes` of the `Anchors` in the state file at `path`.
 fn reset_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>) {
+    set_anchors(path, indexes, 0);
+}
+
+/// Like [`reset_anchors`], but writes `value` to each field.
+fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u64) {
     // They follow the row's prefix and the number of networks.
     const OFFSET: usize = 16 + 4;
     let connection = rusqlite::Connection::open(path).unwrap();
     let query = "SELECT summary FROM account";
     let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();
     for field in &mut summary[OFFSET..].as_chunks_mut().0[indexes] {
-        assert_ne!(std::mem::take::<[u8; 8]>(field), [0; 8]);
+        assert_ne!(std::mem::replace(field, value.to_le_bytes()), [0; 8]);
     }
     let values = (&summary, crc32fast::hash(&summary));
     connection

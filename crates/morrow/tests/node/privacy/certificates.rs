@@ -4,7 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use morrow_api::proto;
 use morrow_client::Connector;
-use morrow_service::certificates::CertificateFile;
+use morrow_service::certificates::{CertificateFile, CertificateReport};
+use morrow_service::tls::TlsServer;
 use rustix::process::Signal;
 use tonic::Streaming;
 
@@ -195,11 +196,7 @@ async fn reload_keeps_a_working_server_certificate() {
 #[test]
 fn expired_cross_certificate_is_only_a_warning() {
     let mut tls = TlsNetwork::initialize();
-    let mut parameters = rcgen::CertificateParams::default();
-    parameters.not_after = rcgen::date_time_ymd(2020, 5, 30);
-    let expired = parameters.self_signed(tls.authority.key()).unwrap();
-    let chain = std::fs::read_to_string(tls.network.get_path(0, "api.pem")).unwrap();
-    tls.write_file("api.pem", &(chain + &expired.pem()));
+    append_expired_cross_certificate(&tls);
     assert!(run_check(&tls.network).status.success());
     tls.network.start_validators(0..3);
     tls.network.wait_for_log(0, "api.pem expired at 2020-05-30");
@@ -253,14 +250,7 @@ async fn expired_issuer_ends_readiness_unless_a_client_accepts_the_chain() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refusal_of_an_expired_issuer_needs_no_alert() {
     check_expired_issuer(async |network, _| {
-        let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let config = rustls::ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(rustls::RootCertStore::empty())
-            .with_no_client_auth();
-        let mut client =
-            rustls::ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap();
+        let mut client = create_anonymous_client();
         let mut socket = std::net::TcpStream::connect(network.get_address(0, 1)).unwrap();
         client.write_tls(&mut socket).unwrap();
         client.read_tls(&mut socket).unwrap();
@@ -293,4 +283,50 @@ async fn check_expired_issuer(refuse_chain: impl AsyncFn(&TestNetwork, &Connecto
     tls.reload_config();
     assert!(root_client.get_status().await.is_err());
     tls.network.wait_until_ready(0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires() {
+    let tls = TlsNetwork::initialize();
+    append_expired_cross_certificate(&tls);
+    let [chain_path, key_path] = ["api.pem", "api.key"].map(|name| tls.network.get_path(0, name));
+    let verifier = rustls::server::WebPkiClientVerifier::no_client_auth();
+    let server = TlsServer::load(&chain_path, &key_path, verifier, &[]).unwrap();
+    let get_problem =
+        || CertificateReport::new(Some(&server), std::iter::empty()).get_server_problem();
+    assert_eq!(get_problem(), None);
+
+    let mut client_hello = Vec::new();
+    create_anonymous_client()
+        .write_tls(&mut client_hello)
+        .unwrap();
+    let socket = tokio::io::join(client_hello.as_slice(), tokio::io::sink());
+    assert!(server.accept_client(socket).await.is_err());
+    assert_eq!(
+        get_problem(),
+        None,
+        "known issue: an abandoned handshake counts as a refusal of the chain"
+    );
+}
+
+/// Adds an expired certificate that no client needs to the server's chain.
+fn append_expired_cross_certificate(tls: &TlsNetwork) {
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.not_after = rcgen::date_time_ymd(2020, 5, 30);
+    let expired = parameters.self_signed(tls.authority.key()).unwrap();
+    let chain = std::fs::read_to_string(tls.network.get_path(0, "api.pem")).unwrap();
+    tls.write_file("api.pem", &(chain + &expired.pem()));
+}
+
+/// Returns a TLS client without a certificate or a trust anchor.
+fn create_anonymous_client() -> rustls::ClientConnection {
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
+
+    rustls::ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap()
 }

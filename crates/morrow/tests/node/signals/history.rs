@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use morrow_types::{Configuration, Genesis};
+use rustix::process::Signal;
 
 use super::recovery::restart_with_empty_disk;
 use crate::epochs::Operators;
@@ -35,7 +36,7 @@ async fn wiped_validator_fetches_earlier_handovers_and_restarts_in_the_latest_ep
     restart_with_empty_disk(&mut operators.network, 0);
     operators.network.wait_until_safe_to_stop(0);
     for index in 0..VALIDATOR_COUNT {
-        (operators.network).stop_validator(index, rustix::process::Signal::KILL);
+        (operators.network).stop_validator(index, Signal::KILL);
     }
     let command = operators.network.create_validator_command(0);
     operators.network.spawn(0, command);
@@ -51,20 +52,10 @@ async fn wiped_validator_fetches_earlier_handovers_and_restarts_in_the_latest_ep
 
 #[test]
 fn change_that_removes_the_only_member_with_old_blocks_is_refused() {
-    let mut network =
-        TestNetwork::initialize(&["--transfer-lifetime-ms", "1000", "--validators", "5"]);
-    for index in 0..4 {
-        network.edit_config(index, |config| {
-            config.retention_hours = "0.001".parse().ok()
-        });
-    }
-    network.start_validators(0..5);
-    wait_until("four validators have pruned", || {
-        (0..4).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
-    });
+    let mut network = start_pruned_network(4);
     let output = network.run_client("reconfigure rehearse --directory . --remove 4");
     assert_failure(&output, 1, "only a removed member stores heights 1 to");
-    network.stop_validator(4, rustix::process::Signal::TERM);
+    network.stop_validator(4, Signal::TERM);
     let output = network.run_client("reconfigure rehearse --directory . --remove 4");
     assert_failure(&output, 1, "member 4 does not answer");
 }
@@ -86,4 +77,48 @@ fn new_key_pays_after_every_validator_was_wiped_with_pruned_history() {
         "submit --directory . --key new.key --reference first --receiver {} --amount 1 --currency EUR --timeout 120",
         account.trim()
     ));
+}
+
+/// Member 4 is stopped so that members 1 to 3 cannot fetch the index again before the handover.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_change_is_refused_if_index_holders_are_wiped_after_its_proposal() {
+    let mut network = start_pruned_network(5);
+    // `propose` must not find older blocks on member 4 than on member 0, which stops pruning.
+    network.stop_validator(0, Signal::TERM);
+    network.edit_config(0, |config| config.retention_hours = None);
+    network.start_validators(0..1);
+    wait_until("member 4 has pruned as far as member 0", || {
+        network.get_metric(4, "morrow_first_height") >= network.get_metric(0, "morrow_first_height")
+    });
+    network.read_output("reconfigure rehearse --directory . --remove 4 --no-submit");
+
+    for index in 1..5 {
+        network.stop_validator(index, Signal::TERM);
+    }
+    network.run_script("rm validator-[123]/data/senders-*");
+    network.start_validators(1..4);
+    let output =
+        network.run_client("reconfigure submit --directory . --channel changes/1-1 --wait 90");
+    assert!(
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("--allow-history-loss"),
+        "known issue: submit does not notice that member 0 is the only remaining holder: {output:?}"
+    );
+}
+
+/// Starts five validators, and waits until the first `pruning_count` of them have pruned blocks.
+fn start_pruned_network(pruning_count: usize) -> TestNetwork {
+    let mut network =
+        TestNetwork::initialize(&["--transfer-lifetime-ms", "1000", "--validators", "5"]);
+    for index in 0..pruning_count {
+        network.edit_config(index, |config| {
+            config.retention_hours = "0.001".parse().ok()
+        });
+    }
+    network.start_validators(0..5);
+    wait_until("the validators with a period have pruned", || {
+        (0..pruning_count).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
+    });
+    network
 }
