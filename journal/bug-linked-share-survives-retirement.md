@@ -18,3 +18,8 @@ A file that does not load at that moment is left alone.
 ## Test
 
 `share_that_is_linked_with_key_file_is_erased_only_once_it_is_retired`.
+
+## A failed erasure blocked the others
+
+If a link's target cannot be deleted, its directory must stay, so that the next attempt finds the link. The first version returned at that error, which also kept every other retired share.
+A model found that by reading. Now only that directory is skipped. `failed_erasure_behind_a_link_is_repeated_and_blocks_no_other_erasure` fails without this.

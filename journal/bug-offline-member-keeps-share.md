@@ -33,3 +33,14 @@ or of which at most f peers still have the address and the identity key that it 
 
 `member_that_was_down_at_its_removal_erases_its_share` has the assertion that was expected to fail before. `refused_member_that_has_not_left_reports_its_share_and_keeps_it` covers the report.
 `known_issue_removed_member_that_reaches_only_f_peers_erases_its_share` is expected to fail.
+
+## Notices of an abandoned branch
+
+A model found by reading that notices skipped the branch check of other handovers. If a recovery had abandoned a removal, f hostile peers and one honest peer on that branch made a current member leave its epoch.
+`notices_of_an_abandoned_branch_do_not_remove_a_member` shows that. The machine now counts no such notice. The driver, which erased on its own count, waits until the machine has entered a notice's epoch.
+No test runs the driver against an abandoned branch.
+
+The machine still counts notices that differ, and verifies only the one that it follows. One of more than f senders is honest, and a removal on the member's own branch is permanent. A peer that is merely outdated holds no removal of a current member.
+
+Two limits remain. A member whose log ends before the recovery, and which has no report of the new branch, cannot tell that the removal was abandoned, and erases its share.
+A removed member whose own log is on an abandoned branch ignores the true notices, and only reports its share.

@@ -170,6 +170,8 @@ impl EpochManager {
     fn add_departure_notice(&mut self, from: Sender, handover: &Handover) -> bool {
         let epoch = &mut self.epoch;
         (handover.configuration.change).has_departed(self.setup.member)
+            // An honest sender can be on an abandoned branch.
+            && !(self.role.get_log()).is_handover_abandoned(self.role.get_io(), handover)
             && epoch.configuration.change.find_index(from.member).is_some()
             && epoch.removal_senders.insert(from.member)
             && epoch.removal_senders.len() >= epoch.network.get_honest_threshold()

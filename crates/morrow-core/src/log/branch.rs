@@ -112,9 +112,14 @@ impl Log {
     /// Returns whether `handover` is on the current branch. `responders` have answered the survey
     /// from a later epoch.
     pub fn accepts_handover(&self, io: &Io, handover: &Handover, responders: ValidatorSet) -> bool {
-        let (filter, header) = (&self.sync.downloads.filter, &handover.certified.header);
         (!self.is_survey_open(io) || self.has_agreement(io, responders))
-            && !filter.is_abandoned(&io.network, header, &handover.lane_indexes)
+            && !self.is_handover_abandoned(io, handover)
+    }
+
+    /// Returns whether the log or the verified reports place `handover` on another branch.
+    pub fn is_handover_abandoned(&self, io: &Io, handover: &Handover) -> bool {
+        let (filter, header) = (&self.sync.downloads.filter, &handover.certified.header);
+        filter.is_abandoned(&io.network, header, &handover.lane_indexes)
     }
 
     /// Returns the unverified certificate of the last `block` of `from`, if the log may follow it.

@@ -67,6 +67,8 @@ type Filter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
 pub struct Cluster {
     pub network: Network,
     pub genesis: Arc<Configuration>,
+    /// The configuration that a new peer table must have, if not that of genesis.
+    pub expected_configuration: Option<Arc<Configuration>>,
     /// What the keyrings hold. Jobs run with `verifier`, which a test may replace.
     genesis_verifier: Arc<KeySet<Model>>,
     pub verifier: KeySet<Model>,
@@ -146,6 +148,7 @@ impl Cluster {
             job_duration: Duration::ZERO,
             running_jobs: VecDeque::new(),
             filter: Box::new(|_, _, _| true),
+            expected_configuration: None,
             in_flight: VecDeque::new(),
             time: Duration::ZERO,
             counter: 0,
@@ -481,7 +484,10 @@ impl Cluster {
     fn apply_output(&mut self, index: usize, output: MemberOutput) {
         let process = self.nodes[index].process.as_mut().unwrap();
         match output {
-            Output::Peers(table) => assert_eq!(table.configuration, self.genesis),
+            Output::Peers(table) => {
+                let expected = self.expected_configuration.as_ref();
+                assert_eq!(&table.configuration, expected.unwrap_or(&self.genesis));
+            }
             Output::Send { to, message } => self.send(index, Some(to.as_usize()), message.message),
             Output::Broadcast(message) => self.send(index, None, message.message),
             Output::BroadcastExcept { excluded, message } => {

@@ -99,13 +99,14 @@ pub fn erase_retired_secrets(
         None => current.change.has_departed(member),
     };
     let card_result = erase_cards(config, current, status);
-    // After a failure, the share's directory must stay for the next attempt to follow its link.
-    erase_relocated_shares(config, current, keys)?;
-    let mut result = card_result.and(erase_later_shares(
+    let mut failed_paths = Vec::new();
+    let relocated_result = erase_relocated_shares(config, current, keys, &mut failed_paths);
+    let mut result = card_result.and(relocated_result).and(erase_later_shares(
         config,
         current,
         status,
         retires_undated_shares,
+        &failed_paths,
     ));
     if current.retires_sharing(genesis) {
         result = result.and(erase_genesis_share(config, genesis));
@@ -146,10 +147,12 @@ fn erase_genesis_share(config: &Config, genesis: &Arc<Configuration>) -> Result<
 
 /// Erases a retired share of a later epoch where the deletion of its directory would miss it: at
 /// `key_file`, and behind a link. Either may since hold another share, so its contents decide.
+/// Adds the path of each share whose erasure fails to `failed_paths`.
 fn erase_relocated_shares(
     config: &Config,
     current: &Configuration,
     keys: &MemberKeys,
+    failed_paths: &mut Vec<PathBuf>,
 ) -> Result<()> {
     let is_retired = |share: &&StoredShare| {
         share.path != config.key_file && current.retires_sharing(&share.configuration)
@@ -165,6 +168,7 @@ fn erase_relocated_shares(
         let link = Some(&share.path).filter(|path| path.is_symlink());
         let paths = link.into_iter().chain([&config.key_file]);
         process_all(paths.filter(holds_share), |path| delete_secret(path))
+            .inspect_err(|_| failed_paths.push(share.path.clone()))
     })
 }
 
@@ -259,8 +263,12 @@ fn erase_later_shares(
     current: &Configuration,
     status: ShareStatus,
     retires_undated_shares: bool,
+    failed_paths: &[PathBuf],
 ) -> Result<()> {
-    process_all(list_share_directories(config)?, |directory| {
+    let mut directories = list_share_directories(config)?;
+    // After a failure, the share's directory must stay for the next attempt to follow its link.
+    directories.retain(|directory| !failed_paths.contains(&directory.join(KEY_FILE_NAME)));
+    process_all(directories, |directory| {
         // `finish` writes the configuration before the key file, so this test must come first.
         let has_key_file = directory.join(KEY_FILE_NAME).exists();
         let is_retired = match (

@@ -1,6 +1,6 @@
 //! What a validator's keyring erases, keeps and reports when its files are lost or restored.
 
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use morrow_crypto::SigningKey;
 use morrow_dkg::{CardState, MemberSecret};
@@ -307,4 +307,26 @@ fn marked_share_of_genesis_is_erased_without_its_wrapping_key() {
     let keyring = directory.load_keyring();
     keyring.erase_retired_keys(&current);
     assert!(!config.key_file.exists() && !keyring.has_retired_keys());
+}
+
+#[test]
+fn failed_erasure_behind_a_link_is_repeated_and_blocks_no_other_erasure() {
+    // File modes bind root only without its capabilities, which are per thread.
+    let mut capabilities = rustix::thread::capabilities(None).unwrap();
+    capabilities.effective.remove(capabilities.permitted);
+    rustix::thread::set_capabilities(None, capabilities).unwrap();
+
+    let (directory, target_directory) = (KeyDirectory::create(), tempfile::tempdir().unwrap());
+    let link = directory.save_share(1).1.join("validator.key");
+    let target = target_directory.path().join("share.key");
+    fs::rename(&link, &target).unwrap();
+    symlink(&target, &link).unwrap();
+    let (unlinked_share, current) = (directory.save_share(2).1, directory.save_share(3).0);
+    let keyring = directory.load_keyring();
+    for (mode, is_kept) in [(0o500, true), (0o700, false)] {
+        fs::set_permissions(&target_directory, fs::Permissions::from_mode(mode)).unwrap();
+        keyring.erase_retired_keys(&current);
+        assert_eq!([target.exists(), keyring.has_retired_keys()], [is_kept; 2]);
+        assert!(!unlinked_share.exists() && !directory.config.key_file.exists());
+    }
 }

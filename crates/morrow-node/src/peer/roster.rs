@@ -238,6 +238,12 @@ impl Roster {
             .await;
     }
 
+    /// Waits until the current epoch has one of the `expected` configurations.
+    pub async fn wait_for_configuration(&self, expected: &[Arc<Configuration>]) {
+        self.wait_until(|state| expected.contains(&state.table.configuration))
+            .await;
+    }
+
     async fn wait_until(&self, condition: impl FnMut(&State) -> bool) {
         let result = self.state.subscribe().wait_for(condition).await.map(drop);
         result.expect("the roster holds the sender");

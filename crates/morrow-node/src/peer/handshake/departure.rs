@@ -3,14 +3,14 @@
 //! A departed identity is never admitted to the peer protocol. It can open a connection of another
 //! kind, from which nothing is read, and on which it gets only the handover that removed it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use morrow_core::{Input, Keyring, Sender};
 use morrow_crypto::PublicKey;
-use morrow_types::{Envelope, Handover, MemberId, Message, encode, get_fault_count};
+use morrow_types::{Configuration, Envelope, Handover, MemberId, Message, encode, get_fault_count};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{StartHandshake, TlsConnector};
@@ -31,8 +31,8 @@ pub struct DepartureNotices {
     snapshot: SnapshotCell,
     inputs: InputSender,
     sent_at: Mutex<BTreeMap<MemberId, Instant>>,
-    /// The peers that have proved this validator's removal.
-    witnesses: Mutex<BTreeSet<MemberId>>,
+    /// The peers that have proved this validator's removal, each with the configuration that it sent.
+    witnesses: Mutex<BTreeMap<MemberId, Arc<Configuration>>>,
 }
 
 impl DepartureNotices {
@@ -76,7 +76,7 @@ impl DepartureNotices {
             ..
         } = &*self.setup;
         let current = keyring.roster.get_configuration();
-        let is_needed = keyring.roster.is_refused() && !self.witnesses.lock().contains(&peer);
+        let is_needed = keyring.roster.is_refused() && !self.witnesses.lock().contains_key(&peer);
         let Some(sender) = current.change.find_member(peer).filter(|_| is_needed) else {
             return Ok(());
         };
@@ -97,10 +97,16 @@ impl DepartureNotices {
                 && handover.get_epoch() >= current.change.epoch,
             "the handover does not remove this member"
         );
-        self.witnesses.lock().insert(peer);
-        if self.witnesses.lock().len() > get_fault_count(current.change.members.len()) {
-            let (keyring, configuration) = (keyring.clone(), handover.configuration.clone());
-            tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
+        (self.witnesses.lock()).insert(peer, handover.configuration.clone());
+        let configurations = Vec::from_iter(self.witnesses.lock().values().cloned());
+        if configurations.len() > get_fault_count(current.change.members.len()) {
+            let keyring = keyring.clone();
+            tokio::spawn(async move {
+                // Only the machine can detect an abandoned branch, whose epoch it does not enter.
+                keyring.roster.wait_for_configuration(&configurations).await;
+                let configuration = keyring.roster.get_configuration();
+                tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
+            });
         }
         let from = Sender::from(sender);
         let message = Envelope {
