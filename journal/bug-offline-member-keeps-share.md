@@ -44,3 +44,4 @@ The machine still counts notices that differ, and verifies only the one that it 
 
 Two limits remain. A member whose log ends before the recovery, and which has no report of the new branch, cannot tell that the removal was abandoned, and erases its share.
 A removed member whose own log is on an abandoned branch ignores the true notices, and only reports its share.
+`known_issue_member_that_missed_a_recovery_ignores_its_abandoned_removal` shows the first, and is expected to fail.

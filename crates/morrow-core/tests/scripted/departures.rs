@@ -68,3 +68,28 @@ fn notices_of_an_abandoned_branch_do_not_remove_a_member() {
     let epochs = [3, 2].map(|from| send_notice(&mut cluster, from, &removal));
     assert_eq!(epochs, [0, 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_member_that_missed_a_recovery_ignores_its_abandoned_removal() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    start_validators(&mut cluster);
+    let removal = create_removal(&mut cluster);
+    (0..4).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(100);
+    for index in 1..4 {
+        VoteLog::mark_lost(cluster.nodes[index].disk.clone()).unwrap();
+        cluster.nodes[index].accepts_lost_votes = true;
+    }
+    cluster.set_filter(|from, to, _| from != 0 && to != 0);
+    start_validators(&mut cluster);
+    assert!(
+        cluster
+            .get_status(1)
+            .view
+            .has_recovery_since(cluster.get_status(0).view)
+    );
+    cluster.expected_configuration = Some(removal.configuration.clone());
+    let epochs = [3, 2].map(|from| send_notice(&mut cluster, from, &removal));
+    assert_eq!(epochs, [0, 0], "known issue");
+}
