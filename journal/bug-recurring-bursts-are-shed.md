@@ -14,3 +14,8 @@ Only a new peak of the backlog counts. Three periods without one, or one in whic
 ## Tests
 
 `recurring_bursts_that_drain_are_not_shed` in `morrow-client`.
+
+## Still open
+
+The finder's script later failed in 2 of 6 runs on 1866875, and in 3 of 10 on 9fa4e00, each beside other networks on one machine. In the four failed runs whose output was read, 666 to 3,208 of 42,000 transfers ended as `unknown`.
+The cause is not known, and no test shows it yet.

@@ -38,3 +38,5 @@ The simulated reference load got no `busy`, and its p99 was 1,346 ms before and 
 
 `slow-validators.toml` in `morrow-sim` requires an outcome for every transfer. `known_issue_overload_of_slow_links_delays_some_receipts` and
 `known_issue_slow_processors_hold_transfers_without_an_outcome` are expected to fail.
+
+On 9fa4e00 and an idle machine, the finder's script left 75,599 of 546,000 transfers without an outcome, in one run.
