@@ -1,6 +1,6 @@
 # An abandoned certificate can get enough witnesses
 
-Found by a model that fixed recovery, by reading. **This bug is open.**
+Found by a model that fixed recovery, by reading. **It is narrowed.**
 
 ## How it shows
 
@@ -11,14 +11,25 @@ The recipients then wait for finalized blocks that they must refuse. Blocks stal
 
 After a recovery, a certificate counts once f + 1 validators have sent it. A peer on another branch is no witness, but only its header shows its branch.
 
-## Options
+## Fix
 
-None was built.
+A witness counts only once it has shown a log that fits. Its earlier votes and certificates wait, and count from then on.
 
-- Count a witness only after its header. A validator has no header of the new branch before that branch's first block, which itself needs certificates.
-- Require 2f + 1 witnesses. A certificate may have only f + 1 honest signers, so hostile ones could stall every view.
-- Sign the branch id in each vote. That removes the cause, but changes the signed statements.
+This had been rejected because no header of the new branch exists before its first block. But the header of the last kept block fits too. Until the own log lists a recovery, a peer's health answer is enough,
+because any header would have preceded it.
 
-## Test
+Requiring 2f + 1 witnesses would let hostile members stall every view, because a certificate may have only f + 1 honest signers.
 
-`known_issue_abandoned_certificate_with_enough_witnesses_stalls_blocks` in `crates/morrow-core/tests/scripted/recovery.rs`. It injects the messages in that order; no run of real processes has shown it.
+## What remains
+
+A returning validator's log also fits if it has the abandoned certificates and none of their blocks, or if the new branch has no block yet. Its messages are then those of a current validator that is ahead in views,
+whose certificates the others must accept. Only a branch id in each signed statement would separate the two. The votes that start a branch precede its id, so that needs a further agreement, and it was not built.
+
+## Cost
+
+After a start, a peer's certificate can wait for one more round trip. Certificates that the validator forms from votes never wait.
+
+## Tests
+
+`returning_validator_is_no_witness_before_its_header`, and the expected failure `known_issue_returning_validator_without_abandoned_blocks_is_no_witness`, in `crates/morrow-core/tests/scripted/recovery.rs`.
+Both inject the messages; no run of real processes has shown the bug.

@@ -14,7 +14,7 @@ Each recovery also skips 2^31 of an epoch's 2^36 views, and moves could use all 
 ## Fix
 
 - An observer restores the evicted ids. The first block of the oldest listed branch is identified by its id, and lists 14 evicted recoveries. Repeating that step yields the whole history.
-- A validator fetches old blocks newest first. It takes a block of an evicted branch by the digest in its successor, and waits for as long as that successor is being downloaded.
+- A validator restores them in the same way, when it needs a block whose digest it does not know. The first fix relied on digests alone, which [caused a bug](bug-repair-takes-abandoned-block.md).
 - A move without a flag leaves the last 8 recoveries of an epoch. `/readyz` and `/safez` then name the flag and the change of epoch that renews the count. They also say when no recovery is left.
 
 ## Options
@@ -24,11 +24,7 @@ An observer reads forward, so links alone would let it follow an abandoned branc
 
 ## What stays open
 
-These all need more than 16 recoveries.
-
-- A validator does not restore evicted ids, and does not know the expected digest of every block that it repairs. If a hostile peer supplies an abandoned block of an evicted branch, storage refuses it and the validator exits.
-  By reading, the block is stored if its successor is neither stored nor being downloaded. Test of the first case: `known_issue_abandoned_block_of_an_evicted_branch_stops_a_repair`.
-- By reading: a validator whose log ends in an evicted branch counts as abandoned, and `observe --import` refuses such a branch below stored blocks that have evicted it.
+By reading: after more than 16 recoveries, a validator whose log ends in an evicted branch counts as abandoned, and `observe --import` refuses such a branch below stored blocks that have evicted it.
 
 ## Cost
 

@@ -22,12 +22,12 @@ The status page mentions that message.
 The refused validator now asks each peer for a [departure notice](../docs/epochs.md#peer-access). That connection ends after TLS and one answer, so the departed identity never reaches the peer protocol.
 
 The notice is the handover that removed the member, and genesis verifies it. A share must also outlive the handover until a later block is durable. That block's header would prove it,
-but may be pruned, and the latest header would let a departed member watch the network's traffic. So a peer answers only if it has such a block, and the member waits for more than f answers.
+but may be pruned, and the latest header would let a departed member watch the network's traffic. So a peer answers only if it has such a block, and the member waits for enough answers: more than f at first, and now more than 2f.
 
 ## Cost and limits
 
 A departed member can fetch one handover every 5 s from each validator. Nothing reaches a machine that stays off. The operator must also delete the key directory of a validator that does not dial,
-or of which at most f peers still have the address and the identity key that it knows.
+or of which at most 2f peers still have the address and the identity key that it knows.
 
 ## Tests
 
@@ -40,8 +40,15 @@ A model found by reading that notices skipped the branch check of other handover
 `notices_of_an_abandoned_branch_do_not_remove_a_member` shows that. The machine now counts no such notice. The driver, which erased on its own count, waits until the machine has entered a notice's epoch.
 No test runs the driver against an abandoned branch.
 
-The machine still counts notices that differ, and verifies only the one that it follows. One of more than f senders is honest, and a removal on the member's own branch is permanent. A peer that is merely outdated holds no removal of a current member.
+A member whose log ended before the recovery, and which had no report of the new branch, still erased its share. An abandoned branch can have 2f reporters: f hostile ones, and f that missed the recovery.
+So the machine and the driver now need 2f + 1 notices. `member_that_missed_a_recovery_ignores_its_abandoned_removal` failed before that.
+The price is liveness: if f members are silent, the removed one only reports its share. [Erasure after an ordinary handover](bug-abandoned-handover-erases-share.md) had the same fault.
 
-Two limits remain. A member whose log ends before the recovery, and which has no report of the new branch, cannot tell that the removal was abandoned, and erases its share.
+The machine still counts notices that differ, and verifies only the one that it follows. One of the senders is honest and on the current branch, where a removal is permanent.
 A removed member whose own log is on an abandoned branch ignores the true notices, and only reports its share.
-`known_issue_member_that_missed_a_recovery_ignores_its_abandoned_removal` shows the first, and is expected to fail.
+
+## Why fewer peers cannot be enough
+
+Take two runs in which a member was down, and then reaches the same f peers, which send the same certified removal. In the first, they are honest and the removal stands.
+In the second, they are hostile, a recovery has abandoned the removal, and the share is one of the n - f that the network needs. The member has the same disk and the same messages in both.
+So any rule that erases in the first run loses a current share in the second. A kept share is reported, and its operator can delete it; an erased one is gone.

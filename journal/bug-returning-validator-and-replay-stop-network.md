@@ -23,7 +23,7 @@ Always requiring a quorum is simpler. But one silent member of four would then k
 
 After a second restore, a validator with blocks from in between exits only once a quorum has answered. Until then it is not ready.
 
-By reading, a returning validator still counts as a witness until its header has arrived. If it sends a certificate of a reused view in that time, f hostile members can complete the witnesses and stall blocks until `--discard-above-height`.
+A returning validator still counted as a witness until its header had arrived; see `bug-abandoned-certificate-gets-enough-witnesses.md`.
 
 ## Test
 

@@ -36,6 +36,13 @@ With the rule forced on from genesis, a sweep of 1,500 simulated runs had no fai
 Until the network passes the reused views, a hostile member that kept a validator's old votes can make it recover at its next start, as after a lost disk. After a restart of more than f validators, blocks then need `--accept-lost-votes`.
 Requiring f + 1 reporters at a start too would let more undeclared restores vote twice, which is worse. `known_issue_replayed_vote_makes_a_starting_validator_recover` runs this case.
 
+No rule at the starting validator can do better. Take two runs in which its log ends in view v, all validators restart, and one peer shows its nullify vote for v + 1.
+In the first, that vote is from the first restore, and the peer is hostile. In the second, a quorum has returned to snapshots, and the peer is the honest survivor.
+Signatures are deterministic and a nullify vote names no block, so the disk and the messages are the same bytes. The second run needs a recovery, or the quorum could finalize a view that it has nullified.
+
+The two restores would have to sign different bytes. Their disks are equal, so that takes fresh input on which a quorum agrees before its first vote, such as a number that the operators choose for each restore.
+An operator who repeated a number would get today's behavior, and one who mistyped it a stalled recovery. It was not built.
+
 A guess that such votes also frame their signer was wrong in a scripted run: a relayed proof counts only if f + 1 peers accuse the signer.
 
 ## Test

@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use morrow_crypto::Digest;
 use morrow_types::{Height, Inventory, RangeList, RetainedHistory};
 use rangemap::RangeInclusiveSet;
 
@@ -19,6 +20,15 @@ impl BlockReader {
     pub fn find_held_height(&self, max_height: Height) -> Height {
         let run = self.store.get_catalog().find_previous_run(max_height.0);
         Height(run.map_or(0, |run| *run.end()))
+    }
+
+    /// Returns the digest that the successor of `height` names, if its header is readable. It marks
+    /// no damage, because the caller would not have that block repaired.
+    pub fn read_required_digest(&self, height: Height) -> Option<Digest> {
+        let Height(next_height) = height.plus(1);
+        let (entry, _) = self.store.find_entry(next_height).ok()??;
+        let head = self.store.read_head(next_height, entry.ok()?).ok()?;
+        Some(head.certified.header.previous)
     }
 
     /// Returns the inventory without its handovers. It reads no file.

@@ -107,11 +107,16 @@ pub fn open(
     let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence, &epochs)?;
     let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
     let reader = BlockReader { store };
+    let missing = reader.get_missing();
+    let required_digests = (missing.iter())
+        .filter_map(|gap| Some((*gap.end(), reader.read_required_digest(*gap.end())?)))
+        .collect();
     let restored = Restored {
         log,
         checkpoint,
         window,
-        missing: reader.get_missing(),
+        missing,
+        required_digests,
         batches,
         batch_loss_view,
         evidence,

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::Digest;
 
 use crate::{
     Batch, Certificate, CertifiedHeader, DurableBlock, Evidence, Handover, Height, Package,
@@ -150,6 +151,8 @@ pub struct Restored {
     pub window: Vec<WindowBlock>,
     /// Heights below the checkpoint that are neither stored intact nor pruned by retention.
     pub missing: Vec<RangeInclusive<Height>>,
+    /// The last height of each missing range, with the digest that its stored successor names.
+    pub required_digests: Vec<(Height, Digest)>,
     /// Batches whose index is above their lane's index in the checkpoint.
     pub batches: Vec<Arc<Batch>>,
     /// The highest view of the vote log when storage last lost batches, if it ever did.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use morrow_types::{
     Channel, Envelope, EpochRecord, EpochStatus, Handover, Inventory, MemberId, Message, Package,
+    get_branch_threshold, get_fault_count,
 };
 
 use super::manager::EpochManager;
@@ -166,7 +167,7 @@ impl EpochManager {
     }
 
     /// A member that its peers refuse can neither ask nor survey them, and gets their notices from
-    /// the driver. Returns whether `handover` is a new notice, and more than f members have sent one.
+    /// the driver. Returns whether `handover` is a new notice, and more than 2f members have sent one.
     fn add_departure_notice(&mut self, from: Sender, handover: &Handover) -> bool {
         let epoch = &mut self.epoch;
         (handover.configuration.change).has_departed(self.setup.member)
@@ -174,15 +175,35 @@ impl EpochManager {
             && !(self.role.get_log()).is_handover_abandoned(self.role.get_io(), handover)
             && epoch.configuration.change.find_index(from.member).is_some()
             && epoch.removal_senders.insert(from.member)
-            && epoch.removal_senders.len() >= epoch.network.get_honest_threshold()
+            && epoch.removal_senders.len() >= get_branch_threshold(epoch.network.validator_count)
+    }
+
+    /// Returns how many known peers must be running while the epoch of `handover` has a quorum.
+    fn count_required_peers(&self, handover: &Handover) -> usize {
+        let next = &handover.configuration.change;
+        let remaining = self
+            .epoch
+            .configuration
+            .change
+            .members
+            .iter()
+            .filter(|member| {
+                next.find_member(member.id)
+                    .is_some_and(|other| other.identity == member.identity)
+            });
+        remaining
+            .count()
+            .saturating_sub(get_fault_count(next.members.len()) + 1)
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
-        let responders = self.epoch.exchange.ahead_members;
-        let is_accepted =
-            (self.role.get_log()).accepts_handover(self.role.get_io(), &handover, responders);
         let is_accepted = match self.epoch.exchange.asked.remove(&from) {
-            true => is_accepted,
+            true => self.role.get_log().accepts_handover(
+                self.role.get_io(),
+                &handover,
+                self.epoch.exchange.ahead_members,
+                self.count_required_peers(&handover),
+            ),
             false => self.add_departure_notice(from, &handover),
         };
         if is_accepted

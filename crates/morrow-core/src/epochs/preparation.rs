@@ -135,9 +135,12 @@ impl EpochManager {
 
     /// The old shares stay until the new ones have certified a block. A member that lacks its share
     /// keeps the secrets that it needs to obtain it, so its arrival starts another erasure.
+    ///
+    /// A recovery may have abandoned that block, so a quorum must also be running in the epoch.
     pub(super) fn retire_previous_epoch(&mut self) {
         let (now, epoch) = (self.now.monotonic, &mut self.epoch);
         if epoch.handover.is_none()
+            || epoch.confirmed_members.len() + 1 < epoch.network.quorum
             || self.role.get_log().sync.network_height <= epoch.network.get_handover_height()
         {
             return;

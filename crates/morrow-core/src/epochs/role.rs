@@ -62,6 +62,13 @@ impl Role {
         }
     }
 
+    pub fn get_log_mut(&mut self) -> &mut Log {
+        match self {
+            Self::Voter(machine) => machine.get_validator_mut().get_log_mut(),
+            Self::Follower(follower) => &mut follower.log,
+        }
+    }
+
     pub fn get_floors(&self) -> VoteFloors {
         match self {
             Self::Voter(machine) => machine.get_validator().get_floors(),

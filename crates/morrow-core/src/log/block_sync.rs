@@ -144,6 +144,17 @@ impl BlockSync {
         height.map_or(Height(0), |height| self.network_height.min(*height))
     }
 
+    /// Removes and returns a downloaded block up to `max_height` that waits for no other.
+    pub(super) fn take_history_block(
+        &mut self,
+        io: &Io,
+        max_height: Height,
+    ) -> Option<Arc<DurableBlock>> {
+        self.downloads.take_block(|height| {
+            height <= max_height && !self.history.awaits_successor(height, io.network.quorum)
+        })
+    }
+
     /// Writes an older block if storage lacks it.
     pub(super) fn store_history(&mut self, io: &mut Io, block: Arc<DurableBlock>) {
         let header = block.certified.header;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    BranchPosition, Certificate, Checkpoint, Handover, Height, Message, Offense, Subject,
+    BranchPosition, Certificate, Checkpoint, Handover, Height, Message, Network, Offense, Subject,
     ValidatorIndex, ValidatorSet, View, hash_lane_indexes,
 };
 
@@ -62,8 +62,16 @@ impl Log {
         self.has_recovery || self.is_survey_open(io)
     }
 
+    /// An isolated validator may reach only holders of an abandoned branch, so time alone does not
+    /// end the survey. Any quorum includes an honest member that took part in the latest recovery.
     pub fn is_survey_open(&self, io: &Io) -> bool {
-        io.now < self.survey.deadline
+        self.survey.is_open(io, io.network.quorum - 1)
+    }
+
+    /// Records that `peer` has sent a message of any epoch.
+    #[inline]
+    pub fn record_contact(&mut self, network: &Network, peer: ValidatorIndex, now: Duration) {
+        self.survey.record_contact(network, peer, now);
     }
 
     /// Returns whether a peer's durability certificate for `subject` counts only with its header.
@@ -94,7 +102,7 @@ impl Log {
     pub fn record_responder(&mut self, io: &Io, peer: ValidatorIndex) {
         self.survey.responders.insert(peer);
         if self.is_survey_open(io) && self.has_agreement(io, self.survey.responders) {
-            self.survey.deadline = Duration::ZERO;
+            self.survey.is_complete = true;
         }
     }
 
@@ -109,10 +117,31 @@ impl Log {
         self.survey.conflicting_peers.contains(peer)
     }
 
+    /// Returns this validator and the peers that have shown a log which fits its own. Once the log
+    /// lists a recovery, only a header shows that, because a peer that missed the recovery sends none.
+    pub fn get_eligible_witnesses(&self, io: &Io) -> ValidatorSet {
+        let peers = match self.tip.clock.recoveries.iter_heights().next() {
+            Some(_) => self.survey.header_senders,
+            None => self.survey.responders,
+        };
+        let mut witnesses = peers.subtract(self.survey.conflicting_peers);
+        witnesses.insert(io.index);
+        witnesses
+    }
+
     /// Returns whether `handover` is on the current branch. `responders` have answered the survey
-    /// from a later epoch.
-    pub fn accepts_handover(&self, io: &Io, handover: &Handover, responders: ValidatorSet) -> bool {
-        (!self.is_survey_open(io) || self.has_agreement(io, responders))
+    /// from a later epoch. `peer_count` known peers are certain to be running if that epoch is current.
+    pub fn accepts_handover(
+        &self,
+        io: &Io,
+        handover: &Handover,
+        responders: ValidatorSet,
+        peer_count: usize,
+    ) -> bool {
+        let is_open = self
+            .survey
+            .is_open(io, peer_count.min(io.network.quorum - 1));
+        (!is_open || self.has_agreement(io, responders))
             && !self.is_handover_abandoned(io, handover)
     }
 
@@ -155,6 +184,7 @@ impl Log {
             has_conflict: own_blocks.any(|own| own.conflicts_with(&position)),
             recoveries: position.recoveries,
         };
+        self.survey.header_senders.insert(from);
         if report.has_conflict {
             self.survey.conflicting_peers.insert(from);
         } else {

@@ -99,8 +99,10 @@ impl Log {
     pub fn start_downloads(&mut self, io: &mut Io, is_sequencing: bool) {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
+        // A handover raises the target, and can be accepted from fewer peers than the survey needs.
+        let may_advance = !self.is_survey_open(io);
         let sync = &mut self.sync;
-        sync.downloads.filter.tip = self.tip.to_position();
+        sync.downloads.filter.set_tip(self.tip.to_position());
         sync.expire_requests(io, &self.tip);
         sync.history.record_sync(io.get_data_counts().synced);
         while sync
@@ -119,8 +121,9 @@ impl Log {
         };
         let mut heights = Vec::new();
         if let Some(height) = sync.jump_height {
-            heights.push(height);
-        } else if sync.network_height > durable_height
+            heights.extend(may_advance.then_some(height));
+        } else if may_advance
+            && sync.network_height > durable_height
             && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
                 || !sync.is_window_complete()
                 || !is_sequencing
@@ -141,8 +144,10 @@ impl Log {
             let free_count = (count as usize).saturating_sub(heights.len()).max(1);
             if sync.is_window_complete() {
                 heights.extend(
-                    sync.history
-                        .list_next_heights(free_count.clamp(2, MAX_BACKFILL_COUNT)),
+                    sync.history.list_next_heights(
+                        free_count.clamp(2, MAX_BACKFILL_COUNT),
+                        io.network.quorum,
+                    ),
                 );
             } else {
                 heights.extend(
@@ -152,6 +157,15 @@ impl Log {
                         .map(Height),
                 );
             }
+        }
+        // Every unidentified block waits for this one, so it is more urgent.
+        let filter = &sync.downloads.filter;
+        if let Some(index) = heights.iter().position(|it| filter.is_unidentified(*it)) {
+            let height = filter
+                .recoveries
+                .find_first_listed_height()
+                .filter(|it| !heights.contains(it));
+            heights.splice(index..index, height);
         }
         let may_start = (sync.unsynced.len() as u64) < count;
         for (height, peer_count) in sync.downloads.update(io, &heights, may_start) {
@@ -176,7 +190,7 @@ impl Log {
         }
         let is_complete = self.sync.is_window_complete();
         let block = match is_complete {
-            true => self.sync.downloads.take_history_block(next_height.minus(1)),
+            true => self.sync.take_history_block(io, next_height.minus(1)),
             false => self
                 .sync
                 .downloads
@@ -255,7 +269,7 @@ impl Log {
         self.sync.jump_height = None;
         self.sync.recent_block_bytes = header.transfer_bytes;
         self.tip = Tip::from_block(&io.network, &header, &block.lane_indexes);
-        self.sync.downloads.filter.tip = self.tip.to_position();
+        self.sync.downloads.filter.set_tip(self.tip.to_position());
         if let Some(window) = &mut self.window {
             window.extend(&block.body.keys);
             window.expire(&io.network, header.timestamp_ms);

@@ -16,7 +16,11 @@ pub(crate) struct BranchReport {
 #[derive(Default)]
 pub(super) struct HeaderFilter {
     /// The last sequenced block.
-    pub tip: BranchPosition,
+    tip: BranchPosition,
+    /// The recoveries of `tip`, with the evicted ones that older blocks have restored.
+    pub recoveries: RecoveryHistory,
+    /// The height of the block that would restore further recoveries, if a quorum lacks it.
+    pub unavailable_height: Option<Height>,
     /// The height from which the latest recovery of this run resumes.
     pub recovery_height: Option<Height>,
     /// The digests that the log requires at lower heights, next to its gaps.
@@ -26,6 +30,20 @@ pub(super) struct HeaderFilter {
 }
 
 impl HeaderFilter {
+    pub fn set_tip(&mut self, tip: BranchPosition) {
+        if tip.recoveries != self.tip.recoveries {
+            self.recoveries.clone_from(&tip.recoveries);
+        }
+        self.tip = tip;
+    }
+
+    /// Returns whether neither the digest nor the branch id of the block at `height` is known yet.
+    pub fn is_unidentified(&self, height: Height) -> bool {
+        self.recoveries.is_branch_evicted(height)
+            && !self.digests.contains_key(&height)
+            && self.recoveries.find_first_listed_height() != self.unavailable_height
+    }
+
     /// Returns whether the block is on another branch than the log, or than f + 1 members whose
     /// branch includes the log.
     pub fn is_abandoned(
@@ -43,8 +61,11 @@ impl HeaderFilter {
         let has_conflict = match block.height > tip.height {
             true => tip.conflicts_with(&block) || omits_recovery,
             // Only the digest in its successor identifies such a block. Storage checks it too.
-            false if tip.recoveries.is_branch_evicted(block.height) => {
+            false if self.recoveries.is_branch_evicted(block.height) => {
                 block.recoveries.iter_heights().next() != tip.recoveries.iter_heights().next()
+            }
+            false if tip.recoveries.is_branch_evicted(block.height) => {
+                !self.recoveries.includes_block(&block)
             }
             // Another block at a sequenced height of the same branch must stop the validator.
             false => tip.has_other_branch(&block),

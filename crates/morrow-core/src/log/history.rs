@@ -1,8 +1,8 @@
 //! The blocks below the durable height that storage lacks, and whether peers can supply them.
 //!
 //! A missing range is fetched downward. A peer that refuses its last block names the highest lower
-//! block that it holds, which is fetched next and splits the range. A peer's store can have any
-//! gaps, so only such an answer shows that the peer lacks a whole range.
+//! block that it holds, which is fetched once a quorum lacks the last one, and splits the range. A
+//! peer's store can have any gaps, so only such an answer shows that the peer lacks a whole range.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -37,6 +37,11 @@ impl Refusals {
     fn excludes_range(&self, first_height: u64, peer_count: usize) -> bool {
         let lower_claims = (self.claims.values()).filter(|claim| claim.height < first_height);
         self.peer_count >= peer_count && lower_claims.count() >= peer_count
+    }
+
+    /// Returns whether this validator and the peers that have just refused are a `quorum`.
+    fn has_quorum(&self, quorum: usize) -> bool {
+        self.peer_count + 1 >= quorum
     }
 
     fn iter_claims_from(&self, first_height: u64) -> impl Iterator<Item = &HeldClaim> {
@@ -118,6 +123,17 @@ impl History {
 
     pub(super) fn is_missing(&self, height: Height) -> bool {
         self.missing.contains(&height.0)
+    }
+
+    /// Returns whether the block at `height` must wait for its successor, which names its digest.
+    /// It does not if a `quorum` lacks the last block of its range, which breaks the hash chain.
+    pub(super) fn awaits_successor(&self, Height(height): Height, quorum: usize) -> bool {
+        self.missing.get(&(height + 1)).is_some_and(|range| {
+            !self
+                .refusals
+                .get(range.end())
+                .is_some_and(|it| it.has_quorum(quorum))
+        })
     }
 
     /// Records that the block at `height` is safe once `write_count` data records are synced.
@@ -204,7 +220,7 @@ impl History {
 
     /// Returns up to `count` heights to fetch, those with the fewest failures first. Refused ones
     /// stay in the list, because a peer may return.
-    pub(super) fn list_next_heights(&self, count: usize) -> Vec<Height> {
+    pub(super) fn list_next_heights(&self, count: usize, quorum: usize) -> Vec<Height> {
         let is_new = |range: &&RangeInclusive<u64>| {
             (self.refusals.get(range.end())).is_none_or(|refusals| refusals.round_count == 0)
         };
@@ -212,8 +228,10 @@ impl History {
         let new_heights = new_ranges.flat_map(|range| range.clone().rev());
         let mut candidates = Vec::from_iter(new_heights.take(count).map(|height| (0, height)));
         for (range, refusals) in self.iter_refused() {
-            let claims = refusals.iter_claims_from(*range.start());
-            candidates.extend(claims.map(|claim| (claim.failure_count, claim.height)));
+            if refusals.has_quorum(quorum) {
+                let claims = refusals.iter_claims_from(*range.start());
+                candidates.extend(claims.map(|claim| (claim.failure_count, claim.height)));
+            }
             candidates.push((refusals.round_count, *range.end()));
         }
         candidates.sort_by_key(|(failure_count, _)| failure_count.div_ceil(FAILURES_PER_TURN));
@@ -232,7 +250,7 @@ mod tests {
         let mut history = History::default();
         history.add_missing(Height(1)..=Height(9));
         history.expire_through(Height(8), &RangeInclusiveSet::from_iter([3..=4]));
-        assert_eq!(history.list_next_heights(12), [9, 4, 3].map(Height));
+        assert_eq!(history.list_next_heights(12, 3), [9, 4, 3].map(Height));
     }
 
     #[test]
@@ -244,6 +262,6 @@ mod tests {
         for height in [20, 30].map(Height) {
             history.record_refusals(height, 2);
         }
-        assert_eq!(history.list_next_heights(2), [10, 30].map(Height));
+        assert_eq!(history.list_next_heights(2, 3), [10, 30].map(Height));
     }
 }

@@ -1,14 +1,15 @@
 //! Defers each consensus certificate until f + 1 validators are *witnesses* of its subject.
 //!
 //! An abandoned branch can have used the current views, and its certificates still verify. A
-//! witness has sent a vote or a certificate for the subject in this run. An honest one does that
-//! only on the current branch. Each certificate of that branch has f + 1 honest signers, which
-//! broadcast their votes before it forms, so on a stable network the wait ends within Δ.
+//! witness has sent a vote or a certificate for the subject in this run. It counts only while it is
+//! *eligible*, because an honest validator can return with an abandoned log. Each certificate of the
+//! current branch has f + 1 honest signers, which broadcast their votes before it forms, so on a
+//! stable network the wait ends within Δ.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use morrow_types::{Certificate, Network, Subject, ValidatorIndex, View};
+use morrow_types::{Certificate, Network, Subject, ValidatorIndex, ValidatorSet, View};
 
 /// The limit on unconfirmed subjects of one witness. A further one replaces its oldest.
 const MAX_SUBJECTS_PER_WITNESS: usize = 256;
@@ -20,6 +21,7 @@ pub(crate) struct WitnessFilter {
     /// Each witness's subjects in `unconfirmed`, oldest first.
     subjects: BTreeMap<ValidatorIndex, VecDeque<Subject>>,
     confirmed: BTreeSet<Subject>,
+    eligible: ValidatorSet,
     released: VecDeque<(ValidatorIndex, Arc<Certificate>)>,
 }
 
@@ -42,10 +44,7 @@ impl WitnessFilter {
             None
         });
         *deferred = certificate.or(deferred.take());
-        if witnesses.len() >= network.get_honest_threshold() {
-            self.confirmed.insert(subject);
-            self.release_subject(subject);
-        } else if subjects.len() > MAX_SUBJECTS_PER_WITNESS
+        if subjects.len() > MAX_SUBJECTS_PER_WITNESS
             && let Some(oldest) = subjects.pop_front()
             && let Some(witnesses) = self.unconfirmed.get_mut(&oldest)
         {
@@ -53,6 +52,32 @@ impl WitnessFilter {
             if witnesses.is_empty() {
                 self.unconfirmed.remove(&oldest);
             }
+        }
+        self.confirm_subject(network, subject);
+    }
+
+    /// Replaces the witnesses that count, also for the subjects that already wait.
+    pub fn set_eligible(&mut self, network: &Network, eligible: ValidatorSet) {
+        let added = eligible.subtract(std::mem::replace(&mut self.eligible, eligible));
+        for witness in added.iter() {
+            for subject in self.subjects.get(&witness).cloned().unwrap_or_default() {
+                self.confirm_subject(network, subject);
+            }
+        }
+    }
+
+    /// Releases the certificates of `subject` if it has f + 1 eligible witnesses.
+    fn confirm_subject(&mut self, network: &Network, subject: Subject) {
+        let witnesses = self
+            .unconfirmed
+            .get(&subject)
+            .into_iter()
+            .flat_map(BTreeMap::keys);
+        if witnesses.filter(|it| self.eligible.contains(**it)).count()
+            >= network.get_honest_threshold()
+        {
+            self.confirmed.insert(subject);
+            self.release_subject(subject);
         }
     }
 
@@ -93,6 +118,9 @@ mod tests {
     fn flood_of_subjects_is_bounded_and_evicts_no_other_witness() {
         let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
         let (network, mut filter) = (genesis.to_network(), WitnessFilter::default());
+        network
+            .iter_validators()
+            .for_each(|index| _ = filter.eligible.insert(index));
         let votes = [(0, 0)].into_iter().chain((1..1000).map(|view| (3, view)));
         for (witness, view) in votes.chain([(1, 0)]) {
             let subject = Subject::Nullify { view: View(view) };

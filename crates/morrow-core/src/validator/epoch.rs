@@ -68,6 +68,10 @@ impl Validator {
         &self.log
     }
 
+    pub(crate) fn get_log_mut(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
     pub(crate) fn get_floors(&self) -> VoteFloors {
         self.consensus.voter.get_floors()
     }

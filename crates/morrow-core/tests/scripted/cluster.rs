@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use morrow_core::{
@@ -49,17 +50,23 @@ pub struct Node {
     pub accepts_lost_votes: bool,
     /// The `--discard-above-height` of the next start.
     pub discard_height: Option<Height>,
+    pub has_erased_keys: Arc<AtomicBool>,
 }
 
 /// Holds the keys of genesis, which no scripted test replaces.
-struct GenesisKeyring(EpochKeys);
+struct GenesisKeyring {
+    keys: EpochKeys,
+    has_erased_keys: Arc<AtomicBool>,
+}
 
 impl Keyring for GenesisKeyring {
     fn load_keys(&self, _: &Configuration) -> Option<EpochKeys> {
-        Some(self.0.clone())
+        Some(self.keys.clone())
     }
 
-    fn erase_retired_keys(&self, _: &Configuration) {}
+    fn erase_retired_keys(&self, _: &Configuration) {
+        self.has_erased_keys.store(true, Ordering::Relaxed);
+    }
 }
 
 type Filter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
@@ -129,6 +136,7 @@ impl Cluster {
                 clock_error_ms: 0,
                 accepts_lost_votes: false,
                 discard_height: None,
+                has_erased_keys: Arc::default(),
             }
         };
         let create_verifier =
@@ -192,10 +200,13 @@ impl Cluster {
             min_epoch: 0,
             retention_ms: self.storage_options.retention_ms,
             genesis: self.genesis.clone(),
-            keyring: Arc::new(GenesisKeyring(EpochKeys {
-                verifier: self.genesis_verifier.clone(),
-                signer: Some(node.signer.clone()),
-            })),
+            keyring: Arc::new(GenesisKeyring {
+                keys: EpochKeys {
+                    verifier: self.genesis_verifier.clone(),
+                    signer: Some(node.signer.clone()),
+                },
+                has_erased_keys: node.has_erased_keys.clone(),
+            }),
             create_machine: Box::new(move |start| {
                 let limits = LaneLimits::new(&start.config.network);
                 let mut validator = Validator::with_rules(start, timing, limits);

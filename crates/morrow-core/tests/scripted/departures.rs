@@ -1,7 +1,9 @@
-//! Which departure notices make a member leave its epoch.
+//! Which peers can make a member leave its epoch and erase its share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use morrow_core::{Input, Sender};
 use morrow_storage::VoteLog;
 use morrow_types::*;
 
@@ -44,13 +46,13 @@ fn send_notice(cluster: &mut Cluster, from: usize, handover: &Handover) -> u64 {
 }
 
 #[test]
-fn member_leaves_after_notices_from_more_than_f_members() {
+fn member_leaves_after_notices_from_more_than_2f_members() {
     let mut cluster = Cluster::new(4, Parameters::default());
     start_validators(&mut cluster);
     let removal = create_removal(&mut cluster);
     cluster.expected_configuration = Some(removal.configuration.clone());
-    let epochs = [3, 3, 2].map(|from| send_notice(&mut cluster, from, &removal));
-    assert_eq!(epochs, [0, 0, 1]);
+    let epochs = [3, 3, 2, 1].map(|from| send_notice(&mut cluster, from, &removal));
+    assert_eq!(epochs, [0, 0, 0, 1]);
 }
 
 #[test]
@@ -69,9 +71,8 @@ fn notices_of_an_abandoned_branch_do_not_remove_a_member() {
     assert_eq!(epochs, [0, 0]);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_member_that_missed_a_recovery_ignores_its_abandoned_removal() {
+/// Returns a removal of member 0 that a recovery has abandoned while that member was cut off.
+fn abandon_removal() -> (Cluster, Handover) {
     let mut cluster = Cluster::new(4, Parameters::default());
     start_validators(&mut cluster);
     let removal = create_removal(&mut cluster);
@@ -90,6 +91,90 @@ fn known_issue_member_that_missed_a_recovery_ignores_its_abandoned_removal() {
             .has_recovery_since(cluster.get_status(0).view)
     );
     cluster.expected_configuration = Some(removal.configuration.clone());
+    (cluster, removal)
+}
+
+/// The handover lists no member under its known id, so nobody else is certain to answer.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_isolated_validator_ignores_an_abandoned_epoch_of_other_members() {
+    let (mut cluster, removal) = abandon_removal();
+    offer_handover(&mut cluster, &removal);
+    cluster.run_for(30_000);
+    assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+    assert!(!(cluster.sent.iter()).any(|it| matches!(it, (0, _, Message::GetBlock { .. }))));
+    assert_eq!(cluster.get_status(0).epoch, 0, "known issue");
+}
+
+#[test]
+fn member_that_missed_a_recovery_ignores_its_abandoned_removal() {
+    let (mut cluster, removal) = abandon_removal();
     let epochs = [3, 2].map(|from| send_notice(&mut cluster, from, &removal));
-    assert_eq!(epochs, [0, 0], "known issue");
+    assert_eq!(epochs, [0, 0]);
+}
+
+/// Member 0 gets `message` of epoch 1 from `from`.
+fn send_from_next_epoch(cluster: &mut Cluster, from: usize, message: Message) {
+    let from = Sender::from(&cluster.genesis.change.members[from]);
+    let message = Envelope::new(1, message);
+    cluster.handle(0, Input::Message { from, message });
+    cluster.run_for(500);
+}
+
+/// Cuts member 0 off, and returns a certified handover that keeps all members.
+fn isolate_before_handover(cluster: &mut Cluster) -> Handover {
+    start_validators(cluster);
+    let mut handover = create_removal(cluster);
+    Arc::make_mut(&mut handover.configuration).change = cluster.genesis.create_change();
+    let certified = &mut handover.certified;
+    certified.header.proposal = handover.configuration.compute_digest();
+    certified.certificate = cluster
+        .certify(certified.header.to_subject())
+        .signature
+        .vote;
+    cluster.set_filter(|from, to, _| from != 0 && to != 0);
+    cluster.run_for(100);
+    handover
+}
+
+/// Member 3 gives member 0 `handover` and the certificate of the next block.
+fn offer_handover(cluster: &mut Cluster, handover: &Handover) {
+    cluster.expected_configuration = Some(handover.configuration.clone());
+    let mut next = handover.certified.header;
+    next.height = next.height.plus(1);
+    for message in [
+        Message::Heartbeat(Progress::default()),
+        Message::Handover(Arc::new(handover.clone())),
+        Message::Certificate(cluster.certify(next.to_subject())),
+    ] {
+        send_from_next_epoch(cluster, 3, message);
+    }
+}
+
+#[test]
+fn isolated_member_erases_its_share_only_once_a_quorum_is_in_the_next_epoch() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    let handover = isolate_before_handover(&mut cluster);
+    offer_handover(&mut cluster, &handover);
+    cluster.run_for(30_000);
+    assert_eq!(cluster.get_status(0).epoch, 1);
+    assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+    let heartbeat = Message::Heartbeat(Progress::default());
+    send_from_next_epoch(&mut cluster, 2, heartbeat);
+    assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+}
+
+#[test]
+fn starting_member_takes_a_handover_only_once_it_reaches_enough_of_its_members() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    let handover = isolate_before_handover(&mut cluster);
+    cluster.cut_power(0);
+    cluster.start(0);
+    for (index, expected_epoch) in [(3, 0), (2, 1)] {
+        let heartbeat = Message::Heartbeat(Progress::default());
+        send_from_next_epoch(&mut cluster, index, heartbeat);
+        cluster.run_for(10_000);
+        offer_handover(&mut cluster, &handover);
+        assert_eq!(cluster.get_status(0).epoch, expected_epoch);
+    }
 }

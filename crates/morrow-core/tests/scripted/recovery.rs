@@ -1,7 +1,6 @@
 //! More than f validators lose state.
 
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use morrow_core::{Event, Input, Sender, VotingState};
@@ -215,6 +214,24 @@ fn replayed_certificates_of_an_abandoned_branch_change_nothing() {
 }
 
 #[test]
+fn abandoned_durability_certificate_in_a_restart_answer_changes_nothing() {
+    let (mut cluster, _) = abandon_branch(30_000);
+    for subject in cluster.list_certified(3) {
+        let answer = RestartAnswer {
+            nonce: [0; 16],
+            is_recovering: false,
+            has_copied_log: false,
+            certificate: Some(cluster.certify(subject)),
+            vote: None,
+        };
+        cluster.inject(3, 0, Message::RestartAnswer(Arc::new(answer)));
+    }
+    cluster.run_for(5000);
+    assert!(!has_diverged(&cluster, 0));
+    assert!(cluster.get_status(0).is_caught_up);
+}
+
+#[test]
 fn handover_of_one_member_does_not_end_a_recovered_epoch() {
     let (mut cluster, receipt) = abandon_branch(10_000);
     offer_abandoned_handover(&mut cluster, &receipt);
@@ -363,8 +380,7 @@ fn holder_of_an_abandoned_branch_never_jumps_to_the_current_one() {
 }
 
 /// Undeclared rollbacks of a quorum fork the log without a recovery view.
-#[test]
-fn next_block_must_extend_the_log_before_a_jump() {
+fn fork_without_recovery() -> Cluster {
     let mut cluster = start_cluster();
     let backups = take_backups(&cluster);
     order_transfer(&mut cluster);
@@ -374,6 +390,63 @@ fn next_block_must_extend_the_log_before_a_jump() {
         cluster.start(index);
     }
     cluster.run_for(JUMP_DISTANCE_MS);
+    cluster
+}
+
+/// Validator 0 lacks the blocks up to `last_missing_height`, and reaches only the hostile validator 2.
+#[test]
+fn restarted_backfill_follows_the_hash_chain_past_an_unrecorded_fork() {
+    for missing_count in [0, 1, 5] {
+        let mut cluster = fork_without_recovery();
+        let disk = cluster.nodes[3].disk.clone();
+        let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
+        let height = abandoned.get_height();
+        let last_missing_height = height.plus(missing_count);
+        cluster.cut_power(0);
+        cluster.nodes[0].disk.wipe();
+        cluster.set_filter(move |_, _, message| {
+            !matches!(message, Message::GetBlock { height, .. } if *height <= last_missing_height)
+        });
+        cluster.start(0);
+        cluster.run_until(|cluster| read_header(cluster, 0, last_missing_height.plus(1)).is_some());
+        cluster.cut_power(0);
+        cluster.set_filter(|from, to, _| from != 0 && to != 0);
+        cluster.start(0);
+        let refusal = Message::BlockUnavailable {
+            height: last_missing_height,
+            held_height: height,
+            last_height: cluster.get_status(2).durable_height,
+        };
+        for _ in 0..3 {
+            serve_abandoned_blocks(&mut cluster, 0, &abandoned);
+            cluster.inject(2, 0, refusal.clone());
+        }
+        assert_eq!(read_header(&cluster, 0, height), None);
+        cluster.heal();
+        cluster.run_until(|cluster| {
+            read_header(cluster, 0, height) == read_header(cluster, 1, height)
+        });
+    }
+}
+
+#[test]
+fn repair_follows_the_hash_chain_past_an_unrecorded_fork() {
+    let mut cluster = fork_without_recovery();
+    let disk = cluster.nodes[3].disk.clone();
+    let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
+    let height = abandoned.get_height();
+    let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
+    let digest = reader.read_required_digest(height).unwrap();
+    cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
+    cluster.handle(0, Input::RequiredDigest(height, digest));
+    cluster.handle(0, Input::BlockDamaged(height));
+    serve_abandoned_blocks(&mut cluster, 0, &abandoned);
+    assert_eq!(cluster.get_status(0).missing_block_count, 1);
+}
+
+#[test]
+fn next_block_must_extend_the_log_before_a_jump() {
+    let mut cluster = fork_without_recovery();
     cluster.start(3);
     let height = cluster.get_status(3).durable_height;
     cluster.run_until(|cluster| has_diverged(cluster, 3));
@@ -404,12 +477,11 @@ fn backfill_takes_no_block_of_an_abandoned_branch() {
     cluster.nodes[3].disk.wipe();
     cluster.start(3);
     serve_abandoned_blocks(&mut cluster, 3, &abandoned);
-    let read_header = |index: usize, height| {
-        let storage = &cluster.nodes[index].process.as_ref().unwrap().storage;
-        storage.reader.read_header(Height(height)).unwrap()
-    };
-    for height in 1..=abandoned.get_height().0 {
-        assert_eq!(read_header(3, height), read_header(0, height));
+    for height in (1..=abandoned.get_height().0).map(Height) {
+        assert_eq!(
+            read_header(&cluster, 3, height),
+            read_header(&cluster, 0, height)
+        );
     }
     assert_eq!(cluster.read_log(3), [receipt.transfer]);
     assert_eq!(cluster.get_status(3).voting, VotingState::Voting);
@@ -531,10 +603,10 @@ fn wipe_beside_abandoned_branch(isolation_ms: u64) -> (Cluster, Receipt) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_isolated_validator_follows_an_abandoned_branch() {
-    let (cluster, _) = wipe_beside_abandoned_branch(10_000);
-    assert!(!has_diverged(&cluster, 0), "known issue");
+fn isolated_validator_does_not_follow_an_abandoned_branch() {
+    let (cluster, receipt) = wipe_beside_abandoned_branch(10_000);
+    assert!(!has_diverged(&cluster, 0));
+    assert_eq!(cluster.read_log(0), [receipt.transfer]);
 }
 
 #[test]
@@ -563,10 +635,8 @@ fn known_issue_replayed_vote_makes_a_starting_validator_recover() {
 }
 
 /// Validator 2 is hostile. Validator 3 returns, and its certificates arrive before its header.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_abandoned_certificate_with_enough_witnesses_stalls_blocks() {
-    let mut cluster = restore_twice();
+/// Returns whether blocks continue.
+fn replay_with_returning_witness(mut cluster: Cluster) -> bool {
     for subject in cluster.list_certified(3) {
         let message = Message::Certificate(cluster.certify(subject));
         for (from, to) in [(2, 0), (3, 0), (2, 1), (3, 1)] {
@@ -577,7 +647,22 @@ fn known_issue_abandoned_certificate_with_enough_witnesses_stalls_blocks() {
     cluster.run_for(10_000);
     let height = cluster.get_status(0).durable_height;
     cluster.run_for(60_000);
-    assert!(cluster.get_status(0).durable_height > height, "known issue");
+    cluster.get_status(0).durable_height > height
+}
+
+#[test]
+fn returning_validator_is_no_witness_before_its_header() {
+    assert!(replay_with_returning_witness(restore_twice()));
+}
+
+/// Validator 3 has the certificates of the abandoned branch and none of its blocks.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_returning_validator_without_abandoned_blocks_is_no_witness() {
+    let cluster = restore_twice();
+    let backups = take_backups(&start_cluster());
+    cluster.nodes[3].disk.roll_back(&backups[3]);
+    assert!(replay_with_returning_witness(cluster), "known issue");
 }
 
 #[test]
@@ -710,20 +795,24 @@ fn backfill_takes_only_the_linked_blocks_of_evicted_branches() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_abandoned_block_of_an_evicted_branch_stops_a_repair() {
+fn repair_stores_no_abandoned_block_of_an_evicted_branch() {
     let (mut cluster, abandoned) = evict_abandoned_branch();
+    let height = abandoned.get_height();
     cluster.set_filter(|_, _, message| !matches!(message, Message::BlockChunk(_)));
-    cluster.handle(0, Input::BlockDamaged(abandoned.get_height()));
-    // The cluster panics on a storage error, where a process exits.
-    let repair = AssertUnwindSafe(|| serve_abandoned_blocks(&mut cluster, 0, &abandoned));
-    let error = catch_unwind(repair)
-        .err()
-        .and_then(|it| it.downcast::<String>().ok());
-    assert!(
-        !error.is_some_and(|it| it.contains("UnlinkedBlock")),
-        "known issue"
+    cluster.handle(0, Input::BlockDamaged(height));
+    serve_abandoned_blocks(&mut cluster, 0, &abandoned);
+    assert_eq!(cluster.get_status(0).missing_block_count, 1);
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.get_status(0).missing_block_count == 0);
+    assert_eq!(
+        read_header(&cluster, 0, height),
+        read_header(&cluster, 1, height)
     );
+}
+
+fn read_header(cluster: &Cluster, index: usize, height: Height) -> Option<CertifiedHeader> {
+    let storage = &cluster.nodes[index].process.as_ref().unwrap().storage;
+    storage.reader.read_header(height).unwrap()
 }
 
 #[test]

@@ -49,6 +49,14 @@ impl Reader {
         self.report_failure(self.monitor.track_read(|| operation(&self.blocks)))
     }
 
+    fn report_damage(&self, height: Height) {
+        self.metrics.damaged_reads.inc();
+        if let Some(digest) = self.blocks.read_required_digest(height) {
+            self.inputs.send(Input::RequiredDigest(height, digest));
+        }
+        self.inputs.send(Input::BlockDamaged(height));
+    }
+
     fn report_failure<T>(&self, result: Result<T, StorageError>) -> Option<T> {
         match result {
             Ok(value) => return Some(value),
@@ -59,8 +67,7 @@ impl Reader {
                         "stored block is damaged; fetching it again"
                     );
                 }
-                self.metrics.damaged_reads.inc();
-                self.inputs.send(Input::BlockDamaged(height));
+                self.report_damage(height);
             }
             Err(error) => {
                 tracing::error!(%error, "cannot read stored blocks");
@@ -127,8 +134,7 @@ impl Reader {
             .unwrap_or_default();
         lost.file_names.iter().for_each(|name| log_lost_file(name));
         for height in lost.iter_heights() {
-            self.metrics.damaged_reads.inc();
-            self.inputs.send(Input::BlockDamaged(height));
+            self.report_damage(height);
         }
     }
 

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use morrow_core::{Input, Keyring, Sender};
 use morrow_crypto::PublicKey;
-use morrow_types::{Configuration, Envelope, Handover, MemberId, Message, encode, get_fault_count};
+use morrow_types::{
+    Configuration, Envelope, Handover, MemberId, Message, encode, get_branch_threshold,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{StartHandshake, TlsConnector};
@@ -65,9 +67,10 @@ impl DepartureNotices {
         Ok(stream.shutdown().await?)
     }
 
-    /// Asks `peer` for a notice, and leaves the network once more than f members have sent one.
+    /// Asks `peer` for a notice, and leaves the network once more than 2f members have sent one.
     ///
-    /// The certificate proves the removal. One honest sender shows that a later block is durable.
+    /// The certificate proves the removal. One honest sender on the current branch shows that it is not
+    /// abandoned, and that a later block is durable.
     pub async fn request_notice(&self, peer: MemberId, address: &str) -> Result<()> {
         let Setup {
             keyring,
@@ -99,7 +102,7 @@ impl DepartureNotices {
         );
         (self.witnesses.lock()).insert(peer, handover.configuration.clone());
         let configurations = Vec::from_iter(self.witnesses.lock().values().cloned());
-        if configurations.len() > get_fault_count(current.change.members.len()) {
+        if configurations.len() >= get_branch_threshold(current.change.members.len()) {
             let keyring = keyring.clone();
             tokio::spawn(async move {
                 // Only the machine can detect an abandoned branch, whose epoch it does not enter.
