@@ -37,7 +37,7 @@ or of which at most 2f peers still have the address and the identity key that it
 ## Notices of an abandoned branch
 
 A model found by reading that notices skipped the branch check of other handovers. If a recovery had abandoned a removal, f hostile peers and one honest peer on that branch made a current member leave its epoch.
-`notices_of_an_abandoned_branch_do_not_remove_a_member` shows that. The machine now counts no such notice. The driver, which erased on its own count, waits until the machine has entered a notice's epoch.
+`notices_of_an_abandoned_branch_do_not_remove_a_member` shows that. The first fix counted no such notice. The driver, which erased on its own count, waits until the machine has entered a notice's epoch.
 No test runs the driver against an abandoned branch.
 
 A member whose log ended before the recovery, and which had no report of the new branch, still erased its share. An abandoned branch can have 2f reporters: f hostile ones, and f that missed the recovery.
@@ -45,7 +45,7 @@ So the machine and the driver now need 2f + 1 notices. `member_that_missed_a_rec
 The price is liveness: if f members are silent, the removed one only reports its share. [Erasure after an ordinary handover](bug-abandoned-handover-erases-share.md) had the same fault.
 
 The machine still counts notices that differ, and verifies only the one that it follows. One of the senders is honest and on the current branch, where a removal is permanent.
-A removed member whose own log is on an abandoned branch ignores the true notices, and only reports its share.
+That also made the branch check unnecessary, which had [a fault of its own](bug-abandoned-member-keeps-share.md).
 
 ## Why fewer peers cannot be enough
 

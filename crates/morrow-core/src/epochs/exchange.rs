@@ -168,11 +168,10 @@ impl EpochManager {
 
     /// A member that its peers refuse can neither ask nor survey them, and gets their notices from
     /// the driver. Returns whether `handover` is a new notice, and more than 2f members have sent one.
+    /// One of them is then on the current branch, even if this log is not.
     fn add_departure_notice(&mut self, from: Sender, handover: &Handover) -> bool {
         let epoch = &mut self.epoch;
         (handover.configuration.change).has_departed(self.setup.member)
-            // An honest sender can be on an abandoned branch.
-            && !(self.role.get_log()).is_handover_abandoned(self.role.get_io(), handover)
             && epoch.configuration.change.find_index(from.member).is_some()
             && epoch.removal_senders.insert(from.member)
             && epoch.removal_senders.len() >= get_branch_threshold(epoch.network.validator_count)

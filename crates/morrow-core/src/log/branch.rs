@@ -141,14 +141,9 @@ impl Log {
         let is_open = self
             .survey
             .is_open(io, peer_count.min(io.network.quorum - 1));
-        (!is_open || self.has_agreement(io, responders))
-            && !self.is_handover_abandoned(io, handover)
-    }
-
-    /// Returns whether the log or the verified reports place `handover` on another branch.
-    pub fn is_handover_abandoned(&self, io: &Io, handover: &Handover) -> bool {
         let (filter, header) = (&self.sync.downloads.filter, &handover.certified.header);
-        filter.is_abandoned(&io.network, header, &handover.lane_indexes)
+        (!is_open || self.has_agreement(io, responders))
+            && !filter.is_abandoned(&io.network, header, &handover.lane_indexes)
     }
 
     /// Returns the unverified certificate of the last `block` of `from`, if the log may follow it.

@@ -69,6 +69,9 @@ fn notices_of_an_abandoned_branch_do_not_remove_a_member() {
     let removal = create_removal(&mut cluster);
     let epochs = [3, 2].map(|from| send_notice(&mut cluster, from, &removal));
     assert_eq!(epochs, [0, 0]);
+    // More than 2f notices show that the abandoned branch is the member's own.
+    cluster.expected_configuration = Some(removal.configuration.clone());
+    assert_eq!(send_notice(&mut cluster, 1, &removal), 1);
 }
 
 /// Returns a removal of member 0 that a recovery has abandoned while that member was cut off.

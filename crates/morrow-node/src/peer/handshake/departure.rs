@@ -105,7 +105,7 @@ impl DepartureNotices {
         if configurations.len() >= get_branch_threshold(current.change.members.len()) {
             let keyring = keyring.clone();
             tokio::spawn(async move {
-                // Only the machine can detect an abandoned branch, whose epoch it does not enter.
+                // The machine first syncs the handover, so that a restart needs no share.
                 keyring.roster.wait_for_configuration(&configurations).await;
                 let configuration = keyring.roster.get_configuration();
                 tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
