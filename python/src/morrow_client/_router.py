@@ -7,11 +7,12 @@ their position in the client's order, in which the preferred one is first.
 import math
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from statistics import median_high
 
+from ._load_pauses import LoadPauses
 from ._pacer import Pacer, QueueState
 from ._send_window import SendWindow
 
@@ -29,6 +30,10 @@ _LAG_MEMORY_FACTOR = 200
 _BLOCK_HISTORY_LENGTH = 32
 # Honest validators deliver the receipts of one block within this many Δ of each other.
 _RECEIPT_SPREAD = 3
+# A late receipt overtakes a transfer only if its own was sent this many Δ later.
+_LATE_RECEIPT_MARGIN = 6
+# In attempt timeouts, how long the holders of such a transfer must have delivered nothing.
+_STALE_FACTOR = 2
 # A token pays for a resend without evidence that another validator would be faster.
 _MAX_TOKENS = 128.0
 _TOKENS_PER_S = 5
@@ -37,6 +42,7 @@ _SUBMISSIONS_PER_TOKEN = 200
 # half an attempt timeout.
 _MIN_GROWTH_PERIODS = 4
 # Large blocks can keep the backlog of an overload below its peak for this many periods in a row.
+# Pauses of the load can do so for longer, so a period with a standing queue does not count.
 _MAX_DIP_PERIODS = 2
 # In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 _MAX_OVERLOAD_WAIT = 2
@@ -47,6 +53,9 @@ class _Link:
     pacer: Pacer
     is_proven: bool = False
     delivered_at: float = -math.inf
+    sent_at: float = -math.inf
+    # It left transfers unanswered while others delivered later ones, and has delivered none since.
+    has_withheld: bool = False
     lag_forgotten_at: float = -math.inf
 
     def get_lag(self, now: float) -> float:
@@ -76,6 +85,10 @@ class Router:
         self._blocks: dict[int, _BlockTimes] = {}
         # The arrival and send times of the receipts that `_on_time_sent_at` does not count yet.
         self._recent_receipts = deque[tuple[float, float]]()
+        # The same for all deliveries, also late ones, and `_delivered_sent_at`.
+        self._recent_deliveries = deque[tuple[float, float]]()
+        self._delivered_sent_at = -math.inf
+        self._load_pauses = LoadPauses()
         self._tokens = _MAX_TOKENS
         self._submissions_since_probe = 0
         self._updated_at = self._progress_at = self._on_time_sent_at = -math.inf
@@ -87,6 +100,8 @@ class Router:
         self._growth_period_count = 0
         # How far the backlog was below its peak at the period's start, and for how many periods.
         self._dip_size = self._dip_period_count = 0
+        # Whether a transfer of the current period had already waited for a whole period.
+        self._has_standing_queue = False
         # For this many more periods, a late block shows a slow network instead of a new stall.
         self._slow_period_count = 0
 
@@ -106,6 +121,7 @@ class Router:
 
     def record_submission(self) -> None:
         self._backlog_growth += 1
+        self._load_pauses.submission_count += 1
         self._submissions_since_probe += 1
         self._tokens += 1 / _SUBMISSIONS_PER_TOKEN
 
@@ -114,7 +130,7 @@ class Router:
         self._update_estimates(now)
         best, best_cost = None, math.inf
         if is_allowed(PREFERRED):
-            state = self._links[PREFERRED].pacer.get_queue_state(now)
+            state = self._get_queue_state(now, PREFERRED)
             if state is QueueState.EMPTY:
                 return PREFERRED
             if state is QueueState.FILLING:
@@ -138,7 +154,7 @@ class Router:
         return best
 
     def has_capacity(self, now: float, position: int) -> bool:
-        return self._links[position].pacer.get_queue_state(now) is not QueueState.FULL
+        return self._get_queue_state(now, position) is not QueueState.FULL
 
     def is_proven(self, position: int) -> bool:
         return self._links[position].is_proven
@@ -147,6 +163,20 @@ class Router:
         """Returns whether a transfer that was sent after `sent_at` had its receipt on time."""
         self._update_estimates(now)
         return self._on_time_sent_at > sent_at + self._delay_bound_s
+
+    def is_withheld(self, now: float, sent_at: float, holders: Iterable[int]) -> bool:
+        """Returns whether `holders` deliver nothing, while others deliver later transfers.
+
+        In an overload no receipt may be on time, so that no transfer is overtaken.
+        """
+        self._update_estimates(now)
+        stale_at = now - _STALE_FACTOR * self.attempt_timeout_s
+        return (
+            sent_at <= stale_at
+            and self._delivered_sent_at > sent_at + _LATE_RECEIPT_MARGIN * self._delay_bound_s
+            and not self._is_stalled(now)
+            and all(self._links[position].delivered_at < stale_at for position in holders)
+        )
 
     def take_token(self, now: float) -> bool:
         self._update_estimates(now)
@@ -159,7 +189,11 @@ class Router:
             self._cursor = position + 1
             if self._is_stall_probe(now, position):
                 self.take_token(now)
+        self._links[position].sent_at = now
         self._links[position].pacer.record_send(now)
+
+    def record_withholding(self, position: int) -> None:
+        self._links[position].has_withheld = True
 
     def record_refusal(self, now: float, position: int, sent_at: float) -> None:
         link = self._links[position]
@@ -195,7 +229,8 @@ class Router:
             del self._blocks[min(self._blocks)]
         self.record_lag(now, position, previous_sent_at - sent_at + now - times.first_received_at)
         link = self._links[position]
-        link.delivered_at = now
+        link.delivered_at, link.has_withheld = now, False
+        self._recent_deliveries.append((now, sent_at))
         link.is_proven |= now <= sent_at + self.attempt_timeout_s
 
     def record_lag(self, now: float, position: int, lag_s: float) -> None:
@@ -216,11 +251,17 @@ class Router:
         """Spares each waiting transfer a search that has just failed."""
         return now < self._saturated_at + self._delay_bound_s / 4
 
+    def record_wait(self, now: float, submitted_at: float) -> None:
+        """Call for each transfer that no validator holds."""
+        self._update_estimates(now)
+        self._has_standing_queue |= now > submitted_at + self.attempt_timeout_s / 2
+
     def is_excess(self, now: float, submitted_at: float) -> bool:
         """Returns whether a transfer that no validator holds is the excess of an overload."""
         max_wait_s = _MAX_OVERLOAD_WAIT * self._delay_bound_s
         return (
-            submitted_at + max_wait_s <= now < self._blocked_at + max_wait_s
+            now >= submitted_at + max_wait_s + self._load_pauses.get_burst_wait_s(now)
+            and now < self._blocked_at + max_wait_s
             and self._growth_period_count >= _MIN_GROWTH_PERIODS
             and not self._is_stalled(now)
         )
@@ -236,6 +277,9 @@ class Router:
         if may_be_overload and self._backlog_growth > self._dip_size:
             self._growth_period_count += 1
             self._dip_size = self._dip_period_count = 0
+        elif may_be_overload and self._has_standing_queue:
+            self._dip_size -= self._backlog_growth
+            self._dip_period_count = 0
         elif may_be_overload and self._dip_period_count < _MAX_DIP_PERIODS:
             self._dip_size -= self._backlog_growth
             self._dip_period_count += 1
@@ -245,6 +289,15 @@ class Router:
             _MIN_GROWTH_PERIODS if is_stalled else max(self._slow_period_count - 1, 0)
         )
         self._period_started_at, self._backlog_growth = now, 0
+        self._has_standing_queue = False
+
+    def _get_queue_state(self, now: float, position: int) -> QueueState:
+        """A validator that never answers would take all the excess, so it gets only probes."""
+        link = self._links[position]
+        is_probe_due = now >= link.sent_at + self.attempt_timeout_s
+        if link.has_withheld and not is_probe_due and not self._is_stalled(now):
+            return QueueState.FULL
+        return link.pacer.get_queue_state(now)
 
     def _iter_open(self, now: float) -> Iterator[int]:
         """Starts after the latest recipient, so that load spreads evenly over equal validators."""
@@ -269,6 +322,11 @@ class Router:
         cutoff = now - _RECEIPT_SPREAD * self._delay_bound_s
         while self._recent_receipts and self._recent_receipts[0][0] <= cutoff:
             self._on_time_sent_at = max(self._on_time_sent_at, self._recent_receipts.popleft()[1])
+        cutoff = now - self.attempt_timeout_s
+        while self._recent_deliveries and self._recent_deliveries[0][0] <= cutoff:
+            _, sent_at = self._recent_deliveries.popleft()
+            self._delivered_sent_at = max(self._delivered_sent_at, sent_at)
+        self._load_pauses.measure_pause(now, self.attempt_timeout_s)
         # A hostile minority cannot raise the median above the lag of an honest validator.
         lags = [link.get_lag(now) for link in self._links if link.is_proven]
         self._proven_count = len(lags)

@@ -124,6 +124,7 @@ class SubmitDispatcher(Dispatcher[Outcome]):
     def _start_attempt(self, pending: Pending[Outcome], now: float) -> None:
         router, held_since = self._router, pending.held_since
         if held_since is None:
+            router.record_wait(now, pending.started_at)
             if self._sheds_overload and router.is_excess(now, pending.started_at):
                 router.record_shedding()
                 pending.request.result = _OVERLOADED
@@ -133,6 +134,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         elif router.is_overtaken(now, held_since):
             for connection in pending.calls:
                 router.record_lag(now, self._connections.index(connection), now - held_since)
+        elif router.is_withheld(now, held_since, map(self._connections.index, pending.calls)):
+            for connection in pending.calls:
+                router.record_withholding(self._connections.index(connection))
         elif not router.take_token(now):
             return
         copy_count = self._count_copies(pending, now)
@@ -165,10 +169,10 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         if (position := self._router.choose_validator(now, is_healthy)) is not None:
             return position
         if needs_suspended():
-            return self._router.choose_validator(now, can_call)
-        if not (pending.calls or pending.retry_at or pending.excluded):
+            position = self._router.choose_validator(now, can_call)
+        if position is None and not (pending.calls or pending.retry_at or pending.excluded):
             self._router.record_saturation(now)
-        return None
+        return position
 
     def _choose_untried(
         self, pending: Pending[Outcome], now: float, filters: Sequence[Callable[[int], bool]]

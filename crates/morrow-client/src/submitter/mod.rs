@@ -31,7 +31,7 @@ use morrow_types::{
     CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
     ValidatorSet,
 };
-use overload::Backlog;
+use overload::{Backlog, LoadPauses};
 use routing::SendGroup;
 use timers::{Frontier, LatenessCounts};
 
@@ -200,6 +200,7 @@ pub struct Submitter<C> {
     budgets: RetryBudgets,
     lateness: LatenessCounts,
     backlog: Backlog,
+    load_pauses: LoadPauses,
     /// No validator could take a transfer, and the search waits for the next tick or connection.
     is_blocked: bool,
     /// Most receipts were late recently, and some were stale. Copies would only add load.
@@ -317,6 +318,7 @@ impl<C> Submitter<C> {
             budgets: RetryBudgets::new(),
             lateness: LatenessCounts::default(),
             backlog: Backlog::default(),
+            load_pauses: LoadPauses::default(),
             is_blocked: false,
             lag_tolerance: Duration::ZERO,
             block_history: BlockHistory::default(),
@@ -337,7 +339,9 @@ impl<C> Submitter<C> {
         context: C,
     ) {
         if self.pending.is_empty() {
-            self.budgets.add_time(now.saturating_sub(self.ticked_at));
+            let idle_time = now.saturating_sub(self.ticked_at);
+            self.budgets.add_time(idle_time);
+            self.measure_pause(now, idle_time);
             (self.ticked_at, self.progress_at) = (now, now);
         }
         let id_range = self

@@ -4,6 +4,9 @@
 //! while every validator is full and the network makes blocks. The backlog of a burst shrinks, and
 //! that of a stall grows only while there are no blocks, so both are kept.
 //!
+//! Blocks sample the backlog too rarely to show that recurring bursts drain. Such a load has pauses,
+//! and none of its transfers waits for longer than one of them. Only a longer wait is an excess.
+//!
 //! Hostile validators cannot feign an overload. What they refuse goes to an honest validator that is
 //! not full, and only the receipt of a higher block shows that the network makes blocks.
 
@@ -17,16 +20,41 @@ const PERIODS_PER_TIMEOUT: u32 = 2;
 /// can cause two while the lane's window grows, and so can the last blocks before a stall.
 const MIN_GROWTH_PERIODS: u32 = 4;
 /// Large blocks can keep the backlog of an overload below its peak for this many periods in a row.
+/// Pauses of the load can do so for longer, so a period with a standing queue does not count.
 const MAX_DIP_PERIODS: u32 = 2;
 /// In attempt timeouts, how long after a backlog the client still sends no copies.
 const SATURATION_MEMORY: u32 = 2;
 /// In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 const MAX_OVERLOAD_WAIT: u32 = 2;
+/// In attempt timeouts, the period of the mean submission rate.
+const RATE_PERIOD: u32 = 4;
+/// The load pauses while it is below this fraction of its mean rate.
+const PAUSE_RATE_FRACTION: f64 = 0.75;
+/// In attempt timeouts, the longest pause that counts.
+const MAX_PAUSE: u32 = 2;
+/// A pause adds this multiple of its length to the allowed wait.
+const PAUSE_WAIT_FACTOR: u32 = 2;
+/// That addition fades over this multiple of the pause's length.
+const PAUSE_MEMORY_FACTOR: u32 = 8;
+
+/// Measures the pauses of the submissions.
+#[derive(Default)]
+pub struct LoadPauses {
+    /// The first tag that `mean_rate` does not count yet.
+    next_tag: u64,
+    /// In submissions per second.
+    mean_rate: f64,
+    /// The time by which the submissions trail `PAUSE_RATE_FRACTION` of that rate.
+    current_pause: Duration,
+    forgotten_at: Duration,
+}
 
 #[derive(Default)]
 pub struct Backlog {
     /// When a transfer last had to wait because every validator was full.
     blocked_at: Option<Duration>,
+    /// Whether such a transfer of the current period had already waited for a whole period.
+    has_standing_queue: bool,
     period_started_at: Duration,
     /// The size of the backlog at that time.
     initial_count: usize,
@@ -55,24 +83,46 @@ impl<C> Submitter<C> {
         (self.backlog.blocked_at).is_some_and(|time| now < time + period)
     }
 
+    fn get_backlog_period(&self) -> Duration {
+        self.config.attempt_timeout / PERIODS_PER_TIMEOUT
+    }
+
+    /// Counts the submissions since the previous call as those of the time `elapsed`.
+    pub(super) fn measure_pause(&mut self, now: Duration, elapsed: Duration) {
+        let (pauses, timeout) = (&mut self.load_pauses, self.config.attempt_timeout);
+        let count = (self.next_tag - std::mem::replace(&mut pauses.next_tag, self.next_tag)) as f64;
+        if pauses.mean_rate > 0.0 {
+            let pause_seconds = (pauses.current_pause + elapsed).as_secs_f64()
+                - count / (PAUSE_RATE_FRACTION * pauses.mean_rate);
+            pauses.current_pause =
+                Duration::from_secs_f64(pause_seconds.max(0.0)).min(MAX_PAUSE * timeout);
+            pauses.forgotten_at =
+                (pauses.forgotten_at).max(now + PAUSE_MEMORY_FACTOR * pauses.current_pause);
+        }
+        let period = RATE_PERIOD * timeout;
+        pauses.mean_rate =
+            (pauses.mean_rate * period.as_secs_f64() + count) / (period + elapsed).as_secs_f64();
+    }
+
     /// Records that no validator can take the waiting transfer `tag`.
     pub(super) fn record_blocked_transfer(&mut self, now: Duration, tag: u64) {
-        if now > self.pending[&tag].submitted_at + self.get_tick_interval()
+        let submitted_at = self.pending[&tag].submitted_at;
+        if now > submitted_at + self.get_tick_interval()
             && self
                 .links
                 .iter()
                 .any(|link| link.is_ready && self.is_usable(now, link))
         {
             self.backlog.blocked_at = Some(now);
+            self.backlog.has_standing_queue |= now > submitted_at + self.get_backlog_period();
         }
     }
 
     /// Call with the first receipt of a block, before it counts as progress. Only such a receipt ends
     /// a period, so none ends during a stall.
     pub(super) fn update_backlog(&mut self, now: Duration) {
-        let period = self.config.attempt_timeout / PERIODS_PER_TIMEOUT;
         let backlog = &self.backlog;
-        if now < backlog.period_started_at + period {
+        if now < backlog.period_started_at + self.get_backlog_period() {
             return;
         }
         let (size, peak_size) = (
@@ -84,6 +134,7 @@ impl<C> Submitter<C> {
             && (!is_stalled || backlog.slow_period_count > 0);
         let (growth_period_count, dip_size, dip_period_count) = match may_be_overload {
             true if size > peak_size => (count.saturating_add(1), 0, 0),
+            true if backlog.has_standing_queue => (count, peak_size - size, 0),
             true if backlog.dip_period_count < MAX_DIP_PERIODS => {
                 (count, peak_size - size, backlog.dip_period_count + 1)
             }
@@ -91,6 +142,7 @@ impl<C> Submitter<C> {
         };
         self.backlog = Backlog {
             blocked_at: backlog.blocked_at,
+            has_standing_queue: false,
             period_started_at: now,
             initial_count: self.pending.len(),
             shed_count: 0,
@@ -112,11 +164,13 @@ impl<C> Submitter<C> {
             &self.pending[&tag],
             MAX_OVERLOAD_WAIT * self.get_delay_bound(),
         );
+        let burst_wait = self.load_pauses.forgotten_at.saturating_sub(now) * PAUSE_WAIT_FACTOR
+            / PAUSE_MEMORY_FACTOR;
         self.config.sheds_overload
             && self.backlog.growth_period_count >= MIN_GROWTH_PERIODS
             && self.was_blocked_within(now, max_wait)
             && !self.is_stalled(now)
-            && now >= pending.submitted_at + max_wait
+            && now >= pending.submitted_at + max_wait + burst_wait
             && pending.other_holders.is_empty()
     }
 }

@@ -32,6 +32,9 @@ const OMISSION_MARGIN: u32 = 4;
 /// Under heavy load, a busy lane closes for a block that much earlier than a quiet one.
 const BACKLOG_MARGIN: u32 = 6;
 
+/// In tick intervals, the longest time between the ticks of a client that is not stalled.
+const MAX_TICK_GAP: u32 = 4;
+
 /// What to do with the attempts at one validator.
 enum RetryAction {
     Wait,
@@ -120,6 +123,8 @@ impl<C> Submitter<C> {
         (self.ticked_at, self.is_blocked) = (now, false);
         self.update_group_size(now);
         self.budgets.add_time(elapsed);
+        // A late tick shows a stall of the client, and no pause of its load.
+        self.measure_pause(now, elapsed.min(MAX_TICK_GAP * self.get_tick_interval()));
         self.lateness.decay(elapsed, self.config.attempt_timeout);
         if elapsed > HEARTBEAT_INTERVAL && !self.pending.is_empty() {
             // The client itself was stalled, so silence in that time says nothing about validators.

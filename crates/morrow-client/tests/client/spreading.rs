@@ -142,6 +142,65 @@ fn recurring_bursts_that_drain_are_not_shed() {
     }
 }
 
+/// Runs 40 s of bursts against lanes that take 2,000 transfers a second together.
+fn run_bursts(model: &mut Model, burst_ms: u64, period_ms: u64, mean_rate: u64) {
+    for _ in 0..40_000 / period_ms {
+        model.run_load_ms(burst_ms, mean_rate * period_ms / burst_ms, |_| 0);
+        model.run_load_ms(period_ms - burst_ms, 0, |_| 0);
+    }
+}
+
+/// The receipts of a block rarely arrive in a pause, where they would show the drained backlog.
+#[test]
+fn bursts_out_of_phase_with_the_blocks_are_not_shed() {
+    let is_shed = |&(burst_ms, period_ms): &(u64, u64)| {
+        let mut model = create_model(4);
+        model.lane_rate = 500;
+        run_bursts(&mut model, burst_ms, period_ms, 1500);
+        model.finish();
+        !model.refusals_ms.is_empty()
+    };
+    let patterns = [
+        (200, 1100),
+        (500, 2100),
+        (1000, 2900),
+        (2000, 4100),
+        (3000, 6200),
+    ];
+    assert_eq!(Vec::from_iter(patterns.into_iter().filter(is_shed)), []);
+}
+
+#[test]
+fn bursts_that_drain_do_not_prolong_an_overload() {
+    for (burst_ms, period_ms) in [(300, 1200), (500, 2000), (1000, 3000)] {
+        let mut model = create_model(4);
+        model.lane_rate = 500;
+        model.run_load(8, 3000, |_| 0);
+        run_bursts(&mut model, burst_ms, period_ms, 1500);
+        model.finish();
+        let last_refused_ms = model.refusals_ms.iter().max().unwrap().0;
+        assert!(
+            last_refused_ms < 8000 + period_ms,
+            "period_ms={period_ms} last_refused_ms={last_refused_ms}"
+        );
+    }
+}
+
+#[test]
+fn overload_in_bursts_is_shed() {
+    for (burst_ms, period_ms) in [(100, 1000), (1000, 3000), (1000, 5000)] {
+        let mut model = create_model(4);
+        model.lane_rate = 500;
+        run_bursts(&mut model, burst_ms, period_ms, 3000);
+        model.finish();
+        let latency_ms = model.get_latency_ms(0, 1.0);
+        assert!(
+            latency_ms < 15_000,
+            "period_ms={period_ms} latency_ms={latency_ms}"
+        );
+    }
+}
+
 #[test]
 fn overload_of_many_lanes_is_shed_despite_late_refusals() {
     for refusal_delay_ms in [250, 1000] {
