@@ -23,7 +23,7 @@ If two block intervals are longer than 30Δ, they are the limit. The repair of a
 ## Cost
 
 An observer that follows live blocks makes no further call. One that is behind surveys every 30Δ, and stores nothing meanwhile: up to 4 s if no majority answers. Not timed.
-An observer that reaches only holders of the abandoned branch still follows them, as a validator does in `bug-wiped-validator-follows-abandoned-branch.md`.
+An observer that reached only holders of the abandoned branch still followed them. `bug-follower-takes-abandoned-blocks.md` ended that, and moved the survey into the client.
 
 ## Test
 

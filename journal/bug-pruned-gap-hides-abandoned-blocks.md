@@ -40,7 +40,7 @@ Each later block is 64 bytes larger, and 24 more for each recovery. `DurableHead
 The list holds 16 recoveries. Beyond that the oldest branches merge, and a log that ends in one of them counts as abandoned.
 With more than 252 validators, a full list beside full early ranges would exceed the limit of 0.3.0's Rust client on lane indexes.
 
-A recovery under release 0.3.0 left no entry. By reading, a client that follows blocks makes no such survey. From below the fork, a node that serves the abandoned branch can still lead it there.
+A recovery under release 0.3.0 left no entry. Clients got such a survey later, in `bug-follower-takes-abandoned-blocks.md`.
 
 ## Test
 

@@ -12,8 +12,12 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 from morrow_client import Block, CertifiedHeader, Header, Network, Receipt, SigningKey, Transfer
 from morrow_client._bls import CIPHERSUITE
+from morrow_client._branches import hash_lane_indexes
 from morrow_client._encoding import encode_text
 from morrow_client._merkle import compute_root, hash_leaf
+
+# The preimage of each `lanes_digest`, which a `Block` does not hold.
+LANE_INDEXES: dict[bytes, list[int]] = {}
 
 
 def derive_bytes(label: str) -> bytes:
@@ -54,6 +58,8 @@ class FakeLog:
         self.network = Network.parse(json.dumps(self.genesis))
         self.key = SigningKey(derive_bytes("account"))
         self.blocks: list[Block] = []
+        # Those of each new block.
+        self.lane_indexes = [0] * validator_count
 
     def sign_message(self, message: bytes) -> bytes:
         point = G1Point.hash_to_curve(message, CIPHERSUITE) * Scalar(self.coefficients[0])
@@ -72,7 +78,12 @@ class FakeLog:
             transfer_id=derive_transfer_id(self.start_ms, number),
         )
 
-    def append_block(self, transfers: Sequence[Transfer]) -> Block:
+    def append_block(
+        self, transfers: Sequence[Transfer], lanes_digest: bytes | None = None
+    ) -> Block:
+        if lanes_digest is None:
+            lanes_digest = hash_lane_indexes(self.lane_indexes)
+            LANE_INDEXES[lanes_digest] = self.lane_indexes
         height, encoded = len(self.blocks) + 1, [transfer.encode() for transfer in transfers]
         header = Header(
             height=height,
@@ -84,7 +95,7 @@ class FakeLog:
             transfer_count=len(encoded),
             transfer_bytes=sum(map(len, encoded)),
             transfers_root=compute_root(list(map(hash_leaf, encoded))),
-            lanes_digest=derive_bytes(f"lanes {height}"),
+            lanes_digest=lanes_digest,
         )
         if self.blocks:
             header = replace(header, previous=self.blocks[-1].header.compute_digest())

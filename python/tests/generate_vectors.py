@@ -212,9 +212,12 @@ def create_stream_cases(log: FakeLog) -> list[Json]:
 def generate_vectors() -> str:
     log, other_log = FakeLog(start_ms=START_MS), FakeLog(label="other", start_ms=START_MS)
     transfer = log.create_transfer(1, 1250, b"invoice 17")
-    block = log.append_block([transfer])
-    log.append_block([])
-    log.append_block([log.create_transfer(number, memo=b"x" * number) for number in range(2, 7)])
+    block = log.append_block([transfer], derive_bytes("lanes 1"))
+    log.append_block([], derive_bytes("lanes 2"))
+    log.append_block(
+        [log.create_transfer(number, memo=b"x" * number) for number in range(2, 7)],
+        derive_bytes("lanes 3"),
+    )
     document = {
         "genesis": log.genesis,
         "example": {

@@ -11,7 +11,7 @@ from unittest.mock import patch
 
 import grpc
 
-from fake_log import FakeLog, derive_bytes
+from fake_log import LANE_INDEXES, FakeLog, derive_bytes
 from morrow_client import Block, Client, Network, Node, Receipt, SigningKey, Transfer
 from morrow_client._claims import encode_expiry_claim, encode_status_claim, get_signed_bytes
 from morrow_client._ed25519 import sign_message
@@ -41,7 +41,12 @@ def encode_chunks(block: Block) -> list[proto.BlockChunk]:
     )
     transfers = [transfer.encode() for transfer in block.transfers] or [b""]
     return [
-        proto.BlockChunk(certified=certified, first_position=position, transfers=data)
+        proto.BlockChunk(
+            certified=certified,
+            lane_indexes=LANE_INDEXES[block.header.lanes_digest],
+            first_position=position,
+            transfers=data,
+        )
         for position, data in enumerate(transfers)
     ]
 
@@ -84,6 +89,8 @@ class MockValidator:
         self.responder: Responder = fail_call
         self.streamer: Streamer = create_streamer([])
         self.call_count = 0
+        # The streams of more than one block, which no survey requests.
+        self.range_count = 0
         self.chunk_count = 0
         self.status_count = 0
         self.status_delay_s = 0.0
@@ -138,7 +145,9 @@ class MockValidator:
     def _stream_blocks(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         self.call_count += 1
         context.send_initial_metadata(())
-        for chunk in self.streamer(proto.StreamBlocksRequest.FromString(request), context):
+        heights = proto.StreamBlocksRequest.FromString(request)
+        self.range_count += heights.from_height != heights.to_height
+        for chunk in self.streamer(heights, context):
             self.chunk_count += 1
             yield chunk.SerializeToString()
 

@@ -56,7 +56,7 @@ def test_fault_inside_a_block_switches_validator(mock: MockNetwork, fault: str) 
 
     mock.set_streamers(stream_blocks, create_streamer(blocks))
     assert list(mock.create_client().follow(1, 4)) == blocks
-    assert mock.validators[0].call_count >= 1
+    assert mock.validators[0].range_count >= 1
 
 
 def test_validator_that_falls_behind_a_little_per_block_is_left(mock: MockNetwork) -> None:
@@ -71,7 +71,7 @@ def test_validator_that_falls_behind_a_little_per_block_is_left(mock: MockNetwor
 
     mock.set_streamers(stream_slowly, create_streamer(blocks))
     assert list(mock.create_client().follow(1, 20)) == blocks
-    assert any(validator.call_count for validator in mock.validators[1:])
+    assert any(validator.range_count for validator in mock.validators[1:])
 
 
 @pytest.mark.parametrize("code", [grpc.StatusCode.OUT_OF_RANGE, grpc.StatusCode.UNAVAILABLE])
@@ -87,13 +87,18 @@ def test_block_that_nobody_serves_is_an_error(mock: MockNetwork, code: grpc.Stat
 
 
 def test_slow_block_is_completed_on_its_first_stream(mock: MockNetwork) -> None:
-    """The block takes three stall timeouts, and every later stream is refused."""
+    """The block takes three stall timeouts, and every later stream of it is refused."""
     block = mock.log.append_block([mock.log.create_transfer(number) for number in range(40)])
-    is_first = threading.Semaphore(1)
+    tip, is_first = mock.log.append_block([]), threading.Semaphore(1)
+    for validator in mock.validators:
+        validator.status.durable_height = tip.header.height
 
     def stream_slowly(
-        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
+        request: proto.StreamBlocksRequest, context: grpc.ServicerContext
     ) -> Iterator[proto.BlockChunk]:
+        if request.from_height == tip.header.height:
+            yield from encode_chunks(tip)
+            return
         if not is_first.acquire(blocking=False):
             context.abort(grpc.StatusCode.OUT_OF_RANGE, "not held")
         for chunk in encode_chunks(block):
@@ -135,7 +140,7 @@ def test_time_of_verification_counts_against_a_source(
     monkeypatch.setattr(ChainVerifier, "handle_chunk", handle_padded_chunk)
     mock.set_streamers(create_streamer(blocks))
     assert list(mock.create_client().follow(1, 20)) == blocks
-    assert any(validator.call_count for validator in mock.validators[1:])
+    assert any(validator.range_count for validator in mock.validators[1:])
 
 
 def test_silent_source_does_not_hide_that_a_block_is_pruned(mock: MockNetwork) -> None:
@@ -147,21 +152,3 @@ def test_silent_source_does_not_hide_that_a_block_is_pruned(mock: MockNetwork) -
     mock.set_streamers(create_streamer([]), refuse_stream)
     with pytest.raises(UnavailableError, match="pruned"):
         next(mock.create_client().follow(1, unavailable_timeout_s=0.5))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-def test_known_issue_follower_takes_an_abandoned_block(mock: MockNetwork) -> None:
-    """Validator 0 serves an abandoned branch, and the others answer later than it does."""
-    abandoned = mock.log.append_block([mock.log.create_transfer(1)])
-    mock.log.blocks.clear()
-    current = mock.log.append_block([mock.log.create_transfer(2)])
-
-    def stream_late(
-        _: proto.StreamBlocksRequest, context: grpc.ServicerContext
-    ) -> Iterator[proto.BlockChunk]:
-        is_cancelled = threading.Event()
-        if context.add_callback(is_cancelled.set) and not is_cancelled.wait(30):
-            yield from encode_chunks(current)
-
-    mock.set_streamers(create_streamer([abandoned]), stream_late)
-    assert list(mock.create_client().follow(1, 1)) == [current]

@@ -22,7 +22,7 @@ pub use receipt_verifier::ReceiptVerifier;
 pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
-    AttemptRecord, Client, ClientConfig, ClientError, Connector, FilteredChannel, FollowConfig,
-    Follower, Lookup, NodeSurvey, SenderHistory, Snapshot, TransferLister, claims_membership,
-    get_first_status, get_unix_ms, is_recent,
+    AttemptRecord, BranchSurvey, Client, ClientConfig, ClientError, Connector, FilteredChannel,
+    FollowConfig, Follower, Lookup, NodeSurvey, SenderHistory, Snapshot, TransferLister,
+    claims_membership, get_first_status, get_unix_ms, is_recent,
 };

@@ -223,6 +223,7 @@ impl Observer {
             config,
         );
         follower.require_branch(self.get_recoveries());
+        follower.set_branch_survey(self.branch_survey.borrow().clone());
         follower
     }
 }

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use morrow_client::{Connector, NodeSurvey, VerifiedBlock};
+use morrow_client::{BranchSurvey, Connector, NodeSurvey, VerifiedBlock};
 use morrow_crypto::GroupVerifier;
 use morrow_node::Replica;
 use morrow_types::{BranchPosition, Height, LogHeader, Network, RecoveryHistory};
@@ -30,7 +30,7 @@ pub struct Observer {
     tip: watch::Sender<BranchPosition>,
     /// The result of the latest survey of the sources.
     source_recoveries: watch::Sender<RecoveryHistory>,
-    survey_times: watch::Sender<branch::SurveyTimes>,
+    branch_survey: watch::Sender<Arc<BranchSurvey>>,
     /// Held while handovers are fetched, so that each is stored once.
     handover_lock: Mutex<()>,
 }
@@ -43,6 +43,7 @@ impl Observer {
         verifier: Arc<GroupVerifier>,
         sources: Vec<Connector>,
     ) -> Self {
+        let survey = BranchSurvey::new(network, verifier.clone(), sources.clone());
         Self {
             tip: watch::Sender::new(branch::read_tip_position(&network, &replica.blocks)),
             replica,
@@ -50,13 +51,15 @@ impl Observer {
             verifier,
             sources: watch::Sender::new(sources),
             source_recoveries: watch::Sender::default(),
-            survey_times: watch::Sender::default(),
+            branch_survey: watch::Sender::new(Arc::new(survey)),
             handover_lock: Mutex::default(),
         }
     }
 
     /// Closes the block streams of the previous sources, and continues them at `sources`.
     pub fn replace_sources(&self, sources: Vec<Connector>) {
+        let survey = BranchSurvey::new(self.network, self.verifier.clone(), sources.clone());
+        self.branch_survey.send_replace(Arc::new(survey));
         self.sources.send_replace(sources);
     }
 

@@ -20,17 +20,29 @@ _CALL_TIMEOUT_S = 2.0
 
 def fetch_header(network: Network, connection: Connection, height: int, timeout_s: float) -> Header:
     """Requests the block at `height`. Returns a verified header or raises one of `FETCH_ERRORS`."""
+    return fetch_first_chunk(network, connection, height, timeout_s)[0]
+
+
+def fetch_first_chunk(
+    network: Network, connection: Connection, height: int, timeout_s: float
+) -> tuple[Header, proto.BlockChunk]:
+    """Like `fetch_header`, and also returns the chunk, whose other fields are unverified."""
     request = proto.StreamBlocksRequest(from_height=height, to_height=height)
     with closing(BlockStream(connection, request, timeout_s)) as stream:
-        certified = decode_certified(proto.BlockChunk.FromString(next(stream.call)).certified)
+        chunk = proto.BlockChunk.FromString(next(stream.call))
+    certified = decode_certified(chunk.certified)
     certified.verify(network)
-    return certified.header
+    return certified.header, chunk
+
+
+def fetch_status(connection: Connection, timeout_s: float) -> proto.GetStatusResponse:
+    response = get_response(connection.start_call("GetStatus", b"", timeout_s))
+    return proto.GetStatusResponse.FromString(response)
 
 
 def fetch_latest_header(network: Network, connection: Connection) -> Header:
     """Like `fetch_header`, for the height that the validator reports as its latest."""
-    response = get_response(connection.start_call("GetStatus", b"", _CALL_TIMEOUT_S))
-    height = max(1, proto.GetStatusResponse.FromString(response).durable_height)
+    height = max(1, fetch_status(connection, _CALL_TIMEOUT_S).durable_height)
     return fetch_header(network, connection, height, _CALL_TIMEOUT_S)
 
 

@@ -64,11 +64,14 @@ class Connection:
         # The deadline of the first call since the latest response.
         self._dead_at = math.inf
 
+    def check_open(self) -> None:
+        if self._is_closed:
+            raise MorrowError("the client is closed")
+
     def open_channel(self, max_response_bytes: int = _MAX_RESPONSE_BYTES) -> grpc.Channel:
         """Returns a channel with a new connection. Pass it to `close_channel` afterwards."""
         with self._lock:
-            if self._is_closed:
-                raise MorrowError("the client is closed")
+            self.check_open()
             options = [*self._options, ("grpc.max_receive_message_length", max_response_bytes)]
             self._open_channels.add(channel := self._create_channel(options))
             return channel
@@ -111,8 +114,7 @@ class Connection:
         channel = self.open_channel()
         try:
             with self._lock:
-                if self._is_closed:
-                    raise MorrowError("the client is closed")
+                self.check_open()
                 method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(
                     "/morrow.v1.Membership/GetHandover"
                 )

@@ -2,12 +2,15 @@
 
 import copy
 import logging
+import math
 import time
 from collections.abc import Generator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 
 from ._block_stream import BlockStream, RefusedError, StreamError, iter_open_streams
+from ._branch_survey import BranchSurvey, get_block_age_s
+from ._branches import excludes_block
 from ._connection import Connection
 from ._epoch_proof import EpochProver
 from ._lag_probe import LagProbe
@@ -18,6 +21,7 @@ from .errors import UnavailableError
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
+_SURVEY_RETRY_DELAY_S = 0.5
 
 
 @dataclass
@@ -36,12 +40,16 @@ class Follower:
     def __init__(
         self,
         epochs: EpochProver,
+        branch_survey: BranchSurvey,
         connections: Sequence[Connection],
         from_height: int,
         to_height: int | None,
         unavailable_timeout_s: float,
     ) -> None:
         self._epochs = epochs
+        self._branch_survey = branch_survey
+        # When the latest block was found to be on the current branch.
+        self._confirmed_at = -math.inf
         # In the order of their next turns, so the validator in use is last.
         self._connections = list(connections)
         self._chain = ChainVerifier(epochs.membership.network, from_height)
@@ -70,15 +78,54 @@ class Follower:
         return (2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms) / 1000
 
     def _read_block(self) -> Block:
-        height, started_at = self._chain.next_height, time.monotonic()
+        self._failures = _Failures()
+        while True:
+            started_at = time.monotonic()
+            block, received_at = self._receive_block(started_at), time.monotonic()
+            if self._check_branch(block):
+                self._confirmed_at = time.monotonic()
+                self._record_block(block, started_at, received_at)
+                return block
+            connection = self._readers[0].stream.connection
+            keep_readers(self._readers, [])
+            self._move_to_end(connection)
+            self._confirmed_at = -math.inf
+            self._handle_failure(connection, RefusedError("a recovery has abandoned its block"))
+
+    def _check_branch(self, block: Block) -> bool:
+        """Returns whether `block` is on the current branch, once the listed nodes decide that.
+
+        No recovery can have gone unnoticed while new blocks arrive without a pause.
+        """
+        (reader,), height, started_at = self._readers, block.header.height, time.monotonic()
+        unchecked_s = max(started_at - self._confirmed_at, get_block_age_s(block.header))
+        if unchecked_s <= self._branch_survey.get_lifetime_s():
+            return True
+        has_warned = False
+        while (recoveries := self._branch_survey.confirm_height(height)) is None:
+            message = (
+                f"{reader.stream.connection.url} sent block {height}, but too few listed nodes "
+                "confirm that no recovery has abandoned it; "
+                "to accept this node's log, list it alone"
+            )
+            if time.monotonic() - started_at >= self._unavailable_timeout_s:
+                raise UnavailableError(message)
+            if not has_warned:
+                has_warned = True
+                _LOGGER.warning("%s", message)
+            time.sleep(_SURVEY_RETRY_DELAY_S)
+            reader.stream.connection.check_open()
+        return not excludes_block(recoveries, height, reader.recoveries)
+
+    def _receive_block(self, started_at: float) -> Block:
+        height, network = self._chain.next_height, self._epochs.membership.network
         if self._lag_s >= self._get_stall_timeout_s() or self._lag_probe.poll_is_behind(height):
             _LOGGER.info("%s is too slow at height %d", self._connections[-1].url, height)
             keep_readers(self._readers, [])
         request = proto.StreamBlocksRequest(from_height=height, to_height=self._to_height)
-        self._failures = _Failures()
         race = StreamRace(
             self._readers,
-            lambda connection: BlockReader(BlockStream(connection, request), self._chain),
+            lambda connection: BlockReader(BlockStream(connection, request), self._chain, network),
             self._handle_failure,
         )
         overdue_at = started_at + self._get_stall_timeout_s()
@@ -89,9 +136,8 @@ class Follower:
                 while block is None and (stream := next(streams, None)):
                     # Those that it overtook keep their turns, so that answering first starves none.
                     self._move_to_end(stream.connection)
-                    self._readers.append(BlockReader(stream, self._chain))
+                    self._readers.append(BlockReader(stream, self._chain, network))
                     block = self._use_streams(race, overdue_at)
-        self._record_block(block, started_at)
         return block
 
     def _use_streams(self, race: StreamRace, overdue_at: float) -> Block | None:
@@ -136,7 +182,7 @@ class Follower:
             failures.failed_in_round.clear()
             time.sleep(_RETRY_DELAY_S)
 
-    def _record_block(self, block: Block, started_at: float) -> None:
+    def _record_block(self, block: Block, started_at: float, received_at: float) -> None:
         (reader,), header = self._readers, block.header
         self._chain = copy.copy(reader.chain)
         if reader.stream.started_at >= started_at:
@@ -145,7 +191,7 @@ class Follower:
         if self._epochs.membership.is_outdated_by(header):
             self._epochs.refresh_parameters()
         # It includes the verification, which a validator can make slow by padding its chunks.
-        elapsed_s = time.monotonic() - started_at
+        elapsed_s = received_at - started_at
         advance_s = max(0, header.timestamp_ms - self._previous_timestamp_ms) / 1000
         self._previous_timestamp_ms = header.timestamp_ms
         self._lag_s = max(0.0, self._lag_s + elapsed_s - advance_s)

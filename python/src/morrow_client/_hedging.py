@@ -20,11 +20,13 @@ _HEDGE_DELAY_S = 0.1
 
 
 def ask_validators(
-    connections: Sequence[Connection], fetch: Callable[[Connection], _Value]
+    connections: Sequence[Connection],
+    fetch: Callable[[Connection], _Value],
+    is_done: Callable[[], bool] = lambda: False,
 ) -> Iterator[_Value]:
     """Yields the successful results as they arrive, starting with the preferred validator."""
     running, asked_count = set[Future[_Value]](), 0
-    while running or asked_count < len(connections):
+    while (running or asked_count < len(connections)) and not is_done():
         group = connections[asked_count : 2 * asked_count + 1]
         running |= {start_thread(partial(fetch, connection)) for connection in group}
         asked_count += len(group)

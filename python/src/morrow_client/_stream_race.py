@@ -14,11 +14,13 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from ._block_stream import BlockStream, RefusedError, StreamError, convert_error
+from ._branches import Recoveries, decode_recoveries
 from ._connection import Connection, decode_certified
 from ._hedging import start_thread
 from ._proto import morrow_pb2 as proto
 from .chain import Block, ChainVerifier
 from .errors import FormatError, ProofError
+from .network import Network
 
 # The challengers in one round while some source is untried, and afterwards, as in an outage.
 _MAX_FIRST_PASS_CHALLENGERS = 8
@@ -35,10 +37,13 @@ _MAX_BACKOFF_FACTOR = 16
 class BlockReader:
     """One source's stream, with its part of the next block."""
 
-    def __init__(self, stream: BlockStream, chain: ChainVerifier) -> None:
+    def __init__(self, stream: BlockStream, chain: ChainVerifier, network: Network) -> None:
+        self._network = network
         self.stream = stream
         self.chain = copy.copy(chain)
         self.chain.discard_partial_block()
+        # Those that the latest block certifies.
+        self.recoveries: Recoveries = ()
         # The bytes of transfers in the current round.
         self.byte_count = 0
         # The time of the latest chunk, or else of the request.
@@ -62,6 +67,9 @@ class BlockReader:
             self.byte_count += len(transfers := chunk.transfers)
             self.active_at, self.is_opening = time.monotonic(), False
             certified = decode_certified(chunk.certified)
+            if chunk.first_position == 0:
+                header, lane_indexes = certified.header, chunk.lane_indexes
+                self.recoveries = decode_recoveries(self._network, header, lane_indexes)
             return self.chain.handle_chunk(certified, chunk.first_position, transfers)
         except grpc.RpcError as error:
             raise convert_error(error) from None

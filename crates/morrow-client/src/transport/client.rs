@@ -9,6 +9,7 @@ use morrow_crypto::{CertificateVerifier, PublicKey};
 use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use super::branch_survey::BranchSurvey;
 use super::driver::{Command, Completion, Driver};
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
@@ -65,6 +66,7 @@ pub(super) struct Shared {
     pub allows_any_server_user: bool,
     pub epochs: Arc<EpochTracker>,
     pub block_time: Arc<BlockTimeCache>,
+    branch_survey: Arc<BranchSurvey>,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
     lookups: OnceLock<LookupClient>,
@@ -145,7 +147,10 @@ impl Client {
             verifier: verifier.clone(),
             connectors: connectors.iter().map(|(_, it)| it.clone()).collect(),
         };
+        let branch_survey =
+            BranchSurvey::new(network, verifier.clone(), headers.connectors.clone());
         let shared = Shared {
+            branch_survey: Arc::new(branch_survey),
             epochs: Arc::new(EpochTracker::new(
                 headers,
                 connectors.iter().map(|(index, _)| *index).collect(),
@@ -182,6 +187,7 @@ impl Client {
             allows_any_server_user: self.shared.allows_any_server_user,
             epochs: self.shared.epochs.clone(),
             block_time: self.shared.block_time.clone(),
+            branch_survey: self.shared.branch_survey.clone(),
             capacity: self.shared.capacity.clone(),
             commands: OnceLock::new(),
             lookups: OnceLock::new(),
@@ -311,7 +317,9 @@ impl Client {
             ..
         } = &*self.shared;
         let connectors = connectors.iter().map(|(_, connector)| connector.clone());
-        Follower::new(*network, verifier.clone(), connectors.collect(), config)
+        let mut follower = Follower::new(*network, verifier.clone(), connectors.collect(), config);
+        follower.set_branch_survey(self.shared.branch_survey.clone());
+        follower
     }
 
     fn send_command(&self, command: Command) {

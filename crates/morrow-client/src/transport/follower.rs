@@ -7,22 +7,26 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use morrow_api::proto;
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Height, Network, RecoveryHistory};
+use morrow_types::{BranchPosition, Height, Network, RecoveryHistory};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::block_stream::{BlockStream, Failure, FailureHistory, request_blocks};
+use super::branch_survey::{BlockStatus, BranchSurvey, get_block_age, get_survey_lifetime};
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
 use super::lag_probe::LagProbe;
 use super::stream_race::{RaceContext, StreamRace};
 use super::{ClientError, Connector};
-use crate::{ChainVerifier, VerifiedBlock};
+use crate::{ChainError, ChainVerifier, VerifiedBlock};
 
 /// The pause after every validator has failed in turn.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The pause after a survey has not confirmed a block.
+const SURVEY_RETRY_DELAY: Duration = Duration::from_millis(500);
+const UNCONFIRMED_BLOCK_REASON: &str = "it sent the block, but too few listed nodes confirm that no recovery has abandoned it; to accept this node's log, list it alone";
 /// The pause after no validator has provided a handover.
 const HANDOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -33,8 +37,8 @@ pub struct FollowConfig {
     pub from_height: Height,
     /// The last height, or `None` to run on into live blocks.
     pub to_height: Option<Height>,
-    /// How long no validator may offer a stream before that is an error. Waiting for a block that
-    /// does not exist yet is never one.
+    /// How long no validator may offer a stream, or too few may confirm a block's branch, before
+    /// that is an error. Waiting for a block that does not exist yet is never one.
     pub unavailable_timeout: Duration,
 }
 
@@ -51,13 +55,12 @@ impl FollowConfig {
 
 type BlockResult = Result<Option<VerifiedBlock>, ClientError>;
 
-/// Yields each block once, in order and verified.
+/// Yields each block once, in order and verified, unless a recovery has abandoned it.
 pub struct Follower {
     state: Arc<Mutex<FollowState>>,
     /// The read of the next block. It outlives a cancelled call, because restarting its timeouts
     /// would let a stalled validator keep the stream. The mutex only makes the follower `Sync`.
     pending_read: Mutex<Option<BoxFuture<'static, BlockResult>>>,
-    requires_lane_indexes: bool,
     idle_timeout: Duration,
 }
 
@@ -78,6 +81,9 @@ struct FollowState {
     catch_up_lag: Duration,
     lag_probe: LagProbe,
     previous_timestamp_ms: Option<u64>,
+    branch_survey: Arc<BranchSurvey>,
+    /// When the latest block was found to be on the current branch.
+    confirmed_at: Option<Instant>,
 }
 
 impl Follower {
@@ -94,37 +100,49 @@ impl Follower {
             verifier: verifier.clone(),
             connectors: connectors.clone(),
         };
+        let branch_survey = BranchSurvey::new(network, verifier.clone(), connectors.clone());
+        let mut chain =
+            ChainVerifier::new(network, verifier.clone(), config.from_height.max(Height(1)));
+        chain.require_lane_indexes();
         let state = FollowState {
             connectors,
-            lag_probe: LagProbe::new(network, verifier.clone()),
+            lag_probe: LagProbe::new(network, verifier),
             config,
-            chain: ChainVerifier::new(network, verifier, config.from_height.max(Height(1))),
+            chain,
             stream: None,
             epochs: Arc::new(EpochTracker::new(headers, Vec::new())),
             epoch_fetches: JoinSet::new(),
             catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
+            branch_survey: Arc::new(branch_survey),
+            confirmed_at: None,
         };
         Self {
             state: Arc::new(Mutex::new(state)),
             pending_read: Mutex::new(None),
-            requires_lane_indexes: false,
             idle_timeout: Duration::MAX,
         }
     }
 
-    /// Also leaves a validator whose lane indexes do not match `lanes_digest`.
-    pub fn require_lane_indexes(&mut self) {
-        self.requires_lane_indexes = true;
+    /// Has no effect, and remains for programs written for release 0.3.0. Every follower checks lane
+    /// indexes, because they certify a block's branch.
+    pub fn require_lane_indexes(&mut self) {}
+
+    /// Also leaves a validator whose blocks `recoveries` exclude. Call it before the first
+    /// [`Self::next_block`].
+    pub fn require_branch(&mut self, recoveries: RecoveryHistory) {
+        self.get_idle_state().chain.recoveries = recoveries;
     }
 
-    /// Like [`Self::require_lane_indexes`], and also leaves a validator whose blocks `recoveries`
-    /// exclude. Call it before the first [`Self::next_block`].
-    pub fn require_branch(&mut self, recoveries: RecoveryHistory) {
-        self.require_lane_indexes();
+    /// Replaces the survey of the follower's own nodes. Call it before the first [`Self::next_block`].
+    pub fn set_branch_survey(&mut self, survey: Arc<BranchSurvey>) {
+        self.get_idle_state().branch_survey = survey;
+    }
+
+    fn get_idle_state(&mut self) -> &mut FollowState {
         let state = Arc::get_mut(&mut self.state).expect("no read is pending");
-        state.get_mut().chain.recoveries = recoveries;
+        state.get_mut()
     }
 
     /// Makes it an error if no part of the next block arrives for `idle_timeout`, even if that
@@ -138,19 +156,8 @@ impl Follower {
     pub async fn next_block(&mut self) -> Result<Option<VerifiedBlock>, ClientError> {
         let pending_read = self.pending_read.get_mut();
         let read = pending_read.get_or_insert_with(|| {
-            let (state, requires_lane_indexes) = (self.state.clone(), self.requires_lane_indexes);
-            let idle_timeout = self.idle_timeout;
-            Box::pin(async move {
-                let mut state = state.lock().await;
-                if requires_lane_indexes {
-                    state.chain.require_lane_indexes();
-                    state
-                        .stream
-                        .iter_mut()
-                        .for_each(|it| it.chain.require_lane_indexes());
-                }
-                state.read_block(idle_timeout).await
-            })
+            let (state, idle_timeout) = (self.state.clone(), self.idle_timeout);
+            Box::pin(async move { state.lock().await.read_block(idle_timeout).await })
         });
         let result = read.await;
         *pending_read = None;
@@ -191,8 +198,13 @@ impl FollowState {
                 }
             };
             if let Some(block) = block {
-                self.record_block(&block);
-                return Ok(Some(block));
+                if self.check_branch(&block).await? {
+                    self.record_block(&block);
+                    return Ok(Some(block));
+                }
+                let reason = ChainError::AbandonedBlock(height).to_string();
+                failures.record_failure(&self.connectors[0], Failure::Refused(reason));
+                self.switch_validator(1);
             }
             let idle_time = race.last_chunk_at.unwrap_or(started_at).elapsed();
             // An honest validator has pruned the block, so silence cannot mean that it is to come.
@@ -226,6 +238,47 @@ impl FollowState {
                 failures.failed_in_round.clear();
                 sleep(RETRY_DELAY).await;
             }
+        }
+    }
+
+    /// Returns whether `block` is on the current branch. No recovery can have gone unnoticed while
+    /// new blocks arrive without a pause, so those need no survey.
+    async fn check_branch(&mut self, block: &VerifiedBlock) -> Result<bool, ClientError> {
+        let (network, header) = (self.epochs.get_network(), block.get_header());
+        let position = BranchPosition::from_block(&network, header, block.get_lane_indexes());
+        let block_age = get_block_age(&position);
+        let is_live = (self.confirmed_at)
+            .is_some_and(|it| it.elapsed().max(block_age) <= get_survey_lifetime(&network));
+        let is_current = is_live || self.wait_for_survey(&network, &position).await?;
+        self.confirmed_at = is_current.then(Instant::now);
+        Ok(is_current)
+    }
+
+    /// Like [`Self::check_branch`], once the listed nodes decide it.
+    async fn wait_for_survey(
+        &mut self,
+        network: &Network,
+        block: &BranchPosition,
+    ) -> Result<bool, ClientError> {
+        let (started_at, mut has_warned) = (Instant::now(), false);
+        loop {
+            match self.branch_survey.check_block(network, block).await {
+                BlockStatus::Unconfirmed => {}
+                status => return Ok(status == BlockStatus::Current),
+            }
+            let error = ClientError::BlockUnavailable {
+                height: block.height,
+                url: self.connectors[0].get_url().to_owned(),
+                reason: UNCONFIRMED_BLOCK_REASON.to_owned(),
+            };
+            if started_at.elapsed() >= self.config.unavailable_timeout {
+                self.switch_validator(1);
+                return Err(error);
+            }
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(%error, "waiting for more nodes");
+            }
+            sleep(SURVEY_RETRY_DELAY).await;
         }
     }
 

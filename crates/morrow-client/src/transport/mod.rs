@@ -2,6 +2,7 @@
 
 mod attempt_log;
 mod block_stream;
+mod branch_survey;
 mod client;
 mod connector;
 mod driver;
@@ -33,6 +34,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 pub use attempt_log::AttemptRecord;
+pub use branch_survey::BranchSurvey;
 pub use client::{Client, ClientConfig};
 pub use connector::{Connector, get_first_status};
 pub use driver::Snapshot;

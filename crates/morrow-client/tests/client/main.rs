@@ -1,6 +1,7 @@
 //! Tests of the client against validators that fail, stall and lie.
 
 mod answers;
+mod branches;
 mod chain;
 mod connections;
 mod connector;

@@ -13,8 +13,8 @@ use morrow_api::{
 use morrow_client::{Client, ClientConfig, Connector, FollowConfig, Follower, get_unix_ms};
 use morrow_crypto::SigningKey;
 use morrow_types::{
-    BlockChunk, IdAge, LogPosition, Network, Parameters, Transfer, TransferId, TransferKey,
-    TransferPage, ValidatorIndex, encode,
+    BlockChunk, DurableBlock, IdAge, LogPosition, Network, Parameters, Transfer, TransferId,
+    TransferKey, TransferPage, ValidatorIndex, encode,
 };
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -66,6 +66,10 @@ pub enum Behavior {
     Throttled,
     /// It has pruned every block, and sends its status after this many milliseconds.
     SlowStatus(u64),
+    /// It serves the log from before the latest recovery.
+    Abandoned {
+        is_ready: bool,
+    },
 }
 
 #[derive(Clone)]
@@ -264,9 +268,17 @@ impl MockValidator {
         }
     }
 
+    fn list_blocks(&self) -> Vec<Arc<DurableBlock>> {
+        let log = self.log.lock().unwrap();
+        match self.behavior {
+            Behavior::Abandoned { .. } => log.previous_blocks.clone(),
+            _ => log.blocks.clone(),
+        }
+    }
+
     async fn wait_for_chunks(&self, height: u64) -> Vec<BlockChunk> {
         loop {
-            if let Some(block) = self.log.lock().unwrap().blocks.get(height as usize - 1) {
+            if let Some(block) = self.list_blocks().get(height as usize - 1) {
                 return split_block(block, 2);
             }
             sleep(Duration::from_millis(10)).await;
@@ -419,13 +431,16 @@ impl Validator for MockValidator {
         let height = match self.behavior {
             Behavior::Lagging => 1,
             Behavior::Exaggerating => u64::MAX,
-            _ => self.log.lock().unwrap().blocks.len() as u64,
+            _ => self.list_blocks().len() as u64,
         };
         let mut status = proto::GetStatusResponse {
             epoch: heartbeat.epoch,
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
-            is_ready: !matches!(self.behavior, Behavior::Unavailable | Behavior::Unready),
+            is_ready: !matches!(
+                self.behavior,
+                Behavior::Unavailable | Behavior::Unready | Behavior::Abandoned { is_ready: false }
+            ),
             durable_height: height,
             finalized_height: height,
             first_height: u64::from(self.behavior == Behavior::Pruned) * height.saturating_add(2),

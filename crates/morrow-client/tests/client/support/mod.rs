@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use morrow_crypto::{Bls, Dealing, Digest, GroupVerifier, SigningKey, deal_keys};
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, Configuration, DurableBlock, Genesis, Handover, Height,
-    LogHeader, MerkleTree, Network, Parameters, Receipt, Transfer, TransferFields, TransferId,
-    TransferKey, TransferList, View, get_quorum, hash_lane_indexes, hash_leaf,
+    BlockBody, BlockChunk, CertifiedHeader, ClockState, Configuration, DurableBlock, Genesis,
+    Handover, Height, LogHeader, MerkleTree, Network, Parameters, Receipt, Transfer,
+    TransferFields, TransferId, TransferKey, TransferList, View, get_quorum, hash_lane_indexes,
+    hash_leaf,
 };
 
 /// The wall clock at virtual time zero.
@@ -26,6 +27,10 @@ pub struct TestLog {
     pub handover: Option<Handover>,
     pub verifier: Arc<GroupVerifier>,
     pub blocks: Vec<Arc<DurableBlock>>,
+    /// The whole log before the latest [`Self::recover_from`].
+    pub previous_blocks: Vec<Arc<DurableBlock>>,
+    /// Those of each new block.
+    lane_indexes: Vec<u64>,
     dealing: Dealing,
     positions: HashMap<TransferKey, (usize, u32)>,
 }
@@ -38,8 +43,10 @@ impl TestLog {
             network: genesis.to_network(),
             verifier: Arc::new(GroupVerifier::new(&genesis.threshold.get_group_key()).unwrap()),
             blocks: Vec::new(),
+            lane_indexes: Vec::new(),
             dealing: deal_keys::<Bls>(validator_count, quorum, seed),
             positions: HashMap::new(),
+            previous_blocks: Vec::new(),
             handover: None,
             genesis,
         }
@@ -77,6 +84,16 @@ impl TestLog {
         });
     }
 
+    /// Abandons the blocks above `height`. Later blocks certify that.
+    pub fn recover_from(&mut self, height: Height) {
+        self.previous_blocks = self.blocks.clone();
+        self.blocks.truncate(height.0 as usize);
+        let mut clock = ClockState::decode(&self.network, &self.lane_indexes);
+        (clock.recoveries).add_recovery(height, &hash_lane_indexes(&self.lane_indexes));
+        self.lane_indexes = vec![0; self.network.validator_count];
+        clock.encode(&mut self.lane_indexes);
+    }
+
     pub fn append_block(
         &mut self,
         timestamp_ms: u64,
@@ -107,11 +124,11 @@ impl TestLog {
             transfer_count: transfers.len() as u32,
             transfer_bytes: transfers.as_bytes().len() as u64,
             transfers_root: MerkleTree::new(leaves.collect()).get_root(),
-            lanes_digest: Digest::ZERO,
+            lanes_digest: hash_lane_indexes(&self.lane_indexes),
         };
         let block = Arc::new(DurableBlock {
             certified: self.certify(header),
-            lane_indexes: Vec::new(),
+            lane_indexes: self.lane_indexes.clone(),
             body: BlockBody::from_chunks(&header, vec![transfers]).unwrap(),
             finality: None,
         });
@@ -144,7 +161,7 @@ pub fn split_block(block: &DurableBlock, chunk_length: usize) -> Vec<BlockChunk>
     let count = block.certified.header.transfer_count as usize;
     let to_chunk = |first: usize| BlockChunk {
         certified: block.certified,
-        lane_indexes: Vec::new(),
+        lane_indexes: block.lane_indexes.clone(),
         first_position: first as u32,
         transfers: block.body.iter().skip(first).take(chunk_length).collect(),
     };

@@ -95,6 +95,26 @@ fn repeat_of_a_lost_payment_is_refused() {
     assert_failure(&output, 1, "has replaced blocks");
 }
 
+#[test]
+fn follower_takes_no_block_from_a_holder_of_the_abandoned_branch() {
+    let mut network = start_with_backups(&[]);
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 20;
+    network.read_output(&format!(
+        "observe --directory . --data-directory observer --to-height {height}"
+    ));
+    restore_backups(&mut network);
+    network.start_observer(&format!("--node http://{}", network.get_address(TWIN, 1)));
+    let read_log = |indexes: &[usize]| {
+        let format_flag =
+            |index: &usize| format!(" --node http://{}", network.get_address(*index, 1));
+        let flags = String::from_iter(indexes.iter().map(format_flag));
+        network.run_json(&format!("follow --directory . --to-height {height}{flags}"))
+    };
+    let expected = read_log(&[0]);
+    assert_ne!(read_log(&[OBSERVER]), expected);
+    assert_eq!(read_log(&[OBSERVER, 1, 2, 3]), expected);
+}
+
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
 #[test]
 fn hostile_member_cannot_hide_the_loss_of_a_block() {

@@ -1,0 +1,114 @@
+//! Followers of a log from which a recovery has removed blocks.
+
+use std::time::Duration;
+
+use morrow_client::{ClientError, FollowConfig, Follower, get_unix_ms};
+use morrow_types::Height;
+
+use crate::support::mock::Behavior::{self, Abandoned, Honest, Unavailable, Unready};
+use crate::support::mock::MockNetwork;
+
+const HOSTILE: Behavior = Abandoned { is_ready: true };
+const ISOLATED: Behavior = Abandoned { is_ready: false };
+
+fn append_old_blocks(mock: &MockNetwork, count: usize) {
+    let mut log = mock.log.lock().unwrap();
+    for _ in 0..count {
+        log.append_block(get_unix_ms() - 3_600_000, &[]);
+    }
+}
+
+/// Replaces the blocks above `height` with two others.
+fn recover_from(mock: &MockNetwork, height: u64) {
+    mock.log.lock().unwrap().recover_from(Height(height));
+    append_old_blocks(mock, 2);
+}
+
+async fn assert_current_blocks(mock: &MockNetwork, follower: &mut Follower, count: usize) {
+    for _ in 0..count {
+        let header = *follower.next_block().await.unwrap().unwrap().get_header();
+        let blocks = &mock.log.lock().unwrap().blocks;
+        assert_eq!(
+            header,
+            blocks[header.height.0 as usize - 1].certified.header
+        );
+    }
+}
+
+#[tokio::test]
+async fn follower_takes_no_abandoned_block() {
+    for behaviors in [
+        &[HOSTILE, Honest, Honest, Honest][..],
+        &[HOSTILE, Unready, Unready, Unavailable],
+        &[HOSTILE, HOSTILE, ISOLATED, ISOLATED, Honest, Honest, Honest],
+    ] {
+        let mock = MockNetwork::start(behaviors).await;
+        append_old_blocks(&mock, 5);
+        recover_from(&mock, 1);
+        let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+        assert_current_blocks(&mock, &mut follower, 3).await;
+    }
+}
+
+#[tokio::test]
+async fn follower_that_was_paused_during_a_recovery_discards_its_buffered_blocks() {
+    let mock = MockNetwork::start(&[Honest; 4]).await;
+    append_old_blocks(&mock, 5);
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    assert_current_blocks(&mock, &mut follower, 1).await;
+    tokio::time::sleep(Duration::from_millis(
+        31 * mock.network.parameters.delay_bound_ms,
+    ))
+    .await;
+    recover_from(&mock, 1);
+    assert_current_blocks(&mock, &mut follower, 2).await;
+}
+
+/// The others are down, or have been restored from backups and have not resumed yet.
+#[tokio::test]
+async fn old_block_that_only_f_nodes_hold_is_withheld() {
+    for other in [Unavailable, Unready] {
+        let mock = MockNetwork::start(&[HOSTILE, other, other, other]).await;
+        append_old_blocks(&mock, 5);
+        mock.log.lock().unwrap().recover_from(Height(1));
+        let config = FollowConfig {
+            unavailable_timeout: Duration::from_secs(1),
+            ..FollowConfig::new(Height(2))
+        };
+        let result = mock.create_follower(config).next_block().await;
+        assert!(
+            matches!(&result, Err(ClientError::BlockUnavailable { reason, .. }) if reason.contains("too few")),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn one_reachable_node_of_a_running_network_suffices() {
+    let mock = MockNetwork::start(&[Honest, Unavailable, Unavailable, Unavailable]).await;
+    append_old_blocks(&mock, 5);
+    recover_from(&mock, 1);
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    let append_new_blocks = async {
+        loop {
+            mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = assert_current_blocks(&mock, &mut follower, 5) => {}
+        () = append_new_blocks => {}
+    }
+}
+
+#[tokio::test]
+async fn follower_separates_branches_that_the_latest_block_has_evicted() {
+    let mock = MockNetwork::start(&[HOSTILE, Honest, Honest, Honest]).await;
+    append_old_blocks(&mock, 2);
+    recover_from(&mock, 1);
+    let first_branch = mock.log.lock().unwrap().blocks.clone();
+    (2..=40).for_each(|height| recover_from(&mock, height));
+    mock.log.lock().unwrap().previous_blocks = first_branch;
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    assert_current_blocks(&mock, &mut follower, 42).await;
+}

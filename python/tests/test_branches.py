@@ -1,0 +1,99 @@
+"""Followers of a log from which a recovery has removed blocks."""
+
+import time
+from collections.abc import Sequence
+from contextlib import closing
+
+import pytest
+
+from mock_network import MockNetwork, MockValidator, create_streamer
+from morrow_client import Block, UnavailableError
+
+HOUR_MS = 3_600_000
+MAX_RECOVERY_COUNT = 16
+
+
+def serve_blocks(validators: Sequence[MockValidator], blocks: list[Block], is_ready: bool) -> None:
+    for validator in validators:
+        validator.streamer = create_streamer(list(blocks))
+        validator.status.durable_height, validator.status.is_ready = len(blocks), is_ready
+
+
+def append_old_blocks(mock: MockNetwork, count: int) -> None:
+    mock.log.start_ms -= HOUR_MS
+    serve_blocks(mock.validators, [mock.log.append_block([]) for _ in range(count)], True)
+
+
+def recover_from(mock: MockNetwork, heights: Sequence[int], epoch: int = 0) -> None:
+    """Replaces the blocks above the last of `heights` with two that list all these recoveries."""
+    triples = [[0, height, 1000 + height] for height in heights]
+    if len(triples) > MAX_RECOVERY_COUNT:
+        triples[: 1 - MAX_RECOVERY_COUNT] = [[0, heights[0], 2**64 - 1]]
+    lanes = [epoch << 52] * (len(mock.validators) + epoch)
+    clock = [0] * 8 + [word for triple in triples for word in triple]
+    mock.log.lane_indexes = lanes + clock + ([len(lanes)] if epoch else [])
+    del mock.log.blocks[heights[-1] :]
+    for _ in range(2):
+        mock.log.append_block([])
+
+
+@pytest.mark.parametrize(("epoch", "is_ready"), [(0, True), (1, True), (0, False)])
+def test_follower_takes_no_abandoned_block(mock: MockNetwork, epoch: int, is_ready: bool) -> None:
+    """Validator 0 serves an abandoned branch, and the others answer later than it does."""
+    append_old_blocks(mock, 5)
+    recover_from(mock, [1], epoch)
+    serve_blocks(mock.validators[1:], mock.log.blocks, is_ready)
+    for validator in mock.validators[1:]:
+        validator.status_delay_s = 2.5
+    assert list(mock.create_client().follow(1, 3)) == mock.log.blocks
+
+
+def test_hostile_and_isolated_nodes_do_not_outvote_the_ready_ones() -> None:
+    with closing(MockNetwork(7)) as mock:
+        append_old_blocks(mock, 5)
+        serve_blocks(mock.validators[2:4], mock.log.blocks, False)
+        recover_from(mock, [1])
+        serve_blocks(mock.validators[4:], mock.log.blocks, True)
+        assert list(mock.create_ordered_client().follow(1, 3)) == mock.log.blocks
+
+
+def test_follower_that_was_paused_discards_its_buffered_blocks(mock: MockNetwork) -> None:
+    append_old_blocks(mock, 5)
+    blocks = mock.create_client().follow(1, 3)
+    assert next(blocks) == mock.log.blocks[0]
+    time.sleep(31 * mock.log.network.parameters.delay_bound_ms / 1000)
+    recover_from(mock, [1])
+    serve_blocks(mock.validators, mock.log.blocks, True)
+    assert list(blocks) == mock.log.blocks[1:]
+
+
+@pytest.mark.parametrize("are_others_down", [True, False])
+def test_old_block_that_only_f_nodes_hold_is_withheld(
+    mock: MockNetwork, are_others_down: bool
+) -> None:
+    append_old_blocks(mock, 5)
+    serve_blocks(mock.validators[1:], mock.log.blocks[:1], False)
+    for validator in mock.validators[1:] if are_others_down else []:
+        validator.server.stop(None).wait()
+    with pytest.raises(UnavailableError, match="too few listed nodes"):
+        next(mock.create_client().follow(2, unavailable_timeout_s=1))
+
+
+def test_one_reachable_node_of_a_running_network_suffices(mock: MockNetwork) -> None:
+    append_old_blocks(mock, 5)
+    mock.log.start_ms += HOUR_MS
+    recover_from(mock, [1])
+    serve_blocks(mock.validators, mock.log.blocks, True)
+    for validator in mock.validators[1:]:
+        validator.server.stop(None).wait()
+    assert list(mock.create_client().follow(1, 3)) == mock.log.blocks
+
+
+def test_follower_separates_branches_that_the_latest_block_has_evicted(mock: MockNetwork) -> None:
+    append_old_blocks(mock, 2)
+    recover_from(mock, [1])
+    serve_blocks(mock.validators, mock.log.blocks, True)
+    for height in range(2, 41):
+        recover_from(mock, range(1, height + 1))
+    serve_blocks(mock.validators[1:], mock.log.blocks, True)
+    assert list(mock.create_client().follow(1, 42)) == mock.log.blocks
