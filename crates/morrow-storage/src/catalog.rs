@@ -26,6 +26,8 @@ pub(crate) struct Catalog {
     pub pinned: RangeInclusiveSet<u64>,
     /// The heights found damaged in this run and not yet replaced.
     pub damaged: RangeInclusiveSet<u64>,
+    /// Like `damaged`, but of all runs. Other absent heights can still have blocks of an abandoned branch.
+    pub previously_held: RangeInclusiveSet<u64>,
     /// Every entry that is not in the index files yet, and the highest of the others.
     pub entries: BTreeMap<u64, IndexEntry>,
     /// Counts replaced blocks, so that a slow reader of an old copy does not mark the new one.
@@ -51,6 +53,7 @@ impl Catalog {
             held: RangeInclusiveSet::new(),
             pinned: RangeInclusiveSet::new(),
             damaged: RangeInclusiveSet::new(),
+            previously_held: RangeInclusiveSet::new(),
             entries: BTreeMap::new(),
             replacement_count: 0,
             is_manifest_outdated: false,
@@ -84,6 +87,7 @@ impl Catalog {
             self.replacement_count += 1;
             self.damaged.remove(height..=height);
         }
+        self.previously_held.remove(height..=height);
         self.held.insert(height..=height);
         self.height = self.height.max(height);
         self.entries.insert(height, entry);
@@ -104,6 +108,7 @@ impl Catalog {
         self.first_height = self.first_height.max(first_height);
         for heights in self.pinned.gaps(&(0..=self.first_height - 1)) {
             self.held.remove(heights.clone());
+            self.previously_held.remove(heights.clone());
             self.damaged.remove(heights);
         }
     }

@@ -1,6 +1,7 @@
 //! The log of batches, blocks and evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use morrow_types::{
@@ -334,16 +335,14 @@ impl Writer {
         let mut batches =
             BTreeMap::from_iter(self.lost_batches.iter().map(|id| (*id, LOST_LOCATION)));
         batches.extend(&self.batches);
+        let to_bounds = |heights: &RangeInclusive<u64>| heights.clone().into_inner();
         let manifest = Manifest {
             segment: self.segment.get_segment(),
             offset: self.segment.get_end(),
             first_files: self.pruner.first_files,
             first_height: catalog.first_height,
-            held: catalog
-                .held
-                .iter()
-                .map(|r| (*r.start(), *r.end()))
-                .collect(),
+            held: catalog.held.iter().map(to_bounds).collect(),
+            previously_held: catalog.previously_held.iter().map(to_bounds).collect(),
             batches,
             history: HistorySegments {
                 highest_heights,

@@ -33,8 +33,10 @@ impl LostBlocks {
 
 impl BlockReader {
     /// Compares the files with the manifest, as a start does, and marks the blocks that they lack.
-    /// It first takes back the blocks that have become readable again.
+    /// It first takes back the blocks that have become readable again, and suspends the lost files
+    /// of the sender index.
     pub fn check_files(&self) -> Result<LostBlocks> {
+        self.check_run_files();
         let Some(manifest) = Manifest::read(&self.store.directory)? else {
             return Ok(LostBlocks::default());
         };

@@ -55,5 +55,5 @@ pub use options::{Options, SpaceLevel};
 pub use reader::BlockReader;
 pub use recovery::ReplayReport;
 pub use scrub::ScrubCursor;
-pub use sender_index::{FetchedRun, Listing, ListingQuery, SenderIndexer};
+pub use sender_index::{FetchedRun, Listing, ListingQuery, SenderIndexer, SenderScrubCursor};
 pub use vote_log::VoteLog;

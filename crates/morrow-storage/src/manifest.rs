@@ -30,7 +30,7 @@ pub(crate) struct FirstFiles {
     pub index: u64,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 pub(crate) struct Manifest {
     /// The segment in which the replay starts.
     pub segment: u32,
@@ -43,12 +43,16 @@ pub(crate) struct Manifest {
     pub held: Vec<(u64, u64)>,
     /// The unordered batches.
     pub batches: BTreeMap<BatchId, Location>,
+    #[borsh(deserialize_with = "read_optional")]
     pub history: HistorySegments,
+    /// The inclusive ranges of heights that have left `held` because of damage.
+    #[borsh(deserialize_with = "read_optional")]
+    pub previously_held: Vec<(u64, u64)>,
 }
 
 /// The segments that hold only old, fetched blocks. Among new blocks, their space would stay in use
 /// for a whole retention period after the fetch.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HistorySegments {
     /// The highest block of each, by segment number. Deleted ones stay until `first_files` passes them.
     pub highest_heights: BTreeMap<u32, u64>,
@@ -59,28 +63,25 @@ pub(crate) struct HistorySegments {
     pub lengths: BTreeMap<u32, u32>,
 }
 
-/// A manifest without history segments ends before this value.
-impl BorshSerialize for HistorySegments {
+/// The optional values are left out from the end for as long as they are empty.
+impl BorshSerialize for Manifest {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self.highest_heights.is_empty() {
-            true => Ok(()),
-            false => (&self.highest_heights, self.replay_start, &self.lengths).serialize(writer),
+        (self.segment, self.offset, self.first_files).serialize(writer)?;
+        (self.first_height, &self.held, &self.batches).serialize(writer)?;
+        if !self.previously_held.is_empty() {
+            (&self.history, &self.previously_held).serialize(writer)?;
+        } else if !self.history.highest_heights.is_empty() {
+            self.history.serialize(writer)?;
         }
+        Ok(())
     }
 }
 
-impl BorshDeserialize for HistorySegments {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        let (highest_heights, replay_start, lengths) = match reader.read_to_end(&mut bytes)? {
-            0 => Default::default(),
-            _ => borsh::from_slice(&bytes)?,
-        };
-        Ok(Self {
-            highest_heights,
-            replay_start,
-            lengths,
-        })
+fn read_optional<R: Read, T: BorshDeserialize + Default>(reader: &mut R) -> io::Result<T> {
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first_byte.chain(reader)),
     }
 }
 
@@ -102,6 +103,7 @@ impl Manifest {
             held: Vec::new(),
             batches: BTreeMap::new(),
             history: HistorySegments::default(),
+            previously_held: Vec::new(),
         }
     }
 
@@ -117,5 +119,6 @@ impl Manifest {
         self.offset >= FIRST_FRAME_OFFSET
             && is_valid_height(self.first_height)
             && self.held.iter().all(is_valid_range)
+            && self.previously_held.iter().all(is_valid_range)
     }
 }

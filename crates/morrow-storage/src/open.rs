@@ -1,5 +1,6 @@
 //! Creates and opens a data directory.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use morrow_types::{
@@ -65,12 +66,31 @@ pub fn open(
     options: Options,
 ) -> Result<Opened> {
     let directory = Directory::new(disk, network.id, Some(validator));
+    match open_directory(directory.clone(), network, options, false) {
+        // The volume's free space does not show a user's quota. The second attempt is like a restart.
+        Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::QuotaExceeded => {
+            open_directory(directory, network, options, true)
+        }
+        result => result,
+    }
+}
+
+fn open_directory(
+    directory: Directory,
+    network: &Network,
+    options: Options,
+    is_quota_full: bool,
+) -> Result<Opened> {
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
     let log = read_vote_log(&directory)?;
     let evidence = Contents::<Evidence>::read(&directory)?;
     let epochs = Contents::<EpochRecord>::read(&directory)?;
     directory.sync()?;
-    free_space(&directory, network, options, &epochs.records)?;
+    let space = directory.get_space()?;
+    let is_exhausted = |options: Options| options.get_space_level(space) == SpaceLevel::Exhausted;
+    if is_quota_full || is_exhausted(options) || is_exhausted(Options::default()) {
+        free_space(&directory, network, options, &epochs.records)?;
+    }
     let store = Arc::new(Store::new(directory.clone(), *network, options));
     let mut replay = replay_segments(&store)?;
     let replayed_height = store.get_catalog().height;
@@ -133,19 +153,13 @@ pub fn open(
     })
 }
 
-/// If the volume is full, applies retention before the first write, and deletes temporary files.
+/// Applies retention before the first write, and deletes temporary files.
 fn free_space(
     directory: &Directory,
     network: &Network,
     options: Options,
     epochs: &[EpochRecord],
 ) -> Result<()> {
-    let space = directory.get_space()?;
-    if options.get_space_level(space) != SpaceLevel::Exhausted
-        && Options::default().get_space_level(space) != SpaceLevel::Exhausted
-    {
-        return Ok(());
-    }
     let store = Store::new(directory.to_read_only(), *network, options);
     let replay = replay_segments(&store)?;
     for name in directory.list_files()? {

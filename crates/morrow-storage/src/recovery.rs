@@ -75,6 +75,7 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     let mut catalog = store.get_catalog_mut();
     catalog.first_height = manifest.first_height;
     catalog.held = manifest.held.iter().map(|&(a, b)| a..=b).collect();
+    catalog.previously_held = (manifest.previously_held.iter().map(|&(a, b)| a..=b)).collect();
     catalog.height = catalog.held.last().map_or(0, |range| *range.end());
     drop(catalog);
     // The replay extends a truncated segment, so the lengths are measured first.
@@ -210,6 +211,7 @@ pub(crate) fn restore_checkpoint(store: &Store) -> Result<Option<Checkpoint>> {
         let height = catalog.held.last().map_or(0, |range| *range.end());
         catalog.height = height;
         catalog.damaged.remove(height + 1..=u64::MAX);
+        catalog.previously_held.remove(height + 1..=u64::MAX);
         drop(catalog);
         if height == 0 {
             return Ok(None);

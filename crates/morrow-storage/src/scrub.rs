@@ -45,23 +45,26 @@ impl BlockReader {
 
     /// Takes back the missing blocks whose bytes are intact again, as after an outage of the volume.
     /// They may be the last copies. Each gap is tried from its top, for as long as the headers link,
-    /// because a network that loses blocks reuses their heights.
+    /// because a network that loses blocks reuses their heights. Below a damaged header, the links
+    /// start again at a block that has been held under the current highest block.
     pub(crate) fn restore_intact_blocks(&self) -> Result<()> {
         for gap in self.get_missing() {
             let successor = ignore_damage(self.read_header(gap.end().plus(1)))?.flatten();
-            if successor.is_none() && *gap.end() != self.get_height() {
-                continue;
-            }
             let mut expected_digest = successor.map(|next| next.header.previous);
             let mut damaged_count = 0;
             for height in (gap.start().0..=gap.end().0).rev() {
-                let Some((entry, header)) = self.peek_header(height)? else {
+                let was_held = self.store.get_catalog().previously_held.contains(&height);
+                if damaged_count == MAX_RETRIED_DAMAGED_BLOCKS
+                    || (expected_digest.is_none() && !was_held)
+                {
                     break;
+                }
+                let Some((entry, header)) = self.peek_header(height)? else {
+                    (expected_digest, damaged_count) = (None, damaged_count + 1);
+                    continue;
                 };
                 let expected = expected_digest.replace(header.previous);
-                if expected.is_some_and(|digest| digest != header.compute_digest())
-                    || damaged_count == MAX_RETRIED_DAMAGED_BLOCKS
-                {
+                if expected.is_some_and(|digest| digest != header.compute_digest()) {
                     break;
                 }
                 let result = verify_pages(&self.store, (height, entry), 0, &mut { usize::MAX });
@@ -72,6 +75,7 @@ impl BlockReader {
                 let mut catalog = self.store.get_catalog_mut();
                 if catalog.is_retained(height) {
                     catalog.damaged.remove(height..=height);
+                    catalog.previously_held.remove(height..=height);
                     catalog.held.insert(height..=height);
                     catalog.is_manifest_outdated = true;
                 }

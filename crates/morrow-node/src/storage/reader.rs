@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use morrow_core::Input;
-use morrow_storage::{BlockReader, ScrubCursor, SenderIndexer, SpaceLevel, StorageError};
+use morrow_storage::{
+    BlockReader, ScrubCursor, SenderIndexer, SenderScrubCursor, SpaceLevel, StorageError,
+};
 use morrow_types::Height;
 
 use super::log_lost_file;
@@ -78,18 +80,32 @@ impl Reader {
     }
 
     /// Verifies all stored blocks from the newest to the oldest, repeatedly. It starts at a random
-    /// height, so that a validator that restarts often still reaches every block.
+    /// height, so that a validator that restarts often still reaches every block. The sender index
+    /// has its own passes, which would otherwise wait for days of blocks, and shares the rate.
     pub fn scrub_blocks(&self, mib_per_second: u32) -> ! {
         let (first, last) = (self.blocks.get_first_height(), self.blocks.get_height());
         let height = Height(rand::random_range(first.0.min(last.0)..=last.0));
         let mut cursor = ScrubCursor::start_at(height);
+        let mut sender_cursor = SenderScrubCursor::default();
+        let (mut blocks_due_at, mut senders_due_at) = (Instant::now(), Instant::now());
         loop {
-            let pass_count = cursor.get_pass_count();
-            self.read(|blocks| blocks.scrub(&mut cursor, mib_per_second as usize * MIB));
-            std::thread::sleep(match cursor.get_pass_count() > pass_count {
-                true => SCRUB_PASS_INTERVAL,
-                false => SCRUB_STEP_INTERVAL,
-            });
+            let now = Instant::now();
+            let (are_blocks_due, are_senders_due) = (blocks_due_at <= now, senders_due_at <= now);
+            let share_count = 1 + usize::from(are_blocks_due && are_senders_due);
+            let max_bytes = mib_per_second as usize * MIB / share_count;
+            if are_blocks_due {
+                let pass_count = cursor.get_pass_count();
+                self.read(|blocks| blocks.scrub(&mut cursor, max_bytes));
+                if cursor.get_pass_count() > pass_count {
+                    blocks_due_at = now + SCRUB_PASS_INTERVAL;
+                }
+            }
+            let scrub_senders =
+                |blocks: &BlockReader| blocks.scrub_senders(&mut sender_cursor, max_bytes);
+            if are_senders_due && self.read(scrub_senders) == Some(true) {
+                senders_due_at = now + SCRUB_PASS_INTERVAL;
+            }
+            std::thread::sleep(SCRUB_STEP_INTERVAL);
         }
     }
 

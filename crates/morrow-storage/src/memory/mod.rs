@@ -122,6 +122,11 @@ impl MemoryDisk {
         self.lock().capacity_bytes = capacity_bytes;
     }
 
+    /// Sets a limit that the free space does not show, like a user quota. A write past it fails with `EDQUOT`.
+    pub fn set_quota(&self, quota_bytes: u64) {
+        self.lock().quota_bytes = Some(quota_bytes);
+    }
+
     /// Returns the total length of the files.
     pub fn get_used_bytes(&self) -> u64 {
         self.lock().volume.get_used_bytes()

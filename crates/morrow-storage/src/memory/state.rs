@@ -74,6 +74,7 @@ pub(super) struct State {
     /// Increases when the volume is replaced. File handles of earlier generations fail.
     pub generation: u64,
     pub capacity_bytes: Option<u64>,
+    pub quota_bytes: Option<u64>,
     pub operation_count: u64,
     pub sync_count: u64,
     /// The number of the operation that fails.
@@ -194,10 +195,13 @@ impl MemoryFile {
         let mut state = self.disk.lock();
         state.start_operation(false)?;
         let added_bytes = length.saturating_sub(self.get_image(&mut state)?.length as u64);
-        if let Some(capacity_bytes) = state.capacity_bytes
-            && added_bytes > capacity_bytes.saturating_sub(state.volume.get_used_bytes())
-        {
+        let exceeds_limit =
+            |limit: u64| added_bytes > limit.saturating_sub(state.volume.get_used_bytes());
+        if state.capacity_bytes.is_some_and(exceeds_limit) {
             return Err(Errno::NOSPC.into());
+        }
+        if state.quota_bytes.is_some_and(exceeds_limit) {
+            return Err(Errno::DQUOT.into());
         }
         change(Arc::make_mut(self.get_image(&mut state)?));
         Ok(())

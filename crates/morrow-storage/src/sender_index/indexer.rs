@@ -86,15 +86,16 @@ impl SenderIndexer {
         }
         // A crash after a merge leaves its inputs beside the merged run.
         runs.sort_unstable_by_key(|(run, _)| (run.first_height, Reverse(run.last_height)));
-        let mut next_height = 0;
+        let (mut next_height, mut valid_runs) = (0, Vec::new());
         for (run, is_valid) in runs {
             if is_valid && run.first_height >= next_height {
                 next_height = run.last_height + 1;
-                index.lock_runs().insert(run.first_height, run);
+                valid_runs.push((run.first_height, run));
             } else {
                 index.lock_suspended_runs().insert(run, 0);
             }
         }
+        index.lock_runs().extend(valid_runs);
         // A listing may have started the tail inside one of these runs.
         *index.lock_tail() = Default::default();
         self.file_names = Some(names);

@@ -42,7 +42,7 @@ impl Run {
             entry_count: 0,
         };
         let (name, salt) = (run.get_name(), run.get_checksum_salt());
-        LogFile::create(directory, &name, salt, 0, |file| {
+        let result = LogFile::create(directory, &name, salt, 0, |file| {
             let mut page = Vec::with_capacity(PAGE_ENTRIES as usize);
             loop {
                 page.clear();
@@ -61,8 +61,11 @@ impl Run {
                     file.sync()?;
                 }
             }
-        })?;
-        Ok(run)
+        });
+        if result.is_err() {
+            directory.remove_file(&format!("{name}.tmp"))?;
+        }
+        result.map(|_| run)
     }
 
     /// Returns a run without entries, or `None` if `name` is not that of a run.
@@ -90,6 +93,37 @@ impl Run {
         let (run, file) = self.open_file(directory)?;
         let index = (offset as u32).saturating_sub(FIRST_FRAME_OFFSET) / PAGE_FRAME_BYTES;
         (run.read_page(&file, index.min(run.count_pages() - 1))).map(drop)
+    }
+
+    /// Verifies the pages from `first_page` on, at least one, until `remaining_bytes` is 0. Returns
+    /// the index of the first page that is left.
+    pub fn verify_pages(
+        self,
+        directory: &Directory,
+        first_page: u32,
+        remaining_bytes: &mut usize,
+    ) -> Result<Option<u32>> {
+        let (_, file) = self.open_file(directory)?;
+        if !directory.check_header(&file)? {
+            return Err(file.to_damage_error(0));
+        }
+        let page_count = remaining_bytes.div_ceil(PAGE_FRAME_BYTES as usize).max(1);
+        let mut indexes = first_page..self.count_pages();
+        for index in indexes.by_ref().take(page_count) {
+            self.read_page(&file, index)?;
+            *remaining_bytes = remaining_bytes.saturating_sub(PAGE_FRAME_BYTES as usize);
+        }
+        Ok(indexes.next())
+    }
+
+    /// Fails if the file is missing, or is too short for `entry_count` entries.
+    pub fn check_length(self, directory: &Directory) -> Result<()> {
+        let (actual, file) = self.open_file(directory)?;
+        let length = file.get_length()?;
+        match actual.entry_count < self.entry_count || length < FIRST_PAYLOAD_OFFSET.into() {
+            true => Err(file.to_damage_error(length)),
+            false => Ok(()),
+        }
     }
 
     fn open_file(self, directory: &Directory) -> Result<(Self, File)> {

@@ -95,16 +95,8 @@ impl BlockReader {
         let to_entry =
             |it: Tombstone| Entry::from_prefix(it.sender_prefix, it.height).to_tombstone();
         let entries = tombstones.map(|tombstone| tombstone.map(to_entry));
-        let run = Run {
-            first_height: heights.start,
-            last_height: heights.end - 1,
-            entry_count: 0,
-        };
-        let result = Run::create(&self.store.directory, run.get_heights(), entries);
-        if result.is_err() {
-            (self.store.directory).remove_file(&format!("{}.tmp", run.get_name()))?;
-        }
-        result.map(FetchedRun)
+        let heights = heights.start..=heights.end - 1;
+        Run::create(&self.store.directory, heights, entries).map(FetchedRun)
     }
 }
 

@@ -1,7 +1,5 @@
 //! Reads of intact data that fail once, for a while, or always.
 
-use std::ops::RangeInclusive;
-
 use morrow_storage::{MemoryDisk, Options, StorageError, read_evidence};
 use morrow_types::{DataRecord, DurableBlock, Evidence, Height, LogRecord, View, encode};
 use rustix::io::Errno;
@@ -92,33 +90,50 @@ fn block_returns_once_it_is_readable_again() {
 
 #[test]
 fn readable_block_returns_although_its_successor_stays_damaged() {
-    let missing =
-        list_missing_after_read_error(|block| block.body.get(0).unwrap().as_bytes().to_vec());
-    assert_eq!(missing, [Height(2)..=Height(2)]);
+    check_block_below_damage(|block| block.body.get(0).unwrap().as_bytes().to_vec());
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_readable_block_returns_below_a_damaged_header() {
-    let missing = list_missing_after_read_error(|block| encode(&block.certified.header));
-    assert_eq!(
-        missing,
-        [Height(2)..=Height(2)],
-        "known issue: block 1 stays missing until the header of block 2 is repaired"
-    );
+fn readable_block_returns_below_a_damaged_header() {
+    check_block_below_damage(|block| encode(&block.certified.header));
 }
 
 /// Damages the bytes of block 2 that `select_bytes` returns, and fails the reads of block 1 for one scrub.
-fn list_missing_after_read_error(
-    select_bytes: fn(&DurableBlock) -> Vec<u8>,
-) -> Vec<RangeInclusive<Height>> {
-    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+fn check_block_below_damage(select_bytes: fn(&DurableBlock) -> Vec<u8>) {
+    for restart_count in 0..3 {
+        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+        let mut opened = open_disk(&disk, Options::default()).unwrap();
+        write_records(&mut opened, &chain.add_blocks(3, 2, 1_000));
+        damage_bytes(&disk, &select_bytes(chain.get_block(2)));
+        disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
+        assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [2, 1]);
+        write_records(&mut opened, &[]);
+        disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
+        for _ in 0..restart_count {
+            opened = open_disk(&disk, Options::default()).unwrap();
+        }
+        opened.reader.check_files().unwrap();
+        assert_eq!(opened.reader.get_missing(), [Height(2)..=Height(2)]);
+    }
+}
+
+#[test]
+fn abandoned_block_does_not_return_below_a_damaged_header() {
+    let (disk, mut lost_chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, Options::default()).unwrap();
-    write_records(&mut opened, &chain.add_blocks(3, 2, 1_000));
-    damage_bytes(&disk, &select_bytes(chain.get_block(2)));
+    write_records(&mut opened, &lost_chain.add_blocks(1, 2, 1_000));
     disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
-    assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [2, 1]);
+    assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [1]);
+    write_records(&mut opened, &[]);
     disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
+
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(opened.reader.get_height(), Height(0));
+    let mut chain = Chain::new(create_network());
+    chain.add_blocks(3, 1, 2_000);
+    write_records(&mut opened, &[3, 2].map(|height| chain.fetch_block(height)));
+    damage_bytes(&disk, &encode(&chain.get_block(2).certified.header));
+    assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [2]);
     opened.reader.check_files().unwrap();
-    opened.reader.get_missing()
+    assert_eq!(opened.reader.get_missing(), [Height(1)..=Height(2)]);
 }

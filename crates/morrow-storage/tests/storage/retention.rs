@@ -315,12 +315,21 @@ fn recurring_outages_do_not_stop_retention() {
 
 #[test]
 fn start_with_a_retention_period_frees_a_volume_without_a_free_byte() {
+    check_start_without_space(|disk| disk.set_capacity(Some(disk.get_used_bytes())));
+}
+
+#[test]
+fn start_with_a_retention_period_frees_a_full_quota() {
+    check_start_without_space(|disk| disk.set_quota(disk.get_used_bytes()));
+}
+
+fn check_start_without_space(limit_space: fn(&morrow_storage::MemoryDisk)) {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, create_small_options()).unwrap();
     for _ in 0..42 {
         write_records(&mut opened, &chain.add_blocks(1, 10, 10_000));
     }
-    disk.set_capacity(Some(disk.get_used_bytes()));
+    limit_space(&disk);
     let opened = open_disk(&disk, create_options(0)).unwrap();
     assert_eq!(opened.report, Default::default());
     assert_eq!(opened.reader.get_first_height(), Height(36));

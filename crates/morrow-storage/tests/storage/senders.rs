@@ -5,7 +5,7 @@ use std::ops::Range;
 use morrow_crypto::{PublicKey, Signature};
 use morrow_storage::{
     BlockReader, Disk, Listing, ListingQuery, MemoryDisk, Opened, Options, SenderIndexer,
-    SpaceLevel,
+    SenderScrubCursor, SpaceLevel,
 };
 use morrow_types::{
     DataRecord, Height, LogPosition, Receipt, SENDER_PREFIX_END, Tombstone, TombstoneQuery,
@@ -289,6 +289,65 @@ fn run_of_pruned_blocks_survives_read_errors() {
         check_listing(&reader, &chain, UNUSED, 1);
         assert!(indexer.list_suspended_files().is_empty());
     }
+}
+
+fn is_index_claimed(reader: &BlockReader) -> bool {
+    reader.get_inventory().indexed.contains(1)
+}
+
+#[test]
+fn scrub_withdraws_the_claim_of_a_run_with_any_damaged_page() {
+    let (disk, _, name) = write_pruned_history();
+    let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+    let mut cursor = SenderScrubCursor::default();
+    assert!(!reader.scrub_senders(&mut cursor, usize::MAX).unwrap());
+    let mut indexer = SenderIndexer::new(&reader);
+    let length = read_file(&disk, &name).len() as u64;
+    assert!(length > 3 * 3597, "the run has fewer than three pages");
+    for offset in (0..length).step_by(1499) {
+        for is_intact in [false, true] {
+            assert!(disk.flip_bit(&name, offset * 8));
+            indexer.update_index().unwrap();
+            assert!((0..100).any(|_| reader.scrub_senders(&mut cursor, 5_000).unwrap()));
+            indexer.update_index().unwrap();
+            assert_eq!(is_index_claimed(&reader), is_intact, "offset {offset}");
+            assert_eq!(indexer.list_gaps().is_empty(), is_intact);
+        }
+    }
+}
+
+#[test]
+fn file_check_withdraws_the_claim_of_a_deleted_or_truncated_run() {
+    for length in [None, Some(0), Some(100), Some(58 + 3597)] {
+        let (disk, _, name) = write_pruned_history();
+        let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+        let mut indexer = SenderIndexer::new(&reader);
+        indexer.update_index().unwrap();
+        reader.check_files().unwrap();
+        assert!(is_index_claimed(&reader));
+        let bytes = read_file(&disk, &name);
+        match length {
+            Some(length) => write_file(&disk, &name, &bytes[..length]),
+            None => disk.remove_file(&name).unwrap(),
+        }
+        reader.check_files().unwrap();
+        indexer.update_index().unwrap();
+        assert!(!is_index_claimed(&reader), "length {length:?}");
+        write_file(&disk, &name, &bytes);
+        indexer.update_index().unwrap();
+        assert!(is_index_claimed(&reader));
+    }
+}
+
+#[test]
+fn failed_merge_leaves_no_temporary_file() {
+    let (disk, mut chain, name) = write_pruned_history();
+    assert!(disk.flip_bit(&name, 100 * 8));
+    let mut opened = open_disk(&disk, create_options(Some(0))).unwrap();
+    write_indexed_blocks(&mut opened, &mut chain, 100);
+    assert!(!is_index_claimed(&opened.reader), "no merge has failed");
+    let names = list_runs(&disk);
+    assert!(names.iter().all(|it| it.ends_with(".bin")), "{names:?}");
 }
 
 #[test]
