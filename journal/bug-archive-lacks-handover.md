@@ -9,8 +9,9 @@ handover of epoch 1.
 the directory lacks. An observer keeps asking for those.
 
 **Options.** An unconditional refusal would make blocks impossible to archive once a handover is lost everywhere, so `--allow-missing-handovers`
-exists. Archives of release 0.2.0 have no handovers, so `verify` accepts an archive without any, and lists the missing epochs.
+exists. We first exempted archives without any handover, as release 0.2.0 wrote them. But this release writes the same format if the directory has none,
+and on real processes such an archive verified while its offline import hung. The exemption is gone.
 
-**Cost.** `verify` needs the flag for an archive of release 0.3.0 that has only some of its handovers.
+**Cost.** `verify` needs the flag for an archive of an earlier release that lacks a handover of its epochs.
 
-**Test.** `missing_handover_is_refused_and_an_import_repairs_it`.
+**Test.** `missing_handover_is_refused_and_an_import_repairs_it` and `archive_without_any_handover_of_its_epochs_is_refused`.

@@ -291,6 +291,16 @@ fn missing_handover_is_refused_and_an_import_repairs_it() {
 }
 
 #[test]
+fn archive_without_any_handover_of_its_epochs_is_refused() {
+    let mut fixture = Fixture::new();
+    fixture.add_handover_block(1);
+    fixture.run(&format!("{EXPORT} --output a --allow-missing-handovers"), 0);
+    let verify = "archive verify a --genesis genesis.json";
+    assert!(fixture.run(verify, 1).contains("handovers of epochs [1]"));
+    fixture.run(&format!("{verify} --allow-missing-handovers"), 0);
+}
+
+#[test]
 fn valid_records_after_a_damaged_frame_header_are_recovered() {
     let mut fixture = Fixture::new();
     let valid = [1, 2].map(|epoch| fixture.add_handover_block(epoch));

@@ -47,12 +47,9 @@ impl ArchiveFile {
         self.reader.get_heights()
     }
 
-    /// Returns the number of handovers.
-    pub fn verify_handovers(&self) -> Result<usize> {
+    pub fn verify_handovers(&self) -> Result<()> {
         let result = self.reader.verify_handovers(&self.network, &*self.verifier);
-        result
-            .map(<[_]>::len)
-            .with_context(|| self.error_context.clone())
+        result.map(drop).with_context(|| self.error_context.clone())
     }
 
     /// Returns the epochs of the blocks read so far whose handovers the archive lacks.

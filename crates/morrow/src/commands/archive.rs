@@ -129,8 +129,6 @@ struct Summary {
     /// The epochs of the blocks whose handovers the archive lacks.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     missing_handovers: Vec<u64>,
-    #[serde(skip)]
-    handover_count: usize,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -222,9 +220,8 @@ fn verify_file(arguments: VerifyArguments) -> Result<()> {
     let (network, verifier) = load_network(&arguments.common.genesis)?;
     let summary = verify_archive(&arguments.archive, network, verifier)?;
     let epochs = &summary.missing_handovers;
-    // The formats of releases 0.1.0 and 0.2.0 have no handovers at all, and remain valid.
     ensure!(
-        epochs.is_empty() || summary.handover_count == 0 || arguments.allow_missing_handovers,
+        epochs.is_empty() || arguments.allow_missing_handovers,
         "{} has valid blocks, but lacks the handovers of epochs {epochs:?}; export it again, or pass --allow-missing-handovers",
         arguments.archive.display()
     );
@@ -234,7 +231,7 @@ fn verify_file(arguments: VerifyArguments) -> Result<()> {
 fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -> Result<Summary> {
     let mut summary = Summary::default();
     let mut archive = ArchiveFile::open(path, network, verifier)?;
-    summary.handover_count = archive.verify_handovers()?;
+    archive.verify_handovers()?;
     while let Some(block) = archive.read_block()? {
         let header = block.get_header();
         if summary.first_height == Height(0) {
