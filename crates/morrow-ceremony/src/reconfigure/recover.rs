@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Bls, KeySet, ShareCollector, ThresholdSignature, Verifier};
-use morrow_node::StoredShare;
+use morrow_node::{StoredShare, get_share_label};
 use morrow_storage::{FileDisk, Options, VoteLog};
 use morrow_types::{
     CertifiedHeader, Checkpoint, ClockState, Configuration, DataRecord, EpochRecord, Handover,
@@ -24,11 +24,14 @@ const MAX_VOTE_BYTES: usize = 4096;
 
 /// Signs a handover after the block at `height`, and stores it once `channel` holds the votes of a
 /// quorum. Returns a description of the result. The validator must be stopped.
-pub fn recover_handover(store: &KeyStore, channel: &Path, height: Height) -> Result<String> {
-    // A later share belongs to a pending change.
-    let share = (store.keys.shares.iter())
-        .min_by_key(|share| share.configuration.change.epoch)
-        .context("the key directory holds no share")?;
+/// `share_label` selects the share if the key directory holds several.
+pub fn recover_handover(
+    store: &KeyStore,
+    channel: &Path,
+    height: Height,
+    share_label: Option<&str>,
+) -> Result<String> {
+    let share = choose_share(&store.keys.shares, share_label)?;
     let (network, configuration) = (store.genesis.to_network(), &share.configuration);
     let epoch = configuration.change.epoch;
     let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
@@ -58,8 +61,9 @@ pub fn recover_handover(store: &KeyStore, channel: &Path, height: Height) -> Res
     write_vote(&network, share, &header, channel)?;
     let Some(certificate) = combine_votes(&network, configuration, &header, channel)? else {
         return Ok(format!(
-            "Waiting for {} valid votes for the handover into epoch {epoch} after height {height}; run this command again",
-            configuration.threshold.get_quorum()
+            "Waiting for {} valid votes for the handover into epoch {epoch} with {} after height {height}; run this command again",
+            configuration.threshold.get_quorum(),
+            get_share_label(configuration)
         ));
     };
     let handover = Handover {
@@ -74,6 +78,22 @@ pub fn recover_handover(store: &KeyStore, channel: &Path, height: Height) -> Res
     opened.data_log.append(&record)?;
     opened.data_log.sync()?;
     Ok(completion)
+}
+
+/// A backup from between `finish` and the handover does not show whether its later share is in use.
+fn choose_share<'a>(shares: &'a [StoredShare], label: Option<&str>) -> Result<&'a StoredShare> {
+    ensure!(!shares.is_empty(), "the key directory holds no share");
+    let labels = Vec::from_iter(shares.iter().map(|it| get_share_label(&it.configuration)));
+    let index = match label {
+        Some(label) => labels.iter().position(|other| other == label),
+        None => (shares.len() == 1).then_some(0),
+    };
+    index.map(|index| &shares[index]).with_context(|| {
+        format!(
+            "the key directory holds {}; --share must name the share of the last resharing that activated",
+            labels.join(", ")
+        )
+    })
 }
 
 /// Returns the header and the lane indexes, which depend only on the arguments.

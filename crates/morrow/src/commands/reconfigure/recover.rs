@@ -22,10 +22,18 @@ pub struct Arguments {
     /// The height of the last stored block. All later blocks are given up, although they have receipts
     #[arg(long, value_name = "HEIGHT")]
     discard_above_height: u64,
+    /// The share of the last resharing that activated, if the key directory holds several
+    #[arg(long, value_name = "LABEL")]
+    share: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let store = KeyStore::open(&arguments.config)?;
     let height = Height(arguments.discard_above_height);
-    print_line(recover_handover(&store, &arguments.channel, height)?)
+    print_line(recover_handover(
+        &store,
+        &arguments.channel,
+        height,
+        arguments.share.as_deref(),
+    )?)
 }

@@ -190,9 +190,12 @@ async fn backups_from_before_a_resharing_resume_through_a_new_handover() {
     for line in ["finish --channel c", "ready --channel c"] {
         network.run_members(0..4, line);
     }
+    network.run_script("cp -p validator-2/validator.key backup.key");
     network.read_output("reconfigure submit --directory . --channel c --wait 90");
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
     stop_all(&mut network);
+    // The key backup of member 2 is from before the handover, and so has the retired share too.
+    network.run_script("cp -p backup.key validator-2/validator.key");
     for id in 0..4 {
         std::fs::remove_dir_all(network.get_path(id, "data")).unwrap();
         network.read_output(&format!(
@@ -203,8 +206,17 @@ async fn backups_from_before_a_resharing_resume_through_a_new_handover() {
     let line = "recover --channel r --discard-above-height";
     network.assert_member_failure(0, &format!("{line} 0"), "the last stored block has height");
     let line = format!("{line} {height}");
-    assert!(network.run_members(0..2, &line).contains("Waiting"));
-    assert!(network.run_members(2..4, &line).contains("Complete"));
+    let output = network.run_members(0..2, &line);
+    assert!(output.contains("Waiting"));
+    network.assert_member_failure(2, &line, "holds share-0, share-1-");
+    let label = output.split(' ').find(|word| word.starts_with("share-1-"));
+    let line_with_share = format!("{line} --share {}", label.unwrap());
+    assert!(
+        network
+            .run_members(2..3, &line_with_share)
+            .contains("Complete")
+    );
+    assert!(network.run_members(3..4, &line).contains("Complete"));
     assert!(network.run_members(0..2, &line).contains("Complete"));
     for id in 0..4 {
         let mut command = network.create_validator_command(id);
@@ -214,4 +226,5 @@ async fn backups_from_before_a_resharing_resume_through_a_new_handover() {
     (0..4).for_each(|id| network.wait_until_ready(id));
     network.submit_transfers(5, 0).await;
     assert!(network.read_blocks(3, height) == blocks);
+    network.wait_until_only_current_secrets_remain(2);
 }
