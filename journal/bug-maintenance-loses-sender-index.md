@@ -10,7 +10,17 @@ index that f + 1 hold now, unless a member still has those blocks. That also cov
 **Options.** Making the index a condition of preparation would let f hostile members, with one honest holder, veto their own removal by claiming heights that they never serve.
 Counting a fetching validator as out of service would fail its peers' signals too, although ordering does not need the index.
 
-**Cost.** Maintenance waits for the transfer. The status has the new field `first_indexed_height`. The check does not see a wipe between `propose` and the handover, and believes what members claim.
+That first check had four holes:
 
-**Tests.** `change_must_leave_enough_holders_of_the_sender_index`, and the check of `lacks_sender_index` in `wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch`.
-The expected failure `known_issue_change_is_refused_if_index_holders_are_wiped_after_its_proposal` deletes the sender files of three members between `propose` and `submit`. No test covers a wipe after `submit`.
+| Hole | Fix |
+|---|---|
+| Holders were wiped after `propose`. The flag that the removal of a dead member needs there also turned this check off. | The first `submit` repeats the check, and has its own flag. |
+| Holders were wiped after `submit`. | Plain `/safez` needs more holders among the next members than the next f. |
+| With one of two holders down, the index counted as lost, and `propose` let the other one leave. That was shown on real processes. | The check assumes the worst about members that do not answer. |
+| It saw only the range above each member's highest gap. | The status has all ranges, in `indexed_heights`. |
+
+**Cost.** Maintenance waits for the transfer. The check believes what members claim. A disk that fails after `submit` still counts toward f.
+
+**Tests.** Ceremony `change_must_leave_enough_holders_of_the_sender_index`, `member_that_is_down_may_hold_the_sender_index` and `heights_below_a_gap_need_holders_too`;
+core `wipe_leaves_enough_holders_of_the_index_for_a_pending_change`, and the check of `lacks_sender_index` in `wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch`;
+morrow `change_is_refused_if_index_holders_are_wiped_after_its_proposal`.

@@ -2,6 +2,7 @@
 //!
 //! The caller decides which members are in service, because a driver can measure more than the core.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use morrow_types::{
     Inventory, MemberId, RangeList, RetainedHistory, ValidatorIndex, ValidatorSet, get_fault_count,
     get_quorum,
 };
+use rangemap::RangeSet;
 
 use crate::restart::VotingState;
 use crate::status::{PackageStatus, Status};
@@ -57,17 +59,28 @@ fn contains_ranges(list: &RangeList, ranges: &[Range<u64>]) -> bool {
     ranges.iter().all(|range| list.contains_range(range))
 }
 
-/// Returns the lowest height from which the sender indexes of `peer_count` of `inventories` may start.
-fn find_index_start(inventories: &[&Inventory], peer_count: usize) -> u64 {
-    let get_start = |peer: &&Inventory| {
-        peer.indexed
-            .as_slice()
-            .last()
-            .map_or(0, |range| range.start)
-    };
-    let mut starts = Vec::from_iter(inventories.iter().map(get_start));
-    starts.sort_unstable();
-    starts.into_iter().take(peer_count).next_back().unwrap_or(0)
+/// A hostile peer's ranges can be empty or overlap.
+fn to_range_set(ranges: &[Range<u64>]) -> RangeSet<u64> {
+    RangeSet::from_iter(ranges.iter().filter(|range| !range.is_empty()).cloned())
+}
+
+/// Returns the heights that the sender indexes of at least `min_count` of `inventories` cover.
+fn find_indexed_heights(inventories: &[&Inventory], min_count: usize) -> RangeSet<u64> {
+    let mut count_changes = BTreeMap::from([(u64::MAX, 0)]);
+    for inventory in inventories {
+        for range in to_range_set(inventory.indexed.as_slice()) {
+            *count_changes.entry(range.start).or_default() += 1;
+            *count_changes.entry(range.end).or_default() -= 1;
+        }
+    }
+    let (mut heights, mut start, mut count) = (RangeSet::new(), 1, 0);
+    for (end, change) in count_changes {
+        if count >= min_count as isize && start < end {
+            heights.insert(start..end);
+        }
+        (start, count) = (end.max(1), count + change);
+    }
+    heights
 }
 
 impl Status {
@@ -169,16 +182,26 @@ impl Status {
         Some(&self.peers.get(member.as_usize())?.claim.as_ref()?.inventory)
     }
 
+    /// Returns the highest range within `gap` whose sender index f + 1 peers claim.
+    pub fn find_fetchable_index(&self, gap: &Range<u64>) -> Option<Range<u64>> {
+        let peers = self.members.iter().filter(|id| **id != self.index);
+        let inventories = Vec::from_iter(peers.filter_map(|id| self.get_inventory(*id)));
+        let claimed = find_indexed_heights(&inventories, get_fault_count(self.members.len()) + 1);
+        let range = claimed.overlapping(gap).next_back()?;
+        Some(range.start.max(gap.start)..range.end.min(gap.end))
+    }
+
     /// Returns whether f + 1 peers claim a part of the sender index that this validator has yet to fetch.
     pub fn lacks_sender_index(&self) -> bool {
-        let is_available = |height| {
-            let inventories = self.members.iter().filter_map(|id| self.get_inventory(*id));
-            inventories.filter(|it| it.indexed.contains(height)).count()
-                > get_fault_count(self.members.len())
-        };
         self.get_inventory(self.index).is_some_and(|own| {
-            (own.indexed.as_slice().iter())
-                .any(|range| range.start > 1 && is_available(range.start - 1))
+            let indexed = to_range_set(own.indexed.as_slice());
+            let first_known_height = match indexed.first() {
+                None => return false,
+                Some(lowest) if own.indexed.is_full() => lowest.start.max(2) - 1,
+                Some(_) => 1,
+            };
+            (indexed.gaps(&(first_known_height..u64::MAX)))
+                .any(|gap| self.find_fetchable_index(&gap).is_some())
         })
     }
 
@@ -186,27 +209,37 @@ impl Status {
     ///
     /// Blocks and handovers prove themselves, so one honest holder among f + 1 is enough. A peer
     /// with a shorter retention period could prune blocks before they are fetched. Nothing certifies
-    /// the sender index, so f + 1 honest peers must confirm it. If it is incomplete, its lowest
+    /// the sender index, so f + 1 honest peers must confirm it. If it is incomplete, its
     /// heights count only where f + 1 members may hold them, because no peer can fetch the others.
+    /// A pending change can activate before the index is fetched again, so its members count too.
     pub fn find_copy_shortage(
         &self,
         history: &RetainedHistory,
         is_in_service: impl Fn(MemberId) -> bool,
     ) -> Option<CopyShortage> {
         let get_inventory = |member| self.get_inventory(member);
-        let peers = (self.members.iter().copied())
-            .filter(|member| *member != self.index && is_in_service(*member));
-        let inventories = Vec::from_iter(peers.filter_map(get_inventory));
+        let list_inventories = |members: &[MemberId]| {
+            let peers = (self.members.iter().copied())
+                .filter(|id| *id != self.index && members.contains(id) && is_in_service(*id));
+            Vec::from_iter(peers.filter_map(get_inventory))
+        };
+        let inventories = list_inventories(&self.members);
         let handovers = get_inventory(self.index).map_or(&[][..], |own| own.handovers.as_slice());
         let fault_count = get_fault_count(self.members.len());
         let unknown_count = self.members.len().saturating_sub(1 + inventories.len());
-        let first_height =
-            find_index_start(&inventories, fault_count.saturating_sub(unknown_count));
-        let mut indexed = history.indexed.clone();
-        // A client that trusts this validator needs no further copy of an index from height 1 on.
-        if indexed.first().is_some_and(|range| range.start > 1) {
-            (indexed.iter_mut()).for_each(|range| range.start = range.start.max(first_height));
+        let mut indexed = to_range_set(&history.indexed);
+        let covered = &indexed | &to_range_set(&history.blocks);
+        let first_stored = history.blocks.first().map(|range| range.start);
+        let heights = 1..first_stored
+            .max(indexed.last().map(|it| it.end))
+            .unwrap_or(1);
+        // A client that trusts this validator needs no further copy of a complete index.
+        if covered.gaps(&heights).next().is_some() {
+            let shared =
+                find_indexed_heights(&inventories, fault_count.saturating_sub(unknown_count));
+            shared.gaps(&heights).for_each(|gap| indexed.remove(gap));
         }
+        let indexed = Vec::from_iter(indexed);
         let evidence_digest = get_inventory(self.index).and_then(|own| own.evidence_digest);
         let holds_data = |peer: &Inventory, kind| match kind {
             DataKind::Blocks => {
@@ -225,7 +258,7 @@ impl Status {
             (DataKind::SenderIndex, 2 * fault_count + 1),
             (DataKind::Evidence, fault_count + 1),
         ];
-        requirements.into_iter().find_map(|(kind, required_count)| {
+        let find_shortage = |inventories: &[&Inventory], (kind, required_count)| {
             let holders = inventories.iter().filter(|peer| holds_data(peer, kind));
             let holder_count = holders.count();
             (holder_count < required_count).then_some(CopyShortage {
@@ -233,6 +266,17 @@ impl Status {
                 holder_count,
                 required_count,
             })
-        })
+        };
+        let is_affected =
+            |change: &&PackageStatus| !indexed.is_empty() && change.members.contains(&self.index);
+        let next_shortages = self.packages.iter().filter(is_affected).map(|change| {
+            let required_count = get_fault_count(change.members.len()) + 1;
+            find_shortage(
+                &list_inventories(&change.members),
+                (DataKind::SenderIndex, required_count),
+            )
+        });
+        let shortages = requirements.map(|requirement| find_shortage(&inventories, requirement));
+        shortages.into_iter().chain(next_shortages).flatten().next()
     }
 }

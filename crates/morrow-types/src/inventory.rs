@@ -30,6 +30,11 @@ impl RangeList {
         self.0.iter().any(|range| range.contains(&value))
     }
 
+    /// Returns whether [`Self::from_ascending`] may have dropped lower ranges.
+    pub fn is_full(&self) -> bool {
+        self.0.len() == MAX_RANGE_COUNT
+    }
+
     /// Returns the ranges, highest first.
     pub fn as_slice(&self) -> &[Range<u64>] {
         &self.0

@@ -2,11 +2,11 @@
 //!
 //! Validators cannot enforce this, because a hostile member could then veto its own removal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use morrow_types::{Change, MemberId, get_fault_count};
+use morrow_types::{Change, MemberId, RangeList, get_fault_count};
 
 use super::network::RunningNetwork;
 
@@ -14,6 +14,7 @@ use super::network::RunningNetwork;
 /// or if too few of those hold the sender index.
 pub(super) fn check_history(
     network: &RunningNetwork,
+    current: &Change,
     change: &Change,
     removed: &[MemberId],
 ) -> Result<()> {
@@ -45,47 +46,68 @@ pub(super) fn check_history(
              Have it export an archive of them, or accept their loss, and then pass --allow-history-loss"
         );
     }
-    let voters = statuses.iter().filter(|it| it.first_indexed_height > 0);
-    let indexed_heights = voters
-        .map(|it| (it.validator_index, it.first_indexed_height))
-        .collect();
-    let members = [&next_members, removed].concat();
-    let member_count = statuses.first().map_or(1, |it| it.members.len().max(1));
-    check_sender_index(
-        &indexed_heights,
-        find_first_height(&members).unwrap_or(1),
-        member_count,
-        &next_members,
+    check_sender_index(network, current, change)
+}
+
+/// Fails if `change` may leave too few holders of the sender index of pruned blocks.
+pub(super) fn check_sender_index(
+    network: &RunningNetwork,
+    current: &Change,
+    change: &Change,
+) -> Result<()> {
+    let statuses = network.call_validators(async |connector| connector.get_status().await)?;
+    let (mut claims, mut first_height) = (BTreeMap::new(), u64::MAX);
+    for id in current.iter_member_ids() {
+        let mut own_statuses = statuses
+            .iter()
+            .filter(|it| it.validator_index == u32::from(id.0) && it.durable_height > 0);
+        let claim = own_statuses.find_map(|status| {
+            let indexed = borsh::from_slice(&status.indexed_heights).ok()?;
+            first_height = first_height.min(status.first_height);
+            Some(indexed)
+        });
+        claims.insert(id, claim);
+    }
+    check_index_holders(
+        &claims,
+        first_height,
+        &Vec::from_iter(change.iter_member_ids()),
     )
 }
 
 /// Only f + 1 holders of the index of pruned blocks can confirm a listing, or supply a joiner.
-/// `indexed_heights` has the start of each member's index, and `first_height` is the lowest stored block.
-fn check_sender_index(
-    indexed_heights: &BTreeMap<u32, u64>,
+/// `claims` has the indexed heights of each current member, or `None` if they are unknown, and
+/// `first_height` is the lowest stored block.
+fn check_index_holders(
+    claims: &BTreeMap<MemberId, Option<RangeList>>,
     first_height: u64,
-    member_count: usize,
     next_members: &[MemberId],
 ) -> Result<()> {
-    let mut heights = Vec::from_iter(indexed_heights.values().copied());
-    heights.sort_unstable();
-    let Some(height) = heights
-        .get(get_fault_count(member_count))
-        .filter(|height| **height < first_height)
-    else {
-        return Ok(());
-    };
-    let next_heights = next_members
-        .iter()
-        .filter_map(|id| indexed_heights.get(&id.0.into()));
-    let holder_count = next_heights.filter(|start| *start <= height).count();
-    let required_count = get_fault_count(next_members.len()) + 1;
-    ensure!(
-        holder_count >= required_count,
-        "{holder_count} of {required_count} required next members hold the sender index of pruned blocks from \
-         height {height}, without which no new key can pay. Wait for /safez on every member, and \
-         change fewer members at once, or accept that loss with --allow-history-loss"
-    );
+    let [current_count, required_count] =
+        [claims.len(), next_members.len()].map(|count| get_fault_count(count) + 1);
+    let ranges = claims.values().flatten().flat_map(RangeList::as_slice);
+    let bounds = BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]));
+    for &height in bounds.range(..first_height) {
+        let count_members = |is_staying: bool, is_holder: Option<bool>| {
+            let is_match = |(id, claim): &(&MemberId, &Option<RangeList>)| {
+                claim.as_ref().map(|it| it.contains(height)) == is_holder
+                    && next_members.contains(id) == is_staying
+            };
+            claims.iter().filter(is_match).count()
+        };
+        // In the worst case, every unknown member that leaves is a holder, and of those that stay only
+        // as many as give the index f + 1 holders now.
+        let known_count = count_members(true, Some(true));
+        let leaving_count = count_members(false, Some(true)) + count_members(false, None);
+        let holder_count = known_count.max(current_count.saturating_sub(leaving_count));
+        let is_already_lost = holder_count > known_count + count_members(true, None);
+        ensure!(
+            is_already_lost || holder_count >= required_count,
+            "{known_count} of {required_count} required next members report the sender index of the pruned block at \
+             height {height}, without which no new key can pay. Wait for /safez?operation=restart on every member, and \
+             change fewer members at once, or accept that loss with --allow-history-loss"
+        );
+    }
     Ok(())
 }
 
@@ -99,6 +121,20 @@ fn is_retained(heights: Range<u64>) -> bool {
 mod tests {
     use super::*;
 
+    /// Each member indexes every height except for its entry of `gaps`, or is down.
+    fn is_change_accepted(
+        first_height: u64,
+        gaps: [Option<Range<u64>>; 4],
+        next_ids: Range<u16>,
+    ) -> bool {
+        let to_claim = |gap: Range<u64>| {
+            RangeList::from_ascending([1..gap.start, gap.end..u64::MAX].into_iter())
+        };
+        let claims = (0..).map(MemberId).zip(gaps.map(|gap| gap.map(to_claim)));
+        let next_members = Vec::from_iter(next_ids.map(MemberId));
+        check_index_holders(&claims.collect(), first_height, &next_members).is_ok()
+    }
+
     #[test]
     fn change_must_leave_enough_holders_of_the_sender_index() {
         for (first_height, indexed_heights, next_ids, is_accepted) in [
@@ -109,12 +145,29 @@ mod tests {
             (90, [80, 90, 90, 90], 3..7, true),
             (1, [1, 1, 1, 1], 0..13, true),
         ] {
-            let (heights, next_members) = (
-                (0..).zip(indexed_heights).collect(),
-                Vec::from_iter(next_ids.map(MemberId)),
-            );
-            let result = check_sender_index(&heights, first_height, 4, &next_members);
-            assert_eq!(result.is_ok(), is_accepted, "{indexed_heights:?}");
+            let gaps = indexed_heights.map(|height| Some(1..height));
+            let actual = is_change_accepted(first_height, gaps, next_ids);
+            assert_eq!(actual, is_accepted, "{indexed_heights:?}");
         }
+    }
+
+    #[test]
+    fn member_that_is_down_may_hold_the_sender_index() {
+        let gaps = [Some(1..1), None, Some(1..90), Some(1..90)];
+        assert!(!is_change_accepted(90, gaps.clone(), 1..5));
+        assert!(is_change_accepted(90, gaps, 0..4));
+        assert!(is_change_accepted(
+            90,
+            [Some(1..1), None, Some(1..1), Some(1..1)],
+            1..5
+        ));
+    }
+
+    #[test]
+    fn heights_below_a_gap_need_holders_too() {
+        let gaps = [1..1, 10..20, 30..40, 10..20].map(Some);
+        assert!(!is_change_accepted(90, gaps, 1..5));
+        let gaps = [1..1, 10..20, 30..40, 50..60].map(Some);
+        assert!(is_change_accepted(90, gaps, 1..5));
     }
 }

@@ -101,7 +101,12 @@ pub fn propose_change(
         describe_tolerance(proposed.change.members.len(), absent.len())
     );
     if !request.allows_history_loss {
-        check_history(network, &proposed.change, &request.removed_members)?;
+        check_history(
+            network,
+            &current.change,
+            &proposed.change,
+            &request.removed_members,
+        )?;
     }
     create_public_file(&channel.join(CHANGE_FILE_NAME), text)?;
     Ok(proposed)

@@ -12,6 +12,7 @@ use super::change_file::{
     read_outcome,
 };
 use super::description::format_members;
+use super::history::check_sender_index;
 use super::network::RunningNetwork;
 use super::ready::{describe_skip_list, sort_members};
 use super::signatures::SignatureSet;
@@ -33,6 +34,7 @@ pub fn submit_change(
     network: &RunningNetwork,
     channel: &Path,
     skipped: &SkippedMembers,
+    allows_history_loss: bool,
 ) -> Result<Arc<Configuration>> {
     let proposed = load_change(channel, &network.genesis, &network.verifier)?;
     let latest = network.fetch_configuration()?;
@@ -78,6 +80,10 @@ pub fn submit_change(
         },
     };
     package.verify(&proposed.current)?;
+    // Holders can have been wiped since `propose`. A refusal cannot stop a change that is already submitted.
+    if !allows_history_loss && list_unprepared_members(network, &package.configuration)?.is_none() {
+        check_sender_index(network, &proposed.current.change, &proposed.change)?;
+    }
     network.call_validators(async |connector| connector.submit_package(&package).await)?;
     Ok(package.configuration)
 }

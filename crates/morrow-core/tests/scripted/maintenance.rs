@@ -1,9 +1,10 @@
 //! A stop or a wipe that the status allows halts nothing and loses nothing.
 
 use std::iter::once;
+use std::ops::Range;
 use std::sync::Arc;
 
-use morrow_core::{DataKind, Status};
+use morrow_core::{DataKind, PackageStatus, Status};
 use morrow_storage::{BlockReader, SenderIndexer};
 use morrow_types::*;
 
@@ -284,6 +285,73 @@ fn wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch() {
             last.lacks_sender_index(),
             first_heights[1] < first_heights[3]
         );
+    }
+}
+
+/// Makes each member claim every height from 1 on, except for its entry of `gaps`.
+fn set_index_gaps(status: &mut Status, gaps: [Range<u64>; 4]) {
+    for (peer, gap) in status.peers.iter_mut().zip(gaps) {
+        let claim = Arc::make_mut(peer.claim.as_mut().unwrap());
+        Arc::make_mut(&mut claim.inventory).indexed =
+            RangeList::from_ascending([1..gap.start, gap.end..u64::MAX].into_iter());
+    }
+}
+
+#[test]
+fn index_below_a_shared_gap_must_be_fetched() {
+    let mut status = run_with_retention([None; 4], 10).get_status(0);
+    for (gaps, is_lacking) in [
+        ([1..30, 20..30, 20..30, 20..30], true),
+        ([20..30, 25..30, 20..30, 20..30], false),
+    ] {
+        set_index_gaps(&mut status, gaps);
+        assert_eq!(status.lacks_sender_index(), is_lacking);
+    }
+}
+
+#[test]
+fn wipe_ignores_the_heights_at_a_shared_gap_that_no_peer_can_fetch() {
+    let mut status = run_with_retention([None; 4], 10).get_status(0);
+    for (gaps, is_safe) in [
+        ([22..28, 20..30, 20..30, 20..30], true),
+        ([22..28, 21..30, 20..30, 20..30], false),
+    ] {
+        let history = RetainedHistory {
+            indexed: once(1..gaps[0].start).collect(),
+            blocks: once(gaps[0].end..50).collect(),
+            ..RetainedHistory::default()
+        };
+        set_index_gaps(&mut status, gaps);
+        let shortage = status.find_copy_shortage(&history, |_| true);
+        assert_eq!(shortage.is_none(), is_safe);
+    }
+}
+
+#[test]
+fn wipe_leaves_enough_holders_of_the_index_for_a_pending_change() {
+    let mut status = run_with_retention([None; 4], 10).get_status(0);
+    for (next_ids, is_pruned, is_safe) in [
+        ([0, 1, 2, 3, 4, 5, 6], true, true),
+        ([0, 1, 2, 4, 5, 6, 7], true, false),
+        ([0, 1, 2, 4, 5, 6, 7], false, true),
+        ([1, 2, 3, 4, 5, 6, 7], true, true),
+    ] {
+        status.packages = vec![PackageStatus {
+            digest: Default::default(),
+            package_digests: Vec::new(),
+            activation_ms: 0,
+            members: next_ids.map(MemberId).to_vec(),
+            preparation: None,
+            unprepared: Vec::new(),
+            skipped: Vec::new(),
+            reported: Vec::new(),
+        }];
+        let history = RetainedHistory {
+            indexed: Vec::from_iter(is_pruned.then_some(1..5)),
+            ..RetainedHistory::default()
+        };
+        let shortage = status.find_copy_shortage(&history, |_| true);
+        assert_eq!(shortage.is_none(), is_safe, "{next_ids:?}");
     }
 }
 

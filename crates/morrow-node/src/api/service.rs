@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use morrow_api::proto::validator_server::Validator;
 use morrow_api::{Answer, BusyReason, Claim, ExpiryKey, STATUS_NONCE_BYTES, proto};
-use morrow_types::Height;
+use morrow_types::{Height, encode};
 use tokio::sync::oneshot;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -129,9 +129,8 @@ impl Validator for Service {
             is_whole: snapshot.get_incomplete_reason().is_none(),
             is_safe_to_stop: snapshot.get_unsafe_reason().is_none(),
             first_height: self.0.metrics.first_height.get() as u64,
-            first_indexed_height: (status.get_inventory(status.index))
-                .and_then(|own| own.indexed.as_slice().first())
-                .map_or(0, |heights| heights.start),
+            indexed_heights: (status.get_inventory(status.index))
+                .map_or_else(Bytes::new, |own| encode(&own.indexed).into()),
             mode: crate::metrics::get_variant_name(status.mode),
             backoff_ms: status.backoff_ms,
             upload_bytes_per_second: status.flow.upload_bytes_per_second as u64,

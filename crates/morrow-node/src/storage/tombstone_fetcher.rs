@@ -133,19 +133,12 @@ impl Download {
         result.ok()
     }
 
-    /// Returns the upper part of `gap` that f + 1 peers claim, unless its blocks may still arrive.
+    /// Returns the highest part of `gap` that f + 1 peers claim, unless its blocks may still arrive.
     fn choose_heights(&self, gap: &Range<u64>) -> Option<Range<u64>> {
         let status = &self.snapshot.get().status;
-        let claims = status.peers.iter().filter_map(|peer| peer.claim.as_ref());
-        let mut first_heights = Vec::from_iter(claims.filter_map(|claim| {
-            let mut ranges = claim.inventory.indexed.as_slice().iter();
-            Some(ranges.find(|range| range.contains(&(gap.end - 1)))?.start)
-        }));
-        first_heights.sort_unstable();
-        let first_height = (*first_heights.get(get_fault_count(status.members.len()))?)
-            .max(gap.start)
-            .max(gap.end.saturating_sub(self.max_height_count));
-        status.has_history.then_some(first_height..gap.end)
+        let Range { start, end } = status.find_fetchable_index(gap)?;
+        let first_height = start.max(end.saturating_sub(self.max_height_count));
+        status.has_history.then_some(first_height..end)
     }
 
     fn fetch_run(&self, heights: Range<u64>) -> Result<FetchedRun, StorageError> {

@@ -872,7 +872,7 @@ class GetStatusResponse(_message.Message):
     LANE_USAGE_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
     IS_WORK_DIVIDED_FIELD_NUMBER: _builtins.int
     IS_TOO_SLOW_FIELD_NUMBER: _builtins.int
-    FIRST_INDEXED_HEIGHT_FIELD_NUMBER: _builtins.int
+    INDEXED_HEIGHTS_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -925,8 +925,10 @@ class GetStatusResponse(_message.Message):
     """Whether the validator leaves a part of the signature checks and shards to its peers."""
     is_too_slow: _builtins.bool
     """Whether final blocks take so long to become durable that the load exceeds the capacity."""
-    first_indexed_height: _builtins.int
-    """The lowest height from which a validator has every block or its sender index, or 0 if it does not vote."""
+    indexed_heights: _builtins.bytes
+    """The heights of which a validator has the block or its sender index, as a Borsh list of up to 16
+    ranges (start, exclusive end). Empty if it does not vote.
+    """
     @_builtins.property
     def offenders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The indexes of validators with at least one offense, ascending."""
@@ -979,11 +981,11 @@ class GetStatusResponse(_message.Message):
         lane_usage_bytes_per_second: _builtins.int = ...,
         is_work_divided: _builtins.bool = ...,
         is_too_slow: _builtins.bool = ...,
-        first_indexed_height: _builtins.int = ...,
+        indexed_heights: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "first_indexed_height", b"first_indexed_height", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
     _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015

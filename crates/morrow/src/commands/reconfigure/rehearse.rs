@@ -292,7 +292,12 @@ impl Rehearsal {
         joiners: &mut Vec<Child>,
     ) -> Result<()> {
         let (channel, start) = (self.directory.join(&self.channel), Instant::now());
-        let next = submit_change(network, &channel, &SkippedMembers::Listed(Vec::new()))?;
+        let next = submit_change(
+            network,
+            &channel,
+            &SkippedMembers::Listed(Vec::new()),
+            false,
+        )?;
         while !poll_activation(
             network,
             &next,
@@ -314,7 +319,7 @@ impl Rehearsal {
                 })?;
                 // This fails if the late members have meanwhile prepared and the change is active.
                 if let Err(error) =
-                    submit_change(network, &channel, &SkippedMembers::Listed(late_ids))
+                    submit_change(network, &channel, &SkippedMembers::Listed(late_ids), false)
                 {
                     tracing::warn!("{error:#}");
                 }

@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Like --skip, with the members that have not signed `ready`
     #[arg(long, conflicts_with = "skip")]
     skip_late: bool,
+    /// Submit although too few next members hold the sender index of pruned blocks
+    #[arg(long)]
+    allow_history_loss: bool,
     /// Wait up to this long until the new epoch has a durable block
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
@@ -38,7 +41,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         true => SkippedMembers::NotReady,
         false => SkippedMembers::Listed(arguments.skip),
     };
-    let next = submit_change(&network, &arguments.channel, &skipped)?;
+    let next = submit_change(
+        &network,
+        &arguments.channel,
+        &skipped,
+        arguments.allow_history_loss,
+    )?;
     let epoch = next.change.epoch;
     print_line(format_args!("Submitted the change to epoch {epoch}."))?;
     let Some(seconds) = arguments.wait else {

@@ -81,8 +81,7 @@ fn new_key_pays_after_every_validator_was_wiped_with_pruned_history() {
 
 /// Member 4 is stopped so that members 1 to 3 cannot fetch the index again before the handover.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_change_is_refused_if_index_holders_are_wiped_after_its_proposal() {
+fn change_is_refused_if_index_holders_are_wiped_after_its_proposal() {
     let mut network = start_pruned_network(5);
     // `propose` must not find older blocks on member 4 than on member 0, which stops pruning.
     network.stop_validator(0, Signal::TERM);
@@ -100,11 +99,9 @@ fn known_issue_change_is_refused_if_index_holders_are_wiped_after_its_proposal()
     network.start_validators(1..4);
     let output =
         network.run_client("reconfigure submit --directory . --channel changes/1-1 --wait 90");
-    assert!(
-        !output.status.success()
-            && String::from_utf8_lossy(&output.stderr).contains("--allow-history-loss"),
-        "known issue: submit does not notice that member 0 is the only remaining holder: {output:?}"
-    );
+    assert_failure(&output, 1, "--allow-history-loss");
+    network
+        .read_output("reconfigure submit --directory . --channel changes/1-1 --allow-history-loss");
 }
 
 /// Starts five validators, and waits until the first `pruning_count` of them have pruned blocks.
