@@ -367,6 +367,7 @@ impl<C> Submitter<C> {
         self.pending.insert(self.next_tag, Box::new(pending));
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
+        self.load_pauses.submission_count += 1;
         self.budgets.add_submission();
     }
 

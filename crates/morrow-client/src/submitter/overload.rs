@@ -40,8 +40,8 @@ const PAUSE_MEMORY_FACTOR: u32 = 8;
 /// Measures the pauses of the submissions.
 #[derive(Default)]
 pub struct LoadPauses {
-    /// The first tag that `mean_rate` does not count yet.
-    next_tag: u64,
+    /// The submissions that `mean_rate` does not count yet.
+    pub submission_count: u64,
     /// In submissions per second.
     mean_rate: f64,
     /// The time by which the submissions trail `PAUSE_RATE_FRACTION` of that rate.
@@ -90,7 +90,7 @@ impl<C> Submitter<C> {
     /// Counts the submissions since the previous call as those of the time `elapsed`.
     pub(super) fn measure_pause(&mut self, now: Duration, elapsed: Duration) {
         let (pauses, timeout) = (&mut self.load_pauses, self.config.attempt_timeout);
-        let count = (self.next_tag - std::mem::replace(&mut pauses.next_tag, self.next_tag)) as f64;
+        let count = std::mem::take(&mut pauses.submission_count) as f64;
         if pauses.mean_rate > 0.0 {
             let pause_seconds = (pauses.current_pause + elapsed).as_secs_f64()
                 - count / (PAUSE_RATE_FRACTION * pauses.mean_rate);
