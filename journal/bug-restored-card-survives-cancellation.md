@@ -23,6 +23,10 @@ One small file per used card. Ordinary cards must be written again if a change o
 If the record is lost, a used spare card equals an unused one, and stays until the next resharing. So does a card of release 0.3.0, whose name does not say whether it is spare.
 Erasing either could leave an absent member without a share. The other members [refuse it in a second change](bug-skipped-members-lose-key.md#a-second-cause).
 
+No rule at the member can tell the two apart. Take a run in which its spare card served a cancelled resharing before the restore, and one in which the card was never used. The restored key directory is the same in both,
+and so is the log, because a resharing that is cancelled before `submit` reaches no validator. In the second run the others may rely on the card, so it must stay in both.
+Only other members' records differ, and f hostile ones must not be able to erase a card by claiming its use. The kept secret yields one share of the cancelled sharing, as the backup itself does.
+
 ## Tests
 
 `restored_copy_of_a_used_card_serves_no_other_change_and_is_erased` and `card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation`.

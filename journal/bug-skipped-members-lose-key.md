@@ -46,14 +46,28 @@ Each member now records the cards of every change that it approves or steps in. 
 
 [The guide](../docs/ceremony.md#cost) has the time and the sizes. Earlier releases cannot read the new dealings. The construction has had no external audit.
 
-A member that has sent no unused card cannot be given a share: any other key of it outlives the epoch, and would undo the erasure of that share. Every member must accept that with
-`step --absent`, and the member counts toward f until the next resharing. A spare card avoids it.
+## Members without a card
+
+A member that has sent no unused card gets no share. At first every member could accept that with `step --absent`, and k such members left a tolerance of f - k: none, with 49 of 150.
+
+Now `propose` refuses such a change, and no member deals for it. The error says to remove those members in the same change. That is always possible, because at most f are absent, and it leaves 33 of 101 tolerated.
+The price is that each returns as a joiner, with a new member id.
+
+| Rejected | Why |
+|---|---|
+| A lower threshold | With one of 3f + 1 members absent, the 2f honest holders need a threshold of at most 2f, and quorums among 3f holders must exceed 2f to share an honest member. |
+| Encrypt to the identity key | It outlives the epoch, so it would undo the erasure of that share. It is also in another group than the verifiable encryption. |
+| Encrypt to the current share | The absent member would have to keep its retired share, and a thief of that share would get the new one. |
+
+Two overrides remain. Four members cannot remove one, so a refusal would let one member block every resharing that has no joiner.
+And a spare card that follows a change of parameters is only suspected, so operators can confirm that no cancelled resharing had it. A member with a record of such a resharing still refuses to deal.
 
 ## Tests
 
 `every_honest_member_gets_its_share_although_hostile_and_skipped_ones_exceed_f` has the assertion that was expected to fail before. Also
 `skipping_an_honest_member_beside_f_hostile_ones_loses_no_key`, `skipped_member_that_a_dealer_cheated_finishes_without_help`, `spare_card_of_a_cancelled_change_counts_as_absent`,
 `ceremony_of_release_0_3_continues_and_skips_nobody`, and the module `verifiable_encryption`.
-`known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card` is expected to fail.
+`member_without_a_usable_card_must_be_removed` and `nobody_deals_for_a_member_without_a_card_that_can_be_removed` cover the refusal.
+`known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card` now has four members instead of seven, and is expected to fail.
 
 The protocol's unit tests hide 2 of 3 repetitions, because they create thousands of dealings. The tests of the command line and one unit test use the real 32 of 224.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use morrow_crypto::{CertificateVerifier, Digest};
-use morrow_types::{Change, Configuration, EpochMember, Genesis, Handover, MemberId};
+use morrow_types::{
+    Change, Configuration, EpochMember, Genesis, Handover, MIN_VALIDATORS, MemberId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Resharing, ResharingCard, ResharingError};
@@ -71,6 +73,22 @@ impl ProposedChange {
             }
         }
         Ok(())
+    }
+
+    /// Checks that each next member has a fresh card, and is not among the owners of `used_cards`.
+    ///
+    /// The threshold is n - f, so k members without a share leave a tolerance of only f - k. Their
+    /// removal costs a third of that. A network of the minimum size can remove nobody, and is exempt.
+    /// Like [`Self::check_new_keys`], it must precede dealing.
+    pub fn check_absent_members(&self, used_cards: &[&EpochMember]) -> Result<(), ResharingError> {
+        let absent = self.list_absent_members();
+        let members = (self.change.members.iter())
+            .filter(|it| absent.contains(it) || used_cards.contains(it));
+        let ids = Vec::from_iter(members.map(|member| member.id));
+        match ids.is_empty() || self.change.members.len() == MIN_VALIDATORS {
+            true => Ok(()),
+            false => Err(ResharingError::AbsentMembers(ids)),
+        }
     }
 
     /// Returns the next members that need a new share and have no fresh card.

@@ -50,6 +50,11 @@ pub enum ResharingError {
     UnsignedKeys(MemberId),
     #[error("{count} of the next members have no fresh card, above the limit of f = {limit}")]
     TooFewCards { count: usize, limit: usize },
+    #[error(
+        "members {} have no usable card and may get no share, which can cost the group key; get new cards from them, or remove them in this change with `propose --remove` and add them again later",
+        Vec::from_iter(.0.iter().map(MemberId::to_string)).join(",")
+    )]
+    AbsentMembers(Vec<MemberId>),
     #[error("the identity key and the share are not those of a current member")]
     NotDealer,
 }

@@ -93,6 +93,7 @@ pub fn propose_change(
     let text = format_json(&file)?;
     let proposed = file.verify(&network.genesis, &network.verifier)?;
     proposed.check_new_keys()?;
+    proposed.check_absent_members(&[])?;
     let absent = proposed.list_absent_members();
     ensure!(
         absent.is_empty() || request.allows_absent_members,

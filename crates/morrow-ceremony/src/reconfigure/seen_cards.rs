@@ -40,6 +40,18 @@ impl KeyStore {
                 })
                 .filter_map(|(id, _)| proposed.change.find_member(id)),
         );
+        members.extend(self.list_recorded_reuses(proposed)?);
+        members.sort_by_key(|member| member.id);
+        members.dedup();
+        Ok(members)
+    }
+
+    /// Returns the next members whose cards this member has recorded in another change, with repeats.
+    pub(super) fn list_recorded_reuses<'a>(
+        &self,
+        proposed: &'a ProposedChange,
+    ) -> Result<Vec<&'a EpochMember>> {
+        let mut members = Vec::new();
         for entry in self.create_seen_cards_directory()?.read_dir()? {
             let path = entry?.path();
             if path.extension() == Some("json".as_ref()) {
@@ -48,8 +60,6 @@ impl KeyStore {
                 members.extend(seen.list_reused_cards(proposed, has_stepped));
             }
         }
-        members.sort_by_key(|member| member.id);
-        members.dedup();
         Ok(members)
     }
 

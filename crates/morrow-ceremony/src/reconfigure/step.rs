@@ -112,6 +112,7 @@ pub fn step_resharing(
     let (mut dealing_kind, mut refusal) = (None, None);
     if let Some(dealing) = dealing.transpose()?.flatten() {
         proposed.check_new_keys()?;
+        proposed.check_absent_members(&store.list_recorded_reuses(proposed)?)?;
         let card_owner = recipient.as_ref().map(|(card, _)| card.member);
         let has_foreign_card = share.is_some_and(|share| {
             card_owner != Some(share.member) && proposed.find_card(share.member).is_some()
@@ -221,7 +222,7 @@ fn check_reused_cards(
     members.retain(|member| !request.absent_members.contains(&member.id));
     ensure!(
         members.is_empty(),
-        "the card of {} has already served another change, or may be older than a change that kept the shares, so its secret may be erased; propose the change again with new cards. If their owners are absent, pass their ids with --absent, but {}",
+        "the card of {} has already served another change, or may be older than a change that kept the shares, so its secret may be erased; propose the change again with new cards. If their owners are absent, remove them. If the cards are unused, or the change leaves only four members, you can instead pass their ids with --absent, but {}",
         format_members(&members),
         describe_tolerance(
             proposed.change.members.len(),

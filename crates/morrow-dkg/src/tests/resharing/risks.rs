@@ -115,18 +115,43 @@ fn key_is_stolen_only_with_a_quorum_of_one_sharing_even_if_retired_or_abandoned(
     }
 }
 
-/// Members 0 and 1 are hostile, and member 6 has sent no card.
+fn check_change_without_last_card(member_count: usize) -> (Draft, Result<(), ResharingError>) {
+    let mut draft = Epoch::create(member_count).draft_change(0, 0);
+    draft.cards.pop();
+    let proposed = crate::ProposedChange {
+        current: draft.current.configuration.clone(),
+        change: draft.change.clone(),
+        resharing: Some(draft.create_resharing().unwrap()),
+    };
+    (draft, proposed.check_absent_members(&[]))
+}
+
+#[test]
+fn nobody_deals_for_a_member_without_a_card_that_can_be_removed() {
+    for member_count in 5..=7 {
+        let expected = ResharingError::AbsentMembers(vec![MemberId(member_count as u16 - 1)]);
+        assert_eq!(
+            check_change_without_last_card(member_count).1,
+            Err(expected)
+        );
+        let next = reshare_honestly(&Epoch::create(member_count), 0, 1);
+        assert_eq!(next.shares.len(), member_count - 1);
+    }
+}
+
+/// Member 0 is hostile, and member 3 has sent no card.
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card() {
-    let mut draft = Epoch::create(7).draft_change(0, 0);
-    draft.cards.pop();
+    let (draft, Ok(())) = check_change_without_last_card(4) else {
+        return;
+    };
     let mut attempt = draft.start_attempt();
-    attempt.deal_honestly(0..5);
-    attempt.run_round(0..6);
-    let share_count = attempt.finish_attempt().shares[2..].len();
+    attempt.deal_honestly(0..3);
+    attempt.run_round(0..3);
+    let share_count = attempt.finish_attempt().shares[1..].len();
     assert!(
-        share_count >= get_quorum(7),
+        share_count >= get_quorum(4),
         "known issue: {share_count} honest shares remain"
     );
 }

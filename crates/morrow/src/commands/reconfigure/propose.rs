@@ -24,7 +24,7 @@ pub struct Arguments {
     /// The ids of the members to remove, at most f
     #[arg(long, value_name = "I,J,...", value_delimiter = ',', requires = "cards", value_parser = parse_member_id)]
     remove: Vec<MemberId>,
-    /// Proceed although up to f next members have no fresh card
+    /// Proceed although one of four next members has no fresh card. Larger networks must remove it
     #[arg(long, requires = "cards")]
     allow_absent: bool,
     /// Proceed although only a removed member stores the oldest blocks

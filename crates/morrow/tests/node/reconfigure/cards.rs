@@ -234,3 +234,31 @@ fn card_whose_secret_is_lost_is_not_approved() {
     network.run_script("rm validator-0/cards/*");
     assert_retry_is_refused(&network, 0, "no longer has the secret of its card");
 }
+
+#[test]
+fn member_without_a_usable_card_must_be_removed() {
+    let mut network = TestNetwork::initialize(&["--validators", "5"]);
+    network.start_validators(0..5);
+    let expected = "remove them in this change";
+    let propose = |channel: &str| {
+        format!("reconfigure propose --directory . --channel {channel} 0.json 1.json 2.json 3.json")
+    };
+    for (channel, ids) in [("first", 0..5), ("retry", 0..4)] {
+        network.run_members(ids, "card --directory . --output {id}.json");
+        network.read_output(&format!("{} 4.json", propose(channel)));
+        network.approve_change(0..4, channel);
+        if channel == "first" {
+            network.run_members(0..1, "step --channel first --assume-current-epoch");
+        }
+    }
+    let step = "step --channel retry --assume-current-epoch --absent 4";
+    network.assert_member_failure(0, step, expected);
+    assert_eq!(network.count_dealings("retry"), 0);
+
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    let output = network.run_client(&format!("{} --allow-absent", propose("last")));
+    assert_failure(&output, 1, expected);
+    network.read_output(&format!("{} --remove 4", propose("last")));
+    network.approve_change(0..4, "last");
+    network.complete_resharing(0..4, "last");
+}
