@@ -98,7 +98,7 @@ impl Snapshot {
                 self.status.missing_finalized_view,
             ) {
                 (Some(0), _) => format!(
-                    "{reason}; the epoch has no recovery left, so start from the original data directories, or export archives and run a new key ceremony"
+                    "{reason}; the epoch has no recovery left, so start from the original data directories, or start a new epoch with `morrow reconfigure recover`"
                 ),
                 (Some(count), _) => format!(
                     "{reason}; the data directories are copies, and the epoch's remaining recoveries ({count}) need a flag: restart every validator with --accept-lost-votes, then start a new epoch with `morrow reconfigure`"

@@ -2,6 +2,7 @@
 //!
 //! The backups then end in an epoch whose shares are erased. The group key is the same in every
 //! epoch, so the current shares can certify a new handover block on top of the last restored block.
+//! The same step starts a new epoch if the current one has no recovery view left.
 
 use std::fs;
 use std::path::Path;
@@ -13,8 +14,8 @@ use morrow_node::{StoredShare, get_share_label};
 use morrow_storage::{FileDisk, Options, VoteLog};
 use morrow_types::{
     CertifiedHeader, Checkpoint, ClockState, Configuration, DataRecord, EpochRecord, Handover,
-    Height, LogHeader, MemberId, MerkleTree, Network, View, Vote, encode, get_base_index,
-    hash_lane_indexes,
+    Height, LogHeader, LogRecord, MemberId, MerkleTree, Network, Restored, View, Vote, encode,
+    get_base_index, hash_lane_indexes,
 };
 
 use super::key_store::KeyStore;
@@ -32,11 +33,13 @@ pub fn recover_handover(
     share_label: Option<&str>,
 ) -> Result<String> {
     let share = choose_share(&store.keys.shares, share_label)?;
-    let (network, configuration) = (store.genesis.to_network(), &share.configuration);
-    let epoch = configuration.change.epoch;
+    let network = store.genesis.to_network();
     let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
     let address = share.member.to_address();
     let mut opened = morrow_storage::open(disk.clone(), &network, address, Options::default())?;
+    let renewed = renew_exhausted_epoch(&opened.restored, &share.configuration);
+    let configuration = renewed.as_ref().unwrap_or(&share.configuration);
+    let epoch = configuration.change.epoch;
     let completion = format!("Complete: the data directory holds the handover into epoch {epoch}");
     let handovers = EpochRecord::list_handovers(&opened.restored.epochs);
     if handovers.iter().any(|stored| stored.get_epoch() == epoch) {
@@ -58,12 +61,12 @@ pub fn recover_handover(
     // The member has voted in `epoch`, which its restored vote log does not show.
     VoteLog::mark_lost(disk)?;
     let (header, lane_indexes) = create_handover_block(&network, tip, configuration);
-    write_vote(&network, share, &header, channel)?;
+    write_vote(&network, share, configuration, &header, channel)?;
     let Some(certificate) = combine_votes(&network, configuration, &header, channel)? else {
         return Ok(format!(
             "Waiting for {} valid votes for the handover into epoch {epoch} with {} after height {height}; run this command again",
             configuration.threshold.get_quorum(),
-            get_share_label(configuration)
+            get_share_label(&share.configuration)
         ));
     };
     let handover = Handover {
@@ -78,6 +81,34 @@ pub fn recover_handover(
     opened.data_log.append(&record)?;
     opened.data_log.sync()?;
     Ok(completion)
+}
+
+/// Returns an unchanged successor of the last block's configuration, if its epoch has no recovery
+/// view left and uses the shares of `dealt`.
+fn renew_exhausted_epoch(
+    restored: &Restored,
+    dealt: &Arc<Configuration>,
+) -> Option<Arc<Configuration>> {
+    let tip = &restored.checkpoint.as_ref()?.certified.header;
+    let epoch = tip.view.get_epoch();
+    let handovers = restored.epochs.iter().filter_map(EpochRecord::get_handover);
+    let current = (handovers
+        .map(|handover| &handover.configuration)
+        .chain([dealt]))
+    .find(|it| it.change.epoch == epoch && it.threshold == dealt.threshold)?;
+    let mut views = restored
+        .log
+        .iter()
+        .filter_map(LogRecord::get_view)
+        .chain([tip.view]);
+    let is_exhausted =
+        views.any(|view| view.get_epoch() == epoch && view.get_recovery_view(tip.height).is_none());
+    is_exhausted.then(|| {
+        Arc::new(Configuration {
+            change: current.create_change(),
+            threshold: current.threshold.clone(),
+        })
+    })
 }
 
 /// A backup from between `finish` and the handover does not show whether its later share is in use.
@@ -129,10 +160,11 @@ fn format_file_name(header: &LogHeader, member: MemberId) -> String {
 fn write_vote(
     network: &Network,
     share: &StoredShare,
+    configuration: &Configuration,
     header: &LogHeader,
     channel: &Path,
 ) -> Result<()> {
-    let signer = share.create_signer(&share.configuration)?;
+    let signer = share.create_signer(configuration)?;
     let vote = Vote::sign(header.to_subject(), network, &signer);
     fs::create_dir_all(channel).with_context(|| format!("cannot create {}", channel.display()))?;
     replace_file(

@@ -8,7 +8,7 @@ use morrow_types::Height;
 
 use crate::output::print_line;
 
-/// Certify a new handover to the current shares, if all remaining data precedes a resharing
+/// Certify a new handover to the current shares, if all remaining data precedes a resharing or the epoch has no recovery left
 ///
 /// Stop the validator first. Repeat the command until it prints "Complete". See docs/operations.md.
 #[derive(clap::Args)]

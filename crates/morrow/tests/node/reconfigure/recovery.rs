@@ -1,5 +1,7 @@
 //! Members that lose their keys or miss a resharing.
 
+use morrow_storage::{FileDisk, Options};
+use morrow_types::{LogRecord, Subject, ValidatorIndex, View};
 use rustix::process::Signal;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
@@ -227,4 +229,51 @@ async fn backups_from_before_a_resharing_resume_through_a_new_handover() {
     network.submit_transfers(5, 0).await;
     assert!(network.read_blocks(3, height) == blocks);
     network.wait_until_only_current_secrets_remain(2);
+}
+
+/// A vote near the end of the epoch replaces the 31 recoveries that would lead there.
+#[tokio::test(flavor = "multi_thread")]
+async fn epoch_without_a_recovery_left_resumes_through_a_new_handover() {
+    let mut network = TestNetwork::start(&[]);
+    for epoch in [1, 2] {
+        network.submit_transfers(5, 0).await;
+        for id in 0..4 {
+            network.stop_validator(id, Signal::TERM);
+        }
+        let export = format!(
+            "archive export --data-directory validator-0/data --genesis genesis.json --output {epoch}.archive"
+        );
+        let height = network.run_json(&export)[0]["last_height"]
+            .as_u64()
+            .unwrap();
+        let view = View::from_epoch(epoch).minus(1000);
+        for id in 0..4 {
+            let path = network.get_path(id, "data");
+            std::fs::remove_dir_all(&path).unwrap();
+            network.read_output(&format!(
+                "observe --directory . --data-directory validator-{id}/data --fill-validator {id} --import {epoch}.archive --to-height {height}"
+            ));
+            let (disk, index) = (FileDisk::open(&path).unwrap(), ValidatorIndex(id as u16));
+            let mut opened =
+                morrow_storage::open(disk, &network.get_network(), index, Options::default())
+                    .unwrap();
+            opened
+                .vote_log
+                .append(&LogRecord::Vote(Subject::Nullify { view }))
+                .unwrap();
+            opened.vote_log.sync().unwrap();
+        }
+        let line = format!("recover --channel r --discard-above-height {height}");
+        network.run_members(0..4, &line);
+        let expected = format!("holds the handover into epoch {epoch}");
+        assert!(network.run_members(0..4, &line).contains(&expected));
+        for id in 0..4 {
+            let mut command = network.create_validator_command(id);
+            command.arg("--accept-lost-votes");
+            network.spawn(id, command);
+        }
+        (0..4).for_each(|id| network.wait_until_ready(id));
+        network.wait_for_metric(0, "morrow_epoch", epoch as f64);
+    }
+    network.submit_transfers(5, 0).await;
 }
