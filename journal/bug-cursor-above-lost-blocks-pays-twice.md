@@ -21,7 +21,8 @@ A signed count of zero at that height proves the loss. A refusal of the later ra
 
 Another copy may have paid at exactly the height of the lost transfer. Each block certifies the earlier recoveries, so the file notes its branch, and a later recovery below that height is refused too.
 That test alone would stop every key that had read a lost block, and would miss a recovery under an earlier release or from empty data directories. After those, a payment
-at exactly that height still goes unnoticed.
+at exactly that height went unnoticed. No client can close that alone: both logs leave the same index and no header of the height. So validators now keep the timestamp of each pruned block,
+and sign it on request. If f + 1 members name another timestamp for the transfer's block, the file is refused.
 
 Release 0.3.0 kept a timestamp without its height. The conversion assumes that it is the last block's, which is wrong only if that release stopped after a page without a header.
 `--skip-pruned` can therefore lift that mismatch too.
@@ -31,13 +32,20 @@ Release 0.3.0 kept a timestamp without its height. The conversion assumes that i
 Refusing whenever the header is pruned would stop every idle key. Reading the log again from height 1 would find the new payment, but keep the lost
 ones as paid.
 
+For the equal heights, a fingerprint in each tombstone fails because the block is gone when the tombstone is made. Certified headers would need no signatures, but take 8 GB a year.
+A certified list of outages is bounded, and misses a short one. Index files already hold the timestamps, so they are copied when such a file is deleted.
+
+The timestamps are not transferred to a wiped validator, and release 0.3.0 kept none. If fewer than f + 1 members have one, the sender index decides as before.
+Refusing instead would stop every idle key after a rolling wipe.
+
 ## Cost
 
-Two more header requests for each command. After such a recovery, the file must be rebuilt with `--adopt-state`. A converted file that stays idle beyond the
+Two more header requests for each command, and one request to each node if the cursor is pruned. Each validator keeps 10 bytes for each block, which is 315 MB a year. After such a recovery, the file must be rebuilt with `--adopt-state`. A converted file that stays idle beyond the
 retention period needs `--skip-pruned` once if the sender index does not reach back to its last payment.
 
 ## Test
 
 `state_file_that_has_read_lost_blocks_is_refused`. It fails against the binary of release 0.3.0.
 `lost_blocks_are_noticed_after_their_heights_are_pruned` and `file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_it` cover the other cases.
-The expected failure `known_issue_uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` shows the open one. It edits the state file to make the two heights equal.
+`uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` edits the state file to make the two heights equal.
+The expected failure `known_issue_uncertified_loss_is_noticed_without_timestamps` runs it for a file that, like a converted one, lacks the timestamp.

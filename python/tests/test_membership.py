@@ -9,7 +9,7 @@ import grpc
 import pytest
 
 from fake_log import derive_bytes
-from mock_network import MockNetwork, create_responder, wait_for_cancellation
+from mock_network import MockNetwork, create_responder, create_streamer, wait_for_cancellation
 from morrow_client import Client, Expired, SigningKey, Unknown
 from morrow_client._encoding import encode_list, hash_value
 from morrow_client._membership import _decode_configuration
@@ -58,6 +58,19 @@ def assert_no_expiry(mock: MockNetwork, node_count: int = 4) -> None:
     assert isinstance(
         mock.create_client(node_count).get_receipt(sender, transfer_id, timeout_s=2), Unknown
     )
+
+
+def test_abandoned_handover_confirms_no_expiry(mock: MockNetwork) -> None:
+    """One claimant is a member, and the other has joined only on the abandoned branch."""
+    enter_epoch(mock)
+    mock.set_responders(PRUNED, PRUNED, EXPIRED)
+    assert mock.create_client().submit(mock.log.create_transfer(0)) == Expired()
+    mock.log.blocks.clear()
+    mock.log.lane_indexes = [0] * (4 + 8) + [0, 0, 1000]
+    mock.set_streamers(create_streamer([mock.log.append_block([])]))
+    for validator in mock.validators[:2]:
+        validator.status.epoch = 0
+    assert_no_expiry(mock)
 
 
 def test_departed_member_does_not_confirm_an_expiry(mock: MockNetwork) -> None:

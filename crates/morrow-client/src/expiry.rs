@@ -5,7 +5,6 @@ use morrow_types::{Configuration, Network, ValidatorSet, get_fault_count};
 /// An expiry needs the claims of f + 1 distinct members. The client's clock takes no part in it.
 #[derive(Clone, Copy, Debug)]
 pub struct ExpiryRule {
-    epoch: u64,
     /// A departed member is bound by no limit on faults, so its claim does not count.
     members: ValidatorSet,
     honest_threshold: usize,
@@ -14,23 +13,19 @@ pub struct ExpiryRule {
 impl ExpiryRule {
     pub fn new(network: &Network) -> Self {
         Self {
-            epoch: 0,
             members: network.iter_validators().collect(),
             honest_threshold: network.get_honest_threshold(),
         }
     }
 
-    /// Adopts the members of a verified `configuration`, unless a later one is known.
+    /// Adopts the members of a verified `configuration`. After a recovery, it can be an earlier one.
     pub fn enter_epoch(&mut self, Configuration { change, .. }: &Configuration) {
-        if change.epoch > self.epoch {
-            self.epoch = change.epoch;
-            self.members = change
-                .members
-                .iter()
-                .map(|member| member.id.to_address())
-                .collect();
-            self.honest_threshold = get_fault_count(change.members.len()) + 1;
-        }
+        self.members = change
+            .members
+            .iter()
+            .map(|member| member.id.to_address())
+            .collect();
+        self.honest_threshold = get_fault_count(change.members.len()) + 1;
     }
 
     /// Returns how many validators must join `claimants`. Zero confirms the expiry.

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, bail};
 use morrow_client::{Client, Lookup, ReceiptVerifier, SubmitterConfig};
 use morrow_types::{LogHeader, Receipt, TransferId};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::decision::find_state;
-use crate::log::{LogReader, Progress, find_first_height, record_branch};
+use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height, record_branch};
 use crate::run::{Pass, Run};
 use crate::submissions::Submissions;
 use crate::{Order, Record, Reference, ReferenceState, Refusal, Settlement};
@@ -175,7 +175,10 @@ impl Payer {
             (self.log.record).execute(move |tables| find_state(tables, &reference))
         };
         if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
-            self.log.check_recorded_payments().await?;
+            let check = timeout(MAX_FRESHNESS_WAIT, self.log.check_recorded_payments());
+            check.await.with_context(|| {
+                format!("no validator confirms the recorded payment of reference {reference}")
+            })??;
             return Ok(state);
         }
         let freshness = self.log.wait_until_fresh().await;

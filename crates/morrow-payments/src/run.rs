@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::decision::{Attempt, Decision, check_order, decide_order, start_attempt};
-use crate::log::{LogReader, Progress};
+use crate::log::{LogReader, Progress, UncomparedRecord};
 use crate::record::Tables;
 use crate::submissions::Submissions;
 use crate::{Order, PaymentStatus, Refusal};
@@ -164,8 +164,13 @@ impl<'a> Run<'a> {
             .record
             .execute(|tables| tables.run_cancellable(decide_all));
         let (decisions, receipts, obstacle) = job.await?.context("the job was cancelled")?;
-        if !self.has_sent && decisions.iter().any(|it| matches!(it.1, Decision::Paid(_))) {
-            self.log.check_recorded_payments().await?;
+        if !self.has_sent
+            && decisions.iter().any(|it| matches!(it.1, Decision::Paid(_)))
+            && let Err(error) = self.log.check_recorded_payments().await
+        {
+            let error = error.downcast::<UncomparedRecord>()?;
+            self.finish_open_orders(&format!("{error}. {RETRY_ADVICE}"));
+            return Ok(conflicts);
         }
         for (index, receipt) in receipts {
             self.receipts[index] = Some(receipt);

@@ -35,6 +35,7 @@ mod salvage;
 mod scrub;
 mod sender_index;
 mod store;
+mod timestamps;
 mod vote_log;
 
 pub use archive::{ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveReader, export_archive};

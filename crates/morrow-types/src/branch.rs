@@ -5,6 +5,7 @@
 //! recoveries that precede it. Two blocks then show whether one descends from the other, even if
 //! all blocks between them are pruned.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
 
 use crate::{ClockState, Height, LogHeader, Network, View};
@@ -15,7 +16,7 @@ const GENESIS_BRANCH_ID: u64 = 0;
 /// Replaces the ids that exceed [`MAX_RECOVERY_COUNT`], so that their blocks count as abandoned.
 const UNKNOWN_BRANCH_ID: u64 = u64::MAX;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Recovery {
     /// The last block that the recovery keeps.
     height: Height,
@@ -23,7 +24,7 @@ struct Recovery {
 }
 
 /// The recoveries that precede a block, by ascending height.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryHistory(Vec<Recovery>);
 
 impl RecoveryHistory {

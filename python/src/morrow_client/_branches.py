@@ -50,6 +50,10 @@ def get_branch_id(recoveries: Recoveries, height: float) -> int:
     return next(earlier_ids, _GENESIS_BRANCH_ID)
 
 
+def is_branch_evicted(recoveries: Recoveries, height: int) -> bool:
+    return get_branch_id(recoveries, height) == _EVICTED_BRANCH_ID
+
+
 def excludes_block(recoveries: Recoveries, height: int, block_recoveries: Recoveries) -> bool:
     """Returns whether a block neither precedes nor follows the last of `recoveries`."""
     return (
@@ -61,6 +65,6 @@ def excludes_block(recoveries: Recoveries, height: int, block_recoveries: Recove
 
 def find_first_listed_height(recoveries: Recoveries) -> int | None:
     """Returns the height of the first block after the evicted branches, if there are any."""
-    if len(recoveries) < 2 or get_branch_id(recoveries, recoveries[1].height) != _EVICTED_BRANCH_ID:
+    if len(recoveries) < 2 or not is_branch_evicted(recoveries, recoveries[1].height):
         return None
     return recoveries[1].height + 1

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 
+from ._branch_survey import BranchSurvey
 from ._claims import encode_status_claim, is_validly_signed
 from ._connection import Connection, get_response
 from ._hedging import FETCH_ERRORS, start_thread
@@ -36,6 +37,7 @@ class EpochProver:
 
     def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
         self.membership = membership
+        self.branch_survey = BranchSurvey(membership, connections)
         self._connections = connections
         self._lock = threading.Lock()
         self._proof_lock = threading.Lock()
@@ -65,7 +67,14 @@ class EpochProver:
             time.sleep(max(0, self._started_at + _MIN_PROOF_INTERVAL_S - time.monotonic()))
             with self._lock:
                 self._next_proof, self._started_at = None, time.monotonic()
-            return self._wait_for_quorum()
+            has_quorum = self._wait_for_quorum()
+            if not self.membership.needs_survey:
+                return has_quorum
+            # Honest members of the current epoch can also be a quorum of an abandoned one.
+            if (recoveries := self.branch_survey.confirm_height(0)) is None:
+                return False
+            is_abandoned = self.membership.apply_recoveries(recoveries)
+            return self._wait_for_quorum() if is_abandoned else has_quorum
 
     def _wait_for_quorum(self) -> bool:
         # Just after a handover, the first quorum to answer may consist of members that hide it or
@@ -126,6 +135,11 @@ class EpochProver:
             status.ClearField("signature")
         if (epoch := max(status.epoch, status.signature.epoch)) > self.membership.latest.epoch:
             self._fetch_handover(connection, epoch)
+        # After a recovery, a ready member can be in an earlier epoch, or in another of that number.
+        latest = self.membership.latest
+        is_equal = (status.epoch, list(status.members)) == (latest.epoch, list(latest.identities))
+        if not is_equal or status.signature.identity not in latest.identities.values():
+            self.membership.needs_survey |= status.is_ready and latest.epoch > 0
         return status
 
     def _fetch_handover(self, connection: Connection, min_epoch: int) -> None:

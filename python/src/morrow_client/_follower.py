@@ -9,7 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass, field
 
 from ._block_stream import BlockStream, RefusedError, StreamError, iter_open_streams
-from ._branch_survey import BranchSurvey, get_block_age_s
+from ._branch_survey import get_block_age_s
 from ._branches import excludes_block
 from ._connection import Connection
 from ._epoch_proof import EpochProver
@@ -40,14 +40,13 @@ class Follower:
     def __init__(
         self,
         epochs: EpochProver,
-        branch_survey: BranchSurvey,
         connections: Sequence[Connection],
         from_height: int,
         to_height: int | None,
         unavailable_timeout_s: float,
     ) -> None:
         self._epochs = epochs
-        self._branch_survey = branch_survey
+        self._branch_survey = epochs.branch_survey
         # When the latest block was found to be on the current branch.
         self._confirmed_at = -math.inf
         # In the order of their next turns, so the validator in use is last.

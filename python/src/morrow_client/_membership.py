@@ -5,6 +5,7 @@ import threading
 from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
+from ._branches import Recoveries, decode_recoveries, excludes_block, is_branch_evicted
 from ._encoding import hash_value
 from .errors import FormatError, ProofError
 from .header import HEADER_BYTES, CertifiedHeader, Header
@@ -53,7 +54,13 @@ class Membership:
     def __init__(self, network: Network) -> None:
         self.network = network
         founders = dict(enumerate(network.identities))
-        self.latest = Configuration(0, network.parameters, network.validator_count, founders)
+        self._genesis = Configuration(0, network.parameters, network.validator_count, founders)
+        self.latest = self._genesis
+        # Whether a handover has arrived, or a member has contradicted `latest`, since a survey.
+        self.needs_survey = False
+        # The height of the handover into `latest`, and the recoveries that it certifies.
+        self._handover: tuple[int, Recoveries] = (0, ())
+        self._recoveries: Recoveries = ()
         self._lock = threading.Lock()
 
     def is_outdated_by(self, header: Header) -> bool:
@@ -73,9 +80,26 @@ class Membership:
         decoded = _decode_configuration(configuration)
         if (epoch := decoded.epoch) < min_epoch:
             raise ProofError(f"the handover starts epoch {epoch}, expected at least {min_epoch}")
+        lane_indexes = struct.unpack_from(f"<{lane_count}Q", handover, lanes_offset)
+        position = header.height, decode_recoveries(self.network, header, lane_indexes)
         with self._lock:
+            self.needs_survey = True
+            if self._is_abandoned(*position):
+                raise ProofError(f"a recovery has abandoned the validator's epoch {epoch}")
             if epoch > self.latest.epoch:
-                self.latest = decoded
+                self.latest, self._handover = decoded, position
+
+    def apply_recoveries(self, recoveries: Recoveries) -> bool:
+        """Returns whether they have abandoned the latest epoch, which genesis then replaces."""
+        with self._lock:
+            self._recoveries, self.needs_survey = recoveries, False
+            if is_abandoned := self._is_abandoned(*self._handover):
+                self.latest, self._handover = self._genesis, (0, ())
+            return is_abandoned
+
+    def _is_abandoned(self, height: int, recoveries: Recoveries) -> bool:
+        is_excluded = excludes_block(self._recoveries, height, recoveries)
+        return is_excluded and not is_branch_evicted(self._recoveries, height)
 
 
 def _decode_configuration(configuration: bytes) -> Configuration:

@@ -8,7 +8,6 @@ from typing import Self
 from uuid import UUID
 
 from ._block_time import BlockTimeCache
-from ._branch_survey import BranchSurvey
 from ._connection import Connection, parse_target
 from ._dispatcher import Dispatcher
 from ._encoding import StrPath, check_bytes, check_integer
@@ -55,7 +54,6 @@ class Client:
         self._connections = [Connection(node, network.id) for node in shuffled]
         self._epochs = EpochProver(self._membership, self._connections)
         self._block_time = BlockTimeCache(network, self._connections)
-        self._branch_survey = BranchSurvey(self._membership, self._connections)
         self._sheds_overload = sheds_overload
         delay_bound_s = network.parameters.delay_bound_ms / 1000
         self._router = Router(len(nodes), delay_bound_s, get_attempt_timeout_s(network.parameters))
@@ -165,12 +163,7 @@ class Client:
         if to_height is not None:
             check_integer("to_height", to_height, 64)
         return Follower(
-            self._epochs,
-            self._branch_survey,
-            self._connections,
-            from_height,
-            to_height,
-            unavailable_timeout_s,
+            self._epochs, self._connections, from_height, to_height, unavailable_timeout_s
         ).iter_blocks()
 
 

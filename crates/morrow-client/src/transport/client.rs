@@ -9,7 +9,6 @@ use morrow_crypto::{CertificateVerifier, PublicKey};
 use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::branch_survey::BranchSurvey;
 use super::driver::{Command, Completion, Driver};
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
@@ -66,7 +65,6 @@ pub(super) struct Shared {
     pub allows_any_server_user: bool,
     pub epochs: Arc<EpochTracker>,
     pub block_time: Arc<BlockTimeCache>,
-    branch_survey: Arc<BranchSurvey>,
     capacity: Arc<Semaphore>,
     commands: OnceLock<mpsc::UnboundedSender<Command>>,
     lookups: OnceLock<LookupClient>,
@@ -147,10 +145,7 @@ impl Client {
             verifier: verifier.clone(),
             connectors: connectors.iter().map(|(_, it)| it.clone()).collect(),
         };
-        let branch_survey =
-            BranchSurvey::new(network, verifier.clone(), headers.connectors.clone());
         let shared = Shared {
-            branch_survey: Arc::new(branch_survey),
             epochs: Arc::new(EpochTracker::new(
                 headers,
                 connectors.iter().map(|(index, _)| *index).collect(),
@@ -187,7 +182,6 @@ impl Client {
             allows_any_server_user: self.shared.allows_any_server_user,
             epochs: self.shared.epochs.clone(),
             block_time: self.shared.block_time.clone(),
-            branch_survey: self.shared.branch_survey.clone(),
             capacity: self.shared.capacity.clone(),
             commands: OnceLock::new(),
             lookups: OnceLock::new(),
@@ -318,7 +312,7 @@ impl Client {
         } = &*self.shared;
         let connectors = connectors.iter().map(|(_, connector)| connector.clone());
         let mut follower = Follower::new(*network, verifier.clone(), connectors.collect(), config);
-        follower.set_branch_survey(self.shared.branch_survey.clone());
+        follower.set_branch_survey(self.shared.epochs.branch_survey.clone());
         follower
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use morrow_api::{ExpiryKey, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{Transfer, ValidatorIndex, ValidatorSet};
+use morrow_types::{Configuration, Transfer, ValidatorIndex, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -63,7 +63,7 @@ struct Submission {
     submitted_at: Duration,
     tag: u64,
     /// The epoch by whose identity keys its first claim of an expiry was attributed.
-    claim_epoch: Option<u64>,
+    claim_epoch: Option<Arc<Configuration>>,
     has_trusted_claim: bool,
 }
 
@@ -91,7 +91,7 @@ pub struct Driver {
     expiries: ExpiryQueue<Submission>,
     epochs: Arc<EpochTracker>,
     /// The epoch that the submitters have entered, and its members by identity key.
-    epoch: Option<u64>,
+    epoch: Option<Arc<Configuration>>,
     members: BTreeMap<PublicKey, ValidatorIndex>,
     trusted: Option<ValidatorIndex>,
     /// The timeout that the application has set.
@@ -256,7 +256,7 @@ impl Driver {
         for submission in submissions {
             let deadline = self.get_submission_deadline(&submission);
             let has_time = self.started_at + now < deadline;
-            let is_outdated = submission.claim_epoch != self.epoch;
+            let is_outdated = !self.is_entered_epoch(submission.claim_epoch.as_ref());
             match result {
                 _ if is_outdated && has_time => {
                     self.attempt_log.finish_trace(submission.tag);
@@ -274,13 +274,18 @@ impl Driver {
         }
     }
 
+    /// Compares no numbers, because a recovery can replace an epoch with another of the same number.
+    fn is_entered_epoch(&self, configuration: Option<&Arc<Configuration>>) -> bool {
+        configuration.map(Arc::as_ptr) == self.epoch.as_ref().map(Arc::as_ptr)
+    }
+
     fn enter_latest_epoch(&mut self, now: Duration) {
         let latest = self.epochs.get_latest();
-        let Some(latest) = latest.filter(|latest| Some(latest.change.epoch) > self.epoch) else {
+        let Some(latest) = latest.filter(|latest| !self.is_entered_epoch(Some(latest))) else {
             return;
         };
         let (members, network) = (latest.change.members.iter(), self.epochs.get_network());
-        self.epoch = Some(latest.change.epoch);
+        self.epoch = Some(latest.clone());
         self.members = members
             .map(|member| (member.identity, member.id.to_address()))
             .collect();
@@ -300,7 +305,7 @@ impl Driver {
             submission.has_trusted_claim |= self.trusted == Some(from);
             let (_, signer) =
                 signed.filter(|(key, _)| *key == submission.transfer.to_ref().into())?;
-            submission.claim_epoch = submission.claim_epoch.or(self.epoch);
+            submission.claim_epoch = submission.claim_epoch.take().or(self.epoch.clone());
             self.members.get(&signer).copied()
         });
         Input::Expiry { from, tag, member }

@@ -5,16 +5,18 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
-use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES};
+use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{Configuration, Height, Network, ValidatorIndex, get_quorum};
+use morrow_types::{BranchPosition, Configuration, Height, Network, ValidatorIndex, get_quorum};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use super::branch_survey::BranchSurvey;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
 use super::status_quorum::{StatusQuorum, StatusReport};
@@ -36,8 +38,11 @@ pub(super) struct EpochTracker {
     /// The index of each connector of `headers`.
     indexes: Vec<ValidatorIndex>,
     targets: OnceLock<Vec<Arc<Target>>>,
-    /// With the height of its handover. `None` until a node has provided genesis or a handover.
-    latest: Mutex<Option<(Arc<Configuration>, Height)>>,
+    /// With the position of its handover. `None` until a node has provided genesis or a handover.
+    latest: Mutex<Option<(Arc<Configuration>, BranchPosition)>>,
+    pub branch_survey: Arc<BranchSurvey>,
+    /// Whether a handover has arrived, or a member has contradicted `latest`, since the last survey.
+    needs_survey: AtomicBool,
     fetch_lock: tokio::sync::Mutex<()>,
     /// The start and the result of the latest proof.
     proof: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
@@ -45,7 +50,14 @@ pub(super) struct EpochTracker {
 
 impl EpochTracker {
     pub fn new(headers: HeaderSource, indexes: Vec<ValidatorIndex>) -> Self {
+        let survey = BranchSurvey::new(
+            headers.network,
+            headers.verifier.clone(),
+            headers.connectors.clone(),
+        );
         Self {
+            branch_survey: Arc::new(survey),
+            needs_survey: AtomicBool::new(false),
             headers,
             indexes,
             targets: OnceLock::new(),
@@ -71,7 +83,36 @@ impl EpochTracker {
     }
 
     fn get_latest_with_height(&self) -> Option<(Arc<Configuration>, Height)> {
-        (self.latest.lock().unwrap_or_else(PoisonError::into_inner)).clone()
+        let latest = self.lock_latest();
+        let (configuration, handover) = latest.as_ref()?;
+        Some((configuration.clone(), handover.height))
+    }
+
+    /// First forgets a handover that a recovery has abandoned. Its certificate stays valid.
+    fn lock_latest(&self) -> MutexGuard<'_, Option<(Arc<Configuration>, BranchPosition)>> {
+        let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+        latest.take_if(|(_, handover)| self.is_abandoned(handover));
+        latest
+    }
+
+    fn is_abandoned(&self, handover: &BranchPosition) -> bool {
+        (self.branch_survey.get_recoveries())
+            .is_some_and(|it| it.excludes_block(handover) && !it.is_branch_evicted(handover.height))
+    }
+
+    /// After a recovery, a ready member can be in an earlier epoch, or in another with the same number.
+    fn compare_members(&self, status: &proto::GetStatusResponse, identity: PublicKey) {
+        if let Some(latest) = self.get_latest().filter(|it| it.change.epoch > 0) {
+            let ids = latest.change.members.iter().map(|it| u32::from(it.id.0));
+            let is_equal = status.epoch == latest.change.epoch
+                && ids.eq(status.members.iter().copied())
+                && latest
+                    .change
+                    .members
+                    .iter()
+                    .any(|it| it.identity == identity);
+            (self.needs_survey).fetch_or(status.is_ready && !is_equal, Ordering::Relaxed);
+        }
     }
 
     /// Returns the network with the size and the parameters of the latest verified configuration.
@@ -130,7 +171,7 @@ impl EpochTracker {
                 if let Some((started_at, _)) = previous {
                     sleep_until(*started_at + MIN_PROOF_INTERVAL).await;
                 }
-                let (started_at, result) = (Instant::now(), self.wait_for_quorum().await);
+                let (started_at, result) = (Instant::now(), self.run_proof().await);
                 *proof = Some((started_at, result.clone()));
                 result
             }
@@ -140,6 +181,25 @@ impl EpochTracker {
             true => ClientError::TooFewNodes { node_count, quorum },
             false => ClientError::UnknownEpoch(reason),
         })
+    }
+
+    /// Honest members of the current epoch can also be a quorum of an abandoned one.
+    async fn run_proof(self: &Arc<Self>) -> Result<(), String> {
+        let result = self.wait_for_quorum().await;
+        if !self.needs_survey.load(Ordering::Relaxed) {
+            return result;
+        }
+        let (survey, network) = (&self.branch_survey, self.get_network());
+        let known_recoveries = survey.get_recoveries().unwrap_or_default();
+        if !Box::pin(survey.confirm_height(&network, Height(0))).await {
+            let reason = "too few nodes confirm that no recovery has abandoned the latest handover";
+            return result.and(Err(reason.to_owned()));
+        }
+        self.needs_survey.store(false, Ordering::Relaxed);
+        match survey.get_recoveries() == Some(known_recoveries) {
+            true => result,
+            false => self.wait_for_quorum().await,
+        }
     }
 
     async fn wait_for_quorum(self: &Arc<Self>) -> Result<(), String> {
@@ -228,6 +288,7 @@ impl EpochTracker {
         let claimant = claim.verify_signature(&self.headers.network, status.signature.as_ref()?)?;
         self.follow_claimed_epoch(&target.connector, claimant.epoch)
             .await;
+        self.compare_members(&status, claimant.identity);
         status.is_ready.then_some(StatusReport::Ready {
             claimant,
             finalized_height: Height(status.finalized_height),
@@ -282,7 +343,13 @@ impl EpochTracker {
         let configuration = connector
             .get_configuration(epoch, network, &**verifier)
             .await?;
-        let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+        self.needs_survey.fetch_or(epoch > 0, Ordering::Relaxed);
+        if self.is_abandoned(&configuration.1) {
+            return Err(
+                connector.create_error(format!("a recovery has abandoned its epoch {epoch}"))
+            );
+        }
+        let mut latest = self.lock_latest();
         if latest.as_ref().is_none_or(|it| it.0.change.epoch < epoch) {
             *latest = Some(configuration);
         }

@@ -100,7 +100,7 @@ impl Follower {
             verifier: verifier.clone(),
             connectors: connectors.clone(),
         };
-        let branch_survey = BranchSurvey::new(network, verifier.clone(), connectors.clone());
+        let epochs = Arc::new(EpochTracker::new(headers, Vec::new()));
         let mut chain =
             ChainVerifier::new(network, verifier.clone(), config.from_height.max(Height(1)));
         chain.require_lane_indexes();
@@ -110,12 +110,12 @@ impl Follower {
             config,
             chain,
             stream: None,
-            epochs: Arc::new(EpochTracker::new(headers, Vec::new())),
+            branch_survey: epochs.branch_survey.clone(),
+            epochs,
             epoch_fetches: JoinSet::new(),
             catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
-            branch_survey: Arc::new(branch_survey),
             confirmed_at: None,
         };
         Self {

@@ -146,6 +146,14 @@ impl TransferLister {
         if page.end == start || is_trusted(source, origin) {
             return Ok(true);
         }
+        let (node_count, quorum) = (self.confirmers.len(), epochs.get_network().quorum);
+        // A signed page has already led to the members of its source's epoch.
+        if trusted.is_none() && origin.signer.is_some() && node_count < quorum {
+            // Another node may know a later epoch with fewer members, which the next call then uses.
+            let epochs = epochs.clone();
+            tokio::spawn(async move { epochs.prove_current_epoch().await });
+            return Err(ClientError::TooFewNodes { node_count, quorum });
+        }
         let mut unasked = self.confirmers.clone();
         unasked.retain(|target| target.index != source);
         let (mut unasked, mut calls) = (unasked.into_iter(), FuturesUnordered::new());
@@ -300,15 +308,28 @@ pub(super) async fn request_page(
     let page = TransferPage::try_from(response).map_err(|error| error.to_string())?;
     let (sender, range) = request.parse().map_err(|error| error.to_string())?;
     let claim = Claim::from_count(&sender, range.start..page.end, page.transfer_count);
+    Ok((
+        page,
+        identify_origin(epochs, target, &claim, signature, identity.is_ok()).await,
+    ))
+}
+
+/// Verifies the `signature` of `claim`, and the epoch that it names.
+pub(super) async fn identify_origin(
+    epochs: &EpochTracker,
+    target: &Target,
+    claim: &Claim,
+    signature: Option<proto::ClaimSignature>,
+    is_identified: bool,
+) -> CountOrigin {
     let claimant = signature.and_then(|it| claim.verify_signature(&epochs.headers.network, &it));
     if let Some(claimant) = claimant {
         epochs
             .follow_claimed_epoch(&target.connector, claimant.epoch)
             .await;
     }
-    let origin = CountOrigin {
+    CountOrigin {
         signer: claimant.map(|claimant| claimant.identity),
-        is_identified: identity.is_ok(),
-    };
-    Ok((page, origin))
+        is_identified,
+    }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_crypto::CertificateVerifier;
-use morrow_types::{Configuration, Genesis, Handover, Height, MemberId, Network, Package, encode};
+use morrow_types::{
+    BranchPosition, Configuration, Genesis, Handover, MemberId, Network, Package, encode,
+};
 
 use super::{Client, ClientError, Connector, await_response};
 
@@ -28,22 +30,32 @@ impl Client {
 }
 
 impl Connector {
-    /// Returns the verified configuration of `epoch`, and the height of its handover. The network id
+    /// Returns the verified configuration of `epoch`, and the position of its handover. The network id
     /// is the proof for epoch 0.
     pub(super) async fn get_configuration(
         &self,
         epoch: u64,
         network: &Network,
         verifier: &dyn CertificateVerifier,
-    ) -> Result<(Arc<Configuration>, Height), ClientError> {
+    ) -> Result<(Arc<Configuration>, BranchPosition), ClientError> {
         let configuration = if epoch == 0 {
             let response = self.request_handover(Some(epoch)).await?;
             (borsh::from_slice::<Genesis>(&response.genesis).ok())
                 .filter(|genesis| genesis.to_network().id == network.id)
-                .map(|genesis| (Arc::new(Configuration::from_genesis(&genesis)), Height(0)))
+                .map(|genesis| {
+                    (
+                        Arc::new(Configuration::from_genesis(&genesis)),
+                        BranchPosition::default(),
+                    )
+                })
         } else {
             let handover = self.get_handover(Some(epoch), network, verifier).await?;
-            handover.map(|it| (it.configuration.clone(), it.certified.header.height))
+            handover.map(|it| {
+                (
+                    it.configuration.clone(),
+                    BranchPosition::from_block(network, &it.certified.header, &it.lane_indexes),
+                )
+            })
         };
         configuration.ok_or_else(|| {
             self.create_error(format!(

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use morrow_client::{ClientError, FollowConfig, Follower, get_unix_ms};
-use morrow_types::Height;
+use morrow_client::{
+    ClientConfig, ClientError, FollowConfig, Follower, Lookup, Outcome, get_unix_ms,
+};
+use morrow_types::{Configuration, Height};
 
-use crate::support::mock::Behavior::{self, Abandoned, Honest, Unavailable, Unready};
+use crate::support::mock::Behavior::{self, Abandoned, Honest, SlowStatus, Unavailable, Unready};
 use crate::support::mock::MockNetwork;
+use crate::support::sign_transfer;
 
 const HOSTILE: Behavior = Abandoned { is_ready: true };
+/// It serves blocks, and answers every lookup with `pruned`.
+const PRUNED: Behavior = SlowStatus(0);
 const ISOLATED: Behavior = Abandoned { is_ready: false };
 
 fn append_old_blocks(mock: &MockNetwork, count: usize) {
@@ -111,4 +116,37 @@ async fn follower_separates_branches_that_the_latest_block_has_evicted() {
     mock.log.lock().unwrap().previous_blocks = first_branch;
     let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
     assert_current_blocks(&mock, &mut follower, 42).await;
+}
+
+/// The two hostile members are f of the seven current ones, and f + 1 of the abandoned epoch.
+#[tokio::test]
+async fn abandoned_handover_confirms_no_expiry() {
+    for abandoned_epoch in [1, 2] {
+        let behaviors = [HOSTILE, HOSTILE, PRUNED, PRUNED, PRUNED, PRUNED, PRUNED];
+        let mock = MockNetwork::start_with_founders(&behaviors, 4).await;
+        {
+            let mut log = mock.log.lock().unwrap();
+            let mut configuration = Configuration::from_genesis(&log.genesis);
+            configuration.change.epoch = abandoned_epoch;
+            log.certify_handover(configuration);
+            log.recover_from(Height(1));
+            log.grow_network(7);
+        }
+        let config = ClientConfig {
+            timeout: Some(Duration::from_secs(3)),
+            ..ClientConfig::default()
+        };
+        let transfer = sign_transfer(&mock.network, get_unix_ms() - 3_600_000, 1);
+        let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+        let client = mock.create_client(config.clone());
+        assert_ne!(
+            client.get_receipt(sender, id).await.unwrap(),
+            Lookup::Expired
+        );
+        assert!(!client.has_epoch_started(2).await.unwrap());
+        assert_ne!(
+            mock.create_client(config).submit(transfer).await,
+            Outcome::Expired
+        );
+    }
 }

@@ -20,7 +20,7 @@ async fn compare_with_log(
     record: &Record,
 ) -> Result<Result<(), UnconfirmedCursor>> {
     let cursor = record.execute(|it| Ok(it.get_cursor().clone())).await?;
-    let (next_height, anchors) = (cursor.next_height, cursor.anchors);
+    let (next_height, anchors) = (cursor.next_height, &cursor.anchors);
     let read_height = next_height.minus(1).max(anchors.last_transfer_height);
     if read_height == Height(0) {
         return Ok(Ok(()));
@@ -30,11 +30,7 @@ async fn compare_with_log(
     // While the log is shorter than the record, only its latest header shows the loss.
     record.check_headers(vec![latest]).await?;
     let recoveries = fetch_recoveries(client, &latest).await?;
-    // The record's blocks above this height are lost, unless it has read them after the recovery.
-    let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
-    let branch_end = branch_ends
-        .find(|it| recoveries.get_branch_id(*it) == anchors.branch_id)
-        .unwrap_or_default();
+    let branch_end = anchors.find_branch_end(&recoveries);
     let compare_block = |height| {
         compare_block(
             client,
@@ -65,18 +61,36 @@ async fn compare_with_log(
         SenderHistory::Contradicted => record.report_lost_blocks().await.map(Ok),
         // After a recovery below it, the transfer at that height may be another one.
         _ if transfer_height > Some(branch_end) => bail!(error),
-        SenderHistory::Confirmed => Ok(Ok(())),
-        SenderHistory::Unavailable => Ok(Err(error)),
+        // The same holds after a loss that no block certifies.
+        SenderHistory::Confirmed => {
+            if let Some(height) = transfer_height.filter(|_| anchors.last_transfer_ms > 0) {
+                let result = client.check_block_timestamp(height, anchors.last_transfer_ms);
+                if result.await? == SenderHistory::Contradicted {
+                    record.report_lost_blocks().await?;
+                }
+            }
+            Ok(Ok(()))
+        }
+        // A converted record lacks the key's transfers with explicit ids.
+        SenderHistory::Unavailable => {
+            let Some(height) =
+                timestamp_height.filter(|it| (read_height..=branch_end).contains(it))
+            else {
+                return Ok(Err(error));
+            };
+            let result = client.check_block_timestamp(height, cursor.timestamp_ms);
+            Ok((result.await? == SenderHistory::Confirmed)
+                .then_some(())
+                .ok_or(error))
+        }
     }
 }
 
 /// Records the branch of the block with `header`, up to which `record` has read the log.
 pub async fn record_branch(client: &Client, record: &Record, header: &LogHeader) -> Result<()> {
-    let branch_id = fetch_recoveries(client, header)
-        .await?
-        .get_branch_id(header.height);
+    let (header, recoveries) = (*header, fetch_recoveries(client, header).await?);
     let update = record.execute(move |tables| {
-        tables.get_cursor().anchors.branch_id = branch_id;
+        tables.get_cursor().anchors.set_branch(&header, recoveries);
         Ok(())
     });
     update.await
@@ -87,13 +101,9 @@ async fn fetch_recoveries(client: &Client, header: &LogHeader) -> Result<Recover
     recoveries.with_context(|| format!("no validator has sent block {}", header.height))
 }
 
-/// Like [`check_continuity`], but succeeds if the validators do not answer.
+/// Like [`check_continuity`], but accepts a record that may only lack payments.
 pub async fn search_for_lost_blocks(client: &Client, record: &Record) -> Result<()> {
-    let error = compare_with_log(client, record)
-        .await
-        .err()
-        .filter(is_refusal);
-    error.map_or(Ok(()), Err)
+    compare_with_log(client, record).await.map(drop)
 }
 
 /// Returns whether `error` shows that the record must not be used until the user acts.

@@ -7,6 +7,7 @@ use morrow_client::{Client, ClientError, FollowConfig, TransferLister, is_recent
 use morrow_types::{Height, LogHeader, LogPosition, Network, Receipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::continuity::{check_continuity, is_refusal, record_branch};
 use super::pruning::check_pruned;
@@ -16,7 +17,7 @@ use crate::Record;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The same after a failure that only the user can end.
 const USER_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// After a listing fails, blocks are downloaded for this long before the next listing.
+/// While blocks are downloaded, the pause between two attempts at a listing.
 const DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
 const BLOCK_UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// While the local clock disagrees with block time, the end of the log is fetched this often.
@@ -110,7 +111,7 @@ impl LogFollower {
     async fn read_next_page(&mut self) -> Result<()> {
         let start = match self.next {
             Some(position) => position,
-            None => self.read_cursor().await?,
+            None => read_cursor(&self.record).await?,
         };
         // The first payment needs the latest block, and must not wait for the next one.
         let waits_for_block = self.next.is_some();
@@ -163,13 +164,23 @@ impl LogFollower {
             unavailable_timeout: BLOCK_UNAVAILABLE_TIMEOUT,
             ..FollowConfig::new(height)
         });
-        let deadline = Instant::now() + DOWNLOAD_DURATION;
+        let mut deadline = Instant::now() + DOWNLOAD_DURATION;
+        // A listing can wait long for a silent node, so it must not interrupt the download.
+        let probe = wait_for_listing(self.client.clone(), self.record.clone());
+        let mut probe = AbortOnDropHandle::new(tokio::spawn(probe));
         let (mut first_height, mut uncommitted_header) = (height, None);
         loop {
             // A block may take any time, so only another way forward discards a partial one.
             let result = tokio::select! {
                 result = blocks.next_block() => result,
-                result = self.wait_until_download_is_needless(first_height) => return result,
+                result = wait_until_cursor_passes(&self.record, first_height) => {
+                    self.next = None;
+                    return result;
+                }
+                lister = &mut probe => {
+                    (self.lister, self.next) = (lister??, None);
+                    return Ok(());
+                }
             };
             if let (Err(_), Some(header)) = (&result, uncommitted_header) {
                 self.commit_page(create_block_page(header, Vec::new(), first_height, false))
@@ -204,30 +215,13 @@ impl LogFollower {
                 (first_height, uncommitted_header) = (height, None);
             }
             if is_overdue {
-                return Ok(());
+                // Another process may be far ahead.
+                if self.next > Some(LogPosition::from_height(height.plus(MAX_BLOCKS_PER_COMMIT))) {
+                    return Ok(());
+                }
+                deadline = Instant::now() + DOWNLOAD_DURATION;
             }
         }
-    }
-
-    /// Returns once a listing from `height` on works, or another process has moved the cursor.
-    async fn wait_until_download_is_needless(&mut self, height: Height) -> Result<()> {
-        loop {
-            sleep(DOWNLOAD_DURATION).await;
-            let start = LogPosition::from_height(height);
-            if self.read_cursor().await? > start
-                || (self.lister.list_page(start, false).await).is_ok_and(|page| page.end > start)
-            {
-                self.next = None;
-                return Ok(());
-            }
-        }
-    }
-
-    async fn read_cursor(&self) -> Result<LogPosition> {
-        let height = self
-            .record
-            .execute(|tables| Ok(tables.get_cursor().next_height));
-        Ok(LogPosition::from_height(height.await?))
     }
 
     async fn commit_page(&mut self, page: Page) -> Result<()> {
@@ -260,6 +254,7 @@ impl LogFollower {
                 end.height,
                 header.map_or(0, |it| it.timestamp_ms),
             )?;
+            header.inspect(|it| tables.get_cursor().record_last_block(it));
             Ok((tables.get_cursor().next_height, tables.find_obstacle()?))
         });
         let (next_height, obstacle) = commit.await?;
@@ -341,6 +336,36 @@ impl LogFollower {
             tracing::info!("checking the log for earlier payments: block {next_height}");
         }
     }
+}
+
+/// Returns a lister that has confirmed a page from the cursor on.
+async fn wait_for_listing(client: Client, record: Record) -> Result<TransferLister> {
+    let mut lister = TransferLister::new(client, record.get_sender());
+    loop {
+        // After the pause, blocks follow this position even if the cursor keeps up with the log.
+        let start = read_cursor(&record).await?;
+        sleep(DOWNLOAD_DURATION).await;
+        let cursor = read_cursor(&record).await?;
+        let start = start.max(LogPosition::from_height(cursor.height.minus(1)));
+        if (lister.list_page(start, false).await).is_ok_and(|page| page.end > start) {
+            return Ok(lister);
+        }
+    }
+}
+
+/// Returns once another process has moved the cursor past `height`.
+async fn wait_until_cursor_passes(record: &Record, height: Height) -> Result<()> {
+    loop {
+        sleep(DOWNLOAD_DURATION).await;
+        if read_cursor(record).await?.height > height {
+            return Ok(());
+        }
+    }
+}
+
+async fn read_cursor(record: &Record) -> Result<LogPosition> {
+    let height = record.execute(|tables| Ok(tables.get_cursor().next_height));
+    Ok(LogPosition::from_height(height.await?))
 }
 
 /// Returns the page of the blocks from `first_height` up to the one with `header`.

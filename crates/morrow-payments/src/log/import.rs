@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use morrow_client::VerifiedBlock;
-use morrow_types::{ClockState, Height, LogHeader, Network, Receipt, TransferId};
+use anyhow::{Result, ensure};
+use morrow_client::{ChainError, VerifiedBlock};
+use morrow_types::{
+    BranchPosition, ClockState, Height, LogHeader, Network, Receipt, TransferId, hash_lane_indexes,
+};
 
 use crate::Record;
 
@@ -43,8 +45,8 @@ pub struct LogImport<'a> {
     record: &'a Record,
     /// The headers of the first and the latest block.
     headers: Option<(LogHeader, LogHeader)>,
-    /// The branch of the latest block.
-    branch_id: u64,
+    /// That of the latest block.
+    position: BranchPosition,
     uncommitted_headers: Vec<LogHeader>,
     transfers: Vec<Receipt>,
     committed_at: Instant,
@@ -56,7 +58,7 @@ impl<'a> LogImport<'a> {
         Self {
             record,
             headers: None,
-            branch_id: 0,
+            position: BranchPosition::default(),
             uncommitted_headers: Vec::new(),
             transfers: Vec::new(),
             committed_at: Instant::now(),
@@ -66,12 +68,24 @@ impl<'a> LogImport<'a> {
     /// Adds the next block, and commits from time to time.
     pub async fn add_block(&mut self, block: &VerifiedBlock) -> Result<()> {
         let header = *block.get_header();
-        self.uncommitted_headers.push(header);
-        let clock = ClockState::decode(self.record.get_network(), block.get_lane_indexes());
-        self.branch_id = clock.recoveries.get_branch_id(header.height);
+        let lane_indexes = block.get_lane_indexes();
+        ensure!(
+            hash_lane_indexes(lane_indexes) == header.lanes_digest,
+            ChainError::WrongLaneIndexes(header.height)
+        );
+        let position = BranchPosition::from_block(self.record.get_network(), &header, lane_indexes);
         let continued = self
             .headers
             .filter(|(_, last)| last.height.plus(1) == header.height);
+        ensure!(
+            !position.conflicts_with(&self.position)
+                && continued.is_none_or(|(_, last)| last.compute_digest() == header.previous),
+            "the archived blocks {} and {} are on different branches, because the network has lost blocks. Use archives that were exported after the loss",
+            self.position.height,
+            header.height
+        );
+        self.position = position;
+        self.uncommitted_headers.push(header);
         self.headers = Some((continued.map_or(header, |(first, _)| first), header));
         self.transfers
             .extend(block.list_receipts(&self.record.account.sender));
@@ -88,20 +102,24 @@ impl<'a> LogImport<'a> {
         let Some((first, last)) = self.headers else {
             return Ok(());
         };
+        // An abandoned block could otherwise contradict a current record, and so end its use.
+        let position = self.position.clone();
+        let check = (self.record)
+            .execute(move |it| Ok(it.get_cursor().anchors.check_archived_block(&position)));
+        check.await??;
         self.record
             .check_headers(std::mem::take(&mut self.uncommitted_headers))
             .await?;
-        let (transfers, branch_id) = (std::mem::take(&mut self.transfers), self.branch_id);
+        let transfers = std::mem::take(&mut self.transfers);
+        let recoveries = self.position.recoveries.clone();
         let commit = self.record.execute(move |tables| {
+            (tables.get_cursor()).trust_archived_blocks(first.height, &last, recoveries)?;
             for receipt in &transfers {
                 tables.settle_transfer(receipt, tables.stores_receipts())?;
             }
-            let (cursor, next_height) = (tables.get_cursor(), last.height.plus(1));
-            if (first.height..=next_height).contains(&cursor.next_height) {
-                cursor.anchors.trusted_height = next_height;
-                cursor.anchors.branch_id = branch_id;
-            }
-            tables.advance_cursor(first.height, next_height, last.timestamp_ms)
+            tables.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)?;
+            tables.get_cursor().record_last_block(&last);
+            Ok(())
         });
         commit.await?;
         self.committed_at = Instant::now();

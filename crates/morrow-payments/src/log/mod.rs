@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 pub use continuity::record_branch;
-use continuity::search_for_lost_blocks;
+use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
 use morrow_client::Client;
@@ -19,19 +19,24 @@ use morrow_types::{Height, LogHeader};
 pub use pruning::find_first_height;
 use quorum_read::QuorumReader;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Record;
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
-const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
+pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
 /// A network cannot be restored from backups between two reads that are this close in time.
 const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
 /// The limit on the wait of a recorded payment for silent validators. A header request takes 5 s.
 const MAX_COMPARISON_WAIT: Duration = Duration::from_secs(7);
 /// For how long the result of one comparison serves other recorded payments.
 const COMPARISON_LIFETIME: Duration = Duration::from_secs(1);
+const COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the validators have not confirmed that the log still has the state file's payments ({0})")]
+pub struct UncomparedRecord(String);
 
 /// The latest block that was the end of the log when the record reached it.
 #[derive(Clone, Copy)]
@@ -66,8 +71,8 @@ pub struct LogReader {
     /// Whether the follower stores the receipts that it finds.
     stores_receipts: bool,
     quorum_reader: QuorumReader,
-    /// When a comparison for recorded payments last ended without a refusal.
-    compared_at: Mutex<Option<Instant>>,
+    /// When a comparison for recorded payments last ended without a refusal, and its result.
+    comparison: Mutex<Option<(Instant, Result<(), UncomparedRecord>)>>,
     /// The follower starts on first use, so that a repeat of paid references reads no block.
     follower: OnceLock<(watch::Receiver<Progress>, AbortOnDropHandle<()>)>,
 }
@@ -80,7 +85,7 @@ impl LogReader {
             record,
             timeout,
             stores_receipts,
-            compared_at: Mutex::default(),
+            comparison: Mutex::default(),
             follower: OnceLock::new(),
         }
     }
@@ -98,22 +103,54 @@ impl LogReader {
         receiver.clone()
     }
 
-    /// Fails if the network may have lost the record's payments. They stay valid during an outage,
-    /// because their receipts were verified.
+    /// Fails if the network may have lost the record's payments. Once the follower has reached the end
+    /// of the log, they stay valid during an outage, because it would see the network resume.
     pub async fn check_recorded_payments(&self) -> Result<()> {
         let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
         if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
             return Ok(());
         }
-        let mut compared_at = self.compared_at.lock().await;
-        if compared_at.is_none_or(|it| it.elapsed() >= COMPARISON_LIFETIME) {
-            // The future is large and rarely needed.
-            let search = Box::pin(search_for_lost_blocks(&self.client, &self.record));
-            let result = timeout(MAX_COMPARISON_WAIT.min(self.timeout), search).await;
-            result.unwrap_or(Ok(()))?;
-            *compared_at = Some(Instant::now());
+        let mut comparison = self.comparison.lock().await;
+        let result = match &*comparison {
+            Some((ended_at, result)) if ended_at.elapsed() < COMPARISON_LIFETIME => result.clone(),
+            // The chunks of one file must not each wait for the timeout.
+            Some((ended_at, Err(error)))
+                if head.is_none() && ended_at.elapsed() < MAX_COMPARISON_WAIT =>
+            {
+                Err(error.clone())
+            }
+            _ => {
+                // The future is large and rarely needed.
+                let result = Box::pin(self.compare_record(head.is_none())).await?;
+                comparison.insert((Instant::now(), result)).1.clone()
+            }
+        };
+        match head {
+            Some(_) => Ok(()),
+            None => Ok(result?),
         }
-        Ok(())
+    }
+
+    /// The outer error is a refusal of the record. If `is_required`, it retries until the timeout.
+    async fn compare_record(&self, is_required: bool) -> Result<Result<(), UncomparedRecord>> {
+        let deadline = Instant::now()
+            + match is_required {
+                true => self.timeout,
+                false => self.timeout.min(MAX_COMPARISON_WAIT),
+            };
+        let mut reason = "too few nodes have answered in time".to_owned();
+        let search = || search_for_lost_blocks(&self.client, &self.record);
+        while let Ok(result) = timeout_at(deadline, search()).await {
+            match result {
+                Err(error) if !is_refusal(&error) => reason = format!("{error:#}"),
+                result => return result.map(Ok),
+            }
+            if !is_required {
+                break;
+            }
+            sleep(COMPARISON_RETRY_DELAY).await;
+        }
+        Ok(Err(UncomparedRecord(reason)))
     }
 
     /// Waits until `is_reached` holds. Fails at `deadline`, or once only the user can help.

@@ -187,6 +187,7 @@ impl Record {
             &self.account.sender,
         )?;
         self.execute(move |tables| {
+            (tables.get_cursor()).check_receipt_header(&receipt.certified.header)?;
             tables.put_receipt(&receipt)?;
             tables.settle_transfer(&receipt, false)
         })

@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, PublicKey};
-use morrow_types::{Height, LogHeader};
+use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
 use rangemap::RangeSet;
 use rusqlite::Connection;
 
@@ -81,16 +81,54 @@ pub struct NetworkState {
 }
 
 /// What ties the file to one history of the log after the block with `timestamp_ms` is pruned.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Anchors {
     /// The highest block in which the file has seen a transfer of the key, or 0.
     pub last_transfer_height: Height,
     /// The timestamp of that block, or 0 if it is unknown.
-    pub(super) last_transfer_ms: u64,
+    pub last_transfer_ms: u64,
     /// The user has supplied or skipped the blocks below this height, so they need no confirmation.
     pub trusted_height: Height,
     /// The branch of the log, which each recovery starts, whose end the file has last reached.
     pub branch_id: u64,
+    /// The most recoveries that the file has seen a block certify.
+    recoveries: RecoveryHistory,
+    /// The earliest timestamp of such a block. The abandoned blocks are older.
+    recovered_ms: u64,
+    /// The height and the digest of a block at which the cursor has stood, normally the last.
+    last_block: Option<(Height, Digest)>,
+}
+
+impl Anchors {
+    /// Returns the height above which `recoveries` have abandoned the file's blocks, unless it has
+    /// read them after the recovery.
+    pub fn find_branch_end(&self, recoveries: &RecoveryHistory) -> Height {
+        let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
+        branch_ends
+            .find(|it| recoveries.get_branch_id(*it) == self.branch_id)
+            .unwrap_or_default()
+    }
+
+    /// Adopts the branch of the block with `header`, which certifies `recoveries`.
+    pub fn set_branch(&mut self, header: &LogHeader, recoveries: RecoveryHistory) {
+        self.branch_id = recoveries.get_branch_id(header.height);
+        if recoveries == self.recoveries {
+            self.recovered_ms = self.recovered_ms.min(header.timestamp_ms);
+        } else if !self.recoveries.extends_history(&recoveries) {
+            (self.recoveries, self.recovered_ms) = (recoveries, header.timestamp_ms);
+        }
+    }
+
+    /// Fails if a recovery that the file knows of has abandoned the archived `block`.
+    pub fn check_archived_block(&self, block: &BranchPosition) -> Result<()> {
+        ensure!(
+            !self.recoveries.excludes_block(block)
+                || self.recoveries.is_branch_evicted(block.height),
+            "block {} of the archive and the state file are on different branches, because the network has lost blocks. Use an archive that was exported after the loss",
+            block.height
+        );
+        Ok(())
+    }
 }
 
 impl NetworkState {
@@ -117,9 +155,13 @@ impl NetworkState {
             header.timestamp_ms != timestamp_ms
                 && header.timestamp_ms.cmp(&timestamp_ms) != header.height.cmp(&height)
         };
-        let anchors = self.anchors;
-        if anchors.last_transfer_ms > 0
-            && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms)
+        let anchors = &self.anchors;
+        let is_unlinked = (anchors.last_block).is_some_and(|(height, digest)| {
+            header.height == height.plus(1) && header.previous != digest
+        });
+        if is_unlinked
+            || (anchors.last_transfer_ms > 0
+                && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms))
         {
             self.set_flag(HAS_LOST_BLOCKS, true);
         }
@@ -132,6 +174,49 @@ impl NetworkState {
             );
             self.set_flag(HAS_LOST_BLOCKS, true);
         }
+        Ok(())
+    }
+
+    /// Keeps the digest of `header` if the cursor follows that block, so that the next must link.
+    pub fn record_last_block(&mut self, header: &LogHeader) {
+        if header.height.plus(1) == self.next_height {
+            self.anchors.last_block = Some((header.height, header.compute_digest()));
+        }
+    }
+
+    /// Accepts the archived blocks from `first_height` to `last`, which certifies `recoveries`, without
+    /// a confirmation by the validators. Fails if they continue the cursor on another branch.
+    pub fn trust_archived_blocks(
+        &mut self,
+        first_height: Height,
+        last: &LogHeader,
+        recoveries: RecoveryHistory,
+    ) -> Result<()> {
+        if !(first_height..=last.height.plus(1)).contains(&self.next_height) {
+            return Ok(());
+        }
+        let read_height = self.next_height.minus(1);
+        let is_compared = self.get_timestamp_height() >= Some(first_height);
+        ensure!(
+            is_compared
+                || read_height <= self.anchors.find_branch_end(&recoveries)
+                || self.anchors.recoveries.extends_history(&recoveries),
+            UnconfirmedCursor(read_height)
+        );
+        self.anchors.trusted_height = last.height.plus(1);
+        self.anchors.set_branch(last, recoveries);
+        Ok(())
+    }
+
+    /// Fails if the network may have lost the block of a receipt, whose `header` names no branch.
+    pub(super) fn check_receipt_header(&self, header: &LogHeader) -> Result<()> {
+        let fork_height = self.anchors.recoveries.iter_heights().next();
+        ensure!(
+            fork_height.is_none_or(|it| header.height <= it)
+                || header.timestamp_ms >= self.anchors.recovered_ms,
+            "the network has lost blocks, and block {} may be one of them. Pass an --archive of that height instead, exported after the loss",
+            header.height
+        );
         Ok(())
     }
 
@@ -193,7 +278,7 @@ impl Summary {
 
     /// Writes nothing if the row is unchanged, so that a reading transaction needs no sync.
     pub(super) fn write_row(&self, connection: &Connection) -> Result<()> {
-        let anchors = Vec::from_iter(self.networks.iter().map(|it| it.anchors));
+        let anchors = Vec::from_iter(self.networks.iter().map(|it| &it.anchors));
         let mut bytes = EXTENSION_PREFIX.to_vec();
         (anchors, &self.competing_attempts, self).serialize(&mut bytes)?;
         let statement =

@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The names of the files that storage writes, without their numbers.
-const STORAGE_NAMES: [&str; 13] = [
+const STORAGE_NAMES: [&str; 14] = [
     "batch-loss",
     "data-.log",
     "epochs.log",
@@ -19,6 +19,7 @@ const STORAGE_NAMES: [&str; 13] = [
     "manifest",
     "senders--.bin",
     "senders--.bin.unconfirmed",
+    "timestamps.bin",
     "votes.log",
 ];
 /// The root directory of an ext4 volume has this entry, whatever its purpose.

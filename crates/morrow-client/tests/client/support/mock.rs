@@ -13,8 +13,8 @@ use morrow_api::{
 use morrow_client::{Client, ClientConfig, Connector, FollowConfig, Follower, get_unix_ms};
 use morrow_crypto::SigningKey;
 use morrow_types::{
-    BlockChunk, DurableBlock, IdAge, LogPosition, Network, Parameters, Transfer, TransferId,
-    TransferKey, TransferPage, ValidatorIndex, encode,
+    BlockChunk, DurableBlock, Handover, IdAge, LogPosition, Network, Parameters, Transfer,
+    TransferId, TransferKey, TransferPage, ValidatorIndex, encode,
 };
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -66,7 +66,7 @@ pub enum Behavior {
     Throttled,
     /// It has pruned every block, and sends its status after this many milliseconds.
     SlowStatus(u64),
-    /// It serves the log from before the latest recovery.
+    /// It says expired, and serves the log and the handover from before the latest recovery.
     Abandoned {
         is_ready: bool,
     },
@@ -181,13 +181,21 @@ impl MockValidator {
         }
     }
 
+    fn get_own_handover<'a>(&self, log: &'a TestLog) -> Option<&'a Handover> {
+        match self.behavior {
+            Behavior::Lagging => None,
+            Behavior::Abandoned { .. } => log.previous_handover.as_ref(),
+            _ => log.handover.as_ref(),
+        }
+    }
+
     fn create_signer(&self) -> ClaimSigner {
         let log = self.log.lock().unwrap();
         let mut network = log.network;
         network.id.0[0] ^= u8::from(self.behavior == Behavior::Foreign);
         ClaimSigner {
             network,
-            epoch: (log.handover.is_some() && self.behavior != Behavior::Lagging).into(),
+            epoch: self.get_own_handover(&log).map_or(0, Handover::get_epoch),
             key: self.key.clone(),
         }
     }
@@ -215,7 +223,8 @@ impl MockValidator {
                 | Behavior::Foreign
                 | Behavior::Lagging
                 | Behavior::Impersonating
-                | Behavior::Replaying,
+                | Behavior::Replaying
+                | Behavior::Abandoned { .. },
                 _,
             ) => Answer::Expired,
             (Behavior::Pruned | Behavior::SlowStatus(_), _) => Answer::Pruned,
@@ -463,10 +472,7 @@ impl Membership for MockValidator {
         _: Request<proto::GetHandoverRequest>,
     ) -> Result<Response<proto::GetHandoverResponse>, Status> {
         let log = self.log.lock().unwrap();
-        let handover = log
-            .handover
-            .as_ref()
-            .filter(|_| self.behavior != Behavior::Lagging);
+        let handover = self.get_own_handover(&log);
         Ok(Response::new(proto::GetHandoverResponse {
             handover: handover.map(encode).unwrap_or_default().into(),
             genesis: encode(&log.genesis).into(),

@@ -29,6 +29,7 @@ pub struct TestLog {
     pub blocks: Vec<Arc<DurableBlock>>,
     /// The whole log before the latest [`Self::recover_from`].
     pub previous_blocks: Vec<Arc<DurableBlock>>,
+    pub previous_handover: Option<Handover>,
     /// Those of each new block.
     lane_indexes: Vec<u64>,
     dealing: Dealing,
@@ -47,6 +48,7 @@ impl TestLog {
             dealing: deal_keys::<Bls>(validator_count, quorum, seed),
             positions: HashMap::new(),
             previous_blocks: Vec::new(),
+            previous_handover: None,
             handover: None,
             genesis,
         }
@@ -71,7 +73,6 @@ impl TestLog {
     pub fn certify_handover(&mut self, configuration: Configuration) {
         let header = LogHeader {
             proposal: configuration.compute_digest(),
-            lanes_digest: hash_lane_indexes(&[]),
             ..self
                 .append_block(morrow_client::get_unix_ms(), &[])
                 .certified
@@ -79,7 +80,7 @@ impl TestLog {
         };
         self.handover = Some(Handover {
             certified: self.certify(header),
-            lane_indexes: Vec::new(),
+            lane_indexes: self.lane_indexes.clone(),
             configuration: Arc::new(configuration),
         });
     }
@@ -87,6 +88,7 @@ impl TestLog {
     /// Abandons the blocks above `height`. Later blocks certify that.
     pub fn recover_from(&mut self, height: Height) {
         self.previous_blocks = self.blocks.clone();
+        self.previous_handover = self.handover.take();
         self.blocks.truncate(height.0 as usize);
         let mut clock = ClockState::decode(&self.network, &self.lane_indexes);
         (clock.recoveries).add_recovery(height, &hash_lane_indexes(&self.lane_indexes));

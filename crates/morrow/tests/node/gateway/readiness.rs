@@ -87,3 +87,22 @@ fn blocked_standard_error_stops_neither_payments_nor_reloads_nor_the_exit() {
     gateway.client.wait_for_status("GET /v1/payments/r1", 401);
     assert!(gateway.stop(Signal::TERM).success());
 }
+
+/// With two of three listed nodes answering, each attempt at a listing waits 10 s and then fails.
+#[test]
+fn failing_listing_does_not_interrupt_the_download_of_blocks() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let silent_node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut nodes = network.read_nodes();
+    nodes.nodes.truncate(3);
+    nodes.nodes[2].url = format!("http://{}", silent_node.local_addr().unwrap());
+    network.write_file("short.json", serde_json::to_vec(&nodes).unwrap());
+    let gateway = GatewayProcess::start(&network, &account, "--nodes short.json");
+    let is_ready = || gateway.client.try_request("GET /readyz", "").unwrap().0 == 200;
+    let end_ms = morrow_client::get_unix_ms() + 25_000;
+    while morrow_client::get_unix_ms() < end_ms {
+        assert!(is_ready());
+        sleep(Duration::from_millis(200));
+    }
+}

@@ -3,6 +3,7 @@
 use rusqlite::{Connection, OpenFlags};
 
 use super::*;
+use crate::payments::sources::{restore_backups, start_with_backups};
 
 /// Takes a backup as docs/payments.md describes.
 pub fn back_up_state(path: &std::path::Path) -> Vec<u8> {
@@ -130,4 +131,21 @@ fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
         let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
         assert_eq!(count, Ok(expected_count));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
+    let mut network = start_with_backups(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    gateway.client.pay_until_acknowledged(1..=1);
+    send_signal(gateway.child.id(), Signal::STOP);
+    restore_backups(&mut network);
+    for index in 0..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    send_signal(gateway.child.id(), Signal::CONT);
+    let (status, _) = gateway.client.request_json("GET /v1/payments/r1", "");
+    assert_ne!(status, 200, "known issue: it sees an ordinary outage");
 }

@@ -10,7 +10,7 @@ mod property;
 mod records;
 mod recovery;
 mod single;
-mod sources;
+pub mod sources;
 
 use std::fs;
 use std::path::PathBuf;

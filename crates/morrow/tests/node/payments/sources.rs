@@ -55,7 +55,7 @@ fn state_file_that_has_read_lost_blocks_is_refused() {
     behind.assert_paid(&network, [1]);
 }
 
-fn start_with_backups(flags: &[&str]) -> TestNetwork {
+pub fn start_with_backups(flags: &[&str]) -> TestNetwork {
     let mut network = TestNetwork::start(flags);
     for index in 0..VALIDATOR_COUNT {
         network.stop_validator(index, Signal::TERM);
@@ -65,7 +65,7 @@ fn start_with_backups(flags: &[&str]) -> TestNetwork {
     network
 }
 
-fn restore_backups(network: &mut TestNetwork) {
+pub fn restore_backups(network: &mut TestNetwork) {
     for index in 0..VALIDATOR_COUNT {
         network.stop_validator(index, Signal::KILL);
     }
@@ -115,6 +115,56 @@ fn follower_takes_no_block_from_a_holder_of_the_abandoned_branch() {
     assert_eq!(read_log(&[OBSERVER, 1, 2, 3]), expected);
 }
 
+#[test]
+fn archives_and_receipts_of_different_branches_are_not_joined() {
+    let mut network = start_with_backups(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&(account.format_single("r1", 1) + " --receipt lost.json"));
+    let heights =
+        (0..VALIDATOR_COUNT).map(|index| network.get_metric(index, "morrow_durable_height"));
+    let height = heights.fold(0.0, f64::max) as u64 + 10;
+    let export_archive = |network: &TestNetwork,
+                          name: &str,
+                          first_height: u64,
+                          last_height: u64| {
+        let range = format!("--from-height {first_height} --to-height {last_height}");
+        network.read_output(&format!(
+            "observe --directory . --data-directory {name}-data {range}"
+        ));
+        network.read_output(&format!(
+            "archive export --data-directory {name}-data --genesis genesis.json --output {name} {range}"
+        ));
+    };
+    export_archive(&network, "lost", 1, height);
+    restore_backups(&mut network);
+    export_archive(&network, "start", 1, height);
+    export_archive(&network, "rest", height + 1, height + 5);
+    for (state, flags, expected_error) in [
+        (
+            "one",
+            "--archive lost --archive rest",
+            Some("on different branches"),
+        ),
+        ("two", "--archive lost", None),
+        ("two", "--archive rest", Some("has replaced blocks")),
+        ("daily", "--archive start", None),
+        ("daily", "--archive rest", None),
+        ("current", "", None),
+        ("current", "--archive lost", Some("on different branches")),
+        ("current", "--receipt lost.json", Some("may be one of them")),
+        ("current", "--archive start --archive rest", None),
+    ] {
+        let flags = format!("--state {state} --adopt-state {flags}");
+        let command = account.format_command("reconcile", &flags);
+        match expected_error {
+            Some(expected) => assert_failure(&network.run_client(&command), 1, expected),
+            None => drop(network.run_json(&command)),
+        }
+    }
+    network.run_json(&(account.format_single("r1", 1) + " --state current"));
+    account.assert_paid(&network, [1]);
+}
+
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
 #[test]
 fn hostile_member_cannot_hide_the_loss_of_a_block() {
@@ -138,8 +188,7 @@ fn hostile_member_cannot_hide_the_loss_of_a_block() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_repeat_of_a_lost_payment_is_refused_during_an_outage() {
+fn repeat_of_a_lost_payment_is_refused_during_an_outage() {
     let mut network = start_with_backups(&[]);
     let account = Account::generate(&network, "bank");
     network.run_json(&account.format_single("r1", 1));
@@ -147,11 +196,8 @@ fn known_issue_repeat_of_a_lost_payment_is_refused_during_an_outage() {
     for index in 0..VALIDATOR_COUNT {
         network.stop_validator(index, Signal::KILL);
     }
-    let output = network.run_client(&account.format_single("r1", 1));
-    assert!(
-        !output.status.success(),
-        "known issue: no node shows the loss"
-    );
+    let output = network.run_client(&(account.format_single("r1", 1) + " --timeout 2"));
+    assert_failure(&output, 1, "have not confirmed");
 }
 
 #[test]
@@ -206,9 +252,7 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
 
 /// Two sets of data directories hold two logs from one genesis, so no block certifies a recovery.
 /// The surviving log is written first, which puts its payment below the cursor of the lost one.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
+fn repeat_payment_after_uncertified_loss(has_timestamp: bool) -> std::process::Output {
     let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
     network.run_script("for path in validator-*; do cp -a $path/data $path/other; done");
     let swap_logs = |network: &mut TestNetwork| {
@@ -233,6 +277,9 @@ fn known_issue_uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_
     network.run_json(&lost_command);
     // A client cannot choose the height of its transfer, so `last_transfer_height` is overwritten.
     set_anchors(&account.state_path, 0..1, paid_height);
+    if !has_timestamp {
+        reset_anchors(&account.state_path, 1..2);
+    }
     let heights =
         (0..VALIDATOR_COUNT).map(|index| network.get_metric(index, "morrow_durable_height"));
     let pruned_height = heights.fold(0.0, f64::max) as u64 + 20;
@@ -240,15 +287,31 @@ fn known_issue_uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_
     swap_logs(&mut network);
     network.read_blocks(0, pruned_height);
     prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
-    assert!(
-        !network.run_client(&lost_command).status.success(),
-        "known issue: the transfer of r2 at height {paid_height} confirms the lost payment r1"
+    network.run_client(&lost_command)
+}
+
+#[test]
+fn uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
+    assert_failure(
+        &repeat_payment_after_uncertified_loss(true),
+        1,
+        "has replaced blocks",
     );
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
+fn known_issue_uncertified_loss_is_noticed_without_timestamps() {
+    assert!(
+        !repeat_payment_after_uncertified_loss(false)
+            .status
+            .success(),
+        "known issue: the transfer of r2 confirms the lost payment r1"
+    );
+}
+
+#[test]
+fn converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
     let account = Account::generate(&network, "bank");
     let id = morrow_types::TransferId::new(get_unix_ms() + 20_000, &rand::random());
@@ -260,11 +323,7 @@ fn known_issue_converted_file_pays_after_a_pruned_transfer_with_an_explicit_id()
     let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
-    let output = network.run_client(&line);
-    assert!(
-        output.status.success(),
-        "known issue: the transfer may be another copy's"
-    );
+    network.run_json(&line);
 }
 
 #[test]
