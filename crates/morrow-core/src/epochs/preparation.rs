@@ -11,11 +11,14 @@ use super::manager::EpochManager;
 use super::packages::PendingChange;
 use super::role::Role;
 use crate::consensus::VoteFloors;
-use crate::io::{Input, Priority};
+use crate::io::{DeltaPercent, Input, Priority};
 use crate::keyring::EpochKeys;
 use crate::outcome::ChangeOutcome;
 use crate::policy::delays::{DEPARTURE_PERIOD, get_heartbeat_period};
 use crate::status::Preparation;
+
+/// How long after its first message a member gets to show that it is on another branch.
+const HEADER_TIMEOUT: DeltaPercent = DeltaPercent(1000);
 
 impl EpochManager {
     /// Returns the epoch that a transition leads to, or else the current one.
@@ -137,6 +140,7 @@ impl EpochManager {
     /// keeps the secrets that it needs to obtain it, so its arrival starts another erasure.
     ///
     /// A recovery may have abandoned that block, so a quorum must also be running in the epoch.
+    /// The new branch can have an epoch of the same number, whose share the erasure would destroy.
     pub(super) fn retire_previous_epoch(&mut self) {
         let (now, epoch) = (self.now.monotonic, &mut self.epoch);
         if epoch.handover.is_none()
@@ -150,6 +154,14 @@ impl EpochManager {
                 + epoch.network.get_delay(DEPARTURE_PERIOD.0)
         {
             epoch.departed.clear();
+        }
+        let log = self.role.get_log();
+        let peers = (epoch.confirmed_members.iter()).filter(|peer| !log.has_conflict_with(*peer));
+        let is_confirmed = peers.count() + 1 >= epoch.network.quorum;
+        epoch.confirmed_at = is_confirmed.then(|| epoch.confirmed_at.unwrap_or(now));
+        let delay = epoch.network.get_delay(HEADER_TIMEOUT.0) * epoch.is_restored.into();
+        if epoch.confirmed_at.is_none_or(|time| now < time + delay) {
+            return;
         }
         let has_share = epoch.keys.get_signer().is_some();
         if epoch.erased_with_share.replace(has_share) != Some(has_share) {

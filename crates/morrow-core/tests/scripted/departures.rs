@@ -181,3 +181,34 @@ fn starting_member_takes_a_handover_only_once_it_reaches_enough_of_its_members()
         assert_eq!(cluster.get_status(0).epoch, expected_epoch);
     }
 }
+
+#[test]
+fn restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number() {
+    for is_abandoned in [false, true] {
+        let mut cluster = Cluster::new(4, Parameters::default());
+        let handover = isolate_before_handover(&mut cluster);
+        offer_handover(&mut cluster, &handover);
+        cluster.cut_power(0);
+        cluster.start(0);
+        // A certificate can overtake its sender's header, and then ends the survey.
+        let mut header = handover.certified.header;
+        header.height = header.height.plus(1);
+        for from in [2, 3] {
+            let message = Message::Certificate(cluster.certify(header.to_subject()));
+            send_from_next_epoch(&mut cluster, from, message);
+        }
+        header.timestamp_ms -= u64::from(is_abandoned);
+        let certificate = cluster.certify(header.to_subject()).signature.vote;
+        let block = Checkpoint {
+            certified: CertifiedHeader {
+                header,
+                certificate,
+            },
+            lane_indexes: handover.lane_indexes,
+        };
+        send_from_next_epoch(&mut cluster, 2, Message::DurableHeader(Arc::new(block)));
+        cluster.run_for(30_000);
+        let has_erased_keys = cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed);
+        assert_eq!(has_erased_keys, !is_abandoned);
+    }
+}
