@@ -13,8 +13,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{CertificateVerifier, Digest};
 use morrow_types::{
-    BlockChunk, Channel, EpochRecord, Handover, Height, Network, encode, get_index_epoch,
-    hash_lane_indexes,
+    BlockChunk, BranchPosition, Channel, EpochRecord, Handover, Height, Network, encode,
+    get_index_epoch, hash_lane_indexes,
 };
 
 use crate::manifest::Manifest;
@@ -138,6 +138,7 @@ fn write_entry(output: &mut impl Write, value: &impl BorshSerialize) -> io::Resu
 /// Decodes an archive into chunks, which the caller must verify as it would a peer's.
 pub struct ArchiveReader<R> {
     input: R,
+    network: Network,
     heights: RangeInclusive<Height>,
     handovers: Vec<Arc<Handover>>,
     /// The epochs that continue after the blocks that were read.
@@ -182,6 +183,7 @@ impl<R: Read> ArchiveReader<R> {
         }
         Ok(Self {
             input,
+            network: *network,
             heights: first..=last,
             handovers,
             epochs: BTreeSet::new(),
@@ -207,7 +209,7 @@ impl<R: Read> ArchiveReader<R> {
     }
 
     /// Returns the epochs after the first that the chunks read so far reach, and whose handovers the
-    /// archive lacks.
+    /// archive lacks. A handover of another branch does not count.
     pub fn list_missing_handovers(&self) -> Vec<u64> {
         let is_stored = |epoch: u64| self.handovers.iter().any(|it| it.get_epoch() == epoch);
         (self
@@ -246,7 +248,12 @@ impl<R: Read> ArchiveReader<R> {
         {
             return Err(ArchiveError::InvalidChunk(height));
         }
-        (self.epochs).extend(chunk.lane_indexes.first().copied().map(get_index_epoch));
+        let epoch = chunk.lane_indexes.first().copied().map(get_index_epoch);
+        self.epochs.extend(epoch);
+        let block = BranchPosition::from_block(&self.network, header, &chunk.lane_indexes);
+        (self.handovers).retain(|it| {
+            Some(it.get_epoch()) != epoch || !it.conflicts_with(&self.network, &block)
+        });
         let end = position.saturating_add(chunk.transfers.len() as u32);
         self.next = match end < header.transfer_count {
             true => Some((height, end)),

@@ -301,6 +301,25 @@ fn archive_without_any_handover_of_its_epochs_is_refused() {
 }
 
 #[test]
+fn handover_of_another_branch_counts_as_missing_and_is_not_imported() {
+    let (mut fixture, mut other) = (Fixture::new(), Fixture::new());
+    other.chain.now_ms += 1;
+    let abandoned = other.add_handover_block(1);
+    let [_, second] = [1, 2].map(|epoch| fixture.add_handover_block(epoch));
+    write_records(&mut fixture.opened, &[abandoned, second]);
+    fixture.run(&format!("{EXPORT} --output a --allow-missing-handovers"), 0);
+    let error = fixture.run("archive verify a --genesis genesis.json", 1);
+    assert!(error.contains("handovers of epochs [1]"));
+    fixture.run_observer("copy", "--import a --to-height 7", 0);
+    let disk = FileDisk::open_read_only(fixture.root.path().join("copy")).unwrap();
+    let records = morrow_storage::read_epochs(disk, &fixture.chain.network).unwrap();
+    let epochs = records
+        .iter()
+        .map(|it| it.get_handover().unwrap().get_epoch());
+    assert_eq!(Vec::from_iter(epochs), [2]);
+}
+
+#[test]
 fn valid_records_after_a_damaged_frame_header_are_recovered() {
     let mut fixture = Fixture::new();
     let valid = [1, 2].map(|epoch| fixture.add_handover_block(epoch));

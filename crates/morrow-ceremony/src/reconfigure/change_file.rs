@@ -120,11 +120,7 @@ pub fn has_activated(
     if configuration.change.reshares && configuration.threshold == latest.threshold {
         return Ok(true);
     }
-    let genesis = network.genesis.to_network();
-    let handovers = network.call_validators(async |connector| {
-        (connector.get_handover(Some(epoch), &genesis, &network.verifier)).await
-    })?;
-    let handover = handovers.into_iter().flatten().next().with_context(|| {
+    let handover = network.fetch_handovers(Some(epoch))?.pop().with_context(|| {
         format!(
             "the network is in epoch {}, and no listed validator has sent the handover that shows which change started epoch {epoch}",
             latest.change.epoch

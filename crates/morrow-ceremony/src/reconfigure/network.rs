@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_client::{Client, ClientConfig, ClientError, Connector, NodeList};
+use morrow_client::{BranchSurvey, Client, ClientConfig, ClientError, Connector, NodeList};
 use morrow_crypto::GroupVerifier;
-use morrow_types::{Configuration, Genesis, Handover};
+use morrow_types::{Configuration, Genesis, Handover, Height};
 
 /// How long to wait for each further answer once enough validators have answered.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,16 +49,31 @@ impl RunningNetwork {
 
     /// Returns the latest handover that any validator proves, or `None` in epoch 0.
     pub(super) fn fetch_handover(&self) -> Result<Option<Arc<Handover>>> {
-        let network = self.genesis.to_network();
         let handovers = self
-            .call_validators(async |connector| {
-                connector.get_handover(None, &network, &self.verifier).await
-            })
+            .fetch_handovers(None)
             .context("cannot get the current configuration")?;
-        Ok(handovers
-            .into_iter()
-            .flatten()
-            .max_by_key(|handover| handover.get_epoch()))
+        Ok(handovers.into_iter().max_by_key(|it| it.get_epoch()))
+    }
+
+    /// Returns each validator's handover into `epoch`, or without it the latest one. If they differ,
+    /// it leaves out those that a recovery has abandoned.
+    pub(super) fn fetch_handovers(&self, epoch: Option<u64>) -> Result<Vec<Arc<Handover>>> {
+        let network = self.genesis.to_network();
+        let answers = self.call_validators(async |connector| {
+            connector
+                .get_handover(epoch, &network, &self.verifier)
+                .await
+        })?;
+        let are_equal = answers.iter().all(|answer| *answer == answers[0]);
+        let mut handovers = Vec::from_iter(answers.into_iter().flatten());
+        if !are_equal {
+            let verifier = Arc::new(GroupVerifier::new(&self.genesis.threshold.get_group_key())?);
+            let survey = BranchSurvey::new(network, verifier, self.connectors.clone());
+            run_future(async { Ok(survey.confirm_height(&network, Height(0)).await) })?;
+            let recoveries = survey.get_recoveries().unwrap_or_default();
+            handovers.retain(|handover| !handover.is_abandoned_by(&network, &recoveries));
+        }
+        Ok(handovers)
     }
 
     /// A validator can miss or conceal a handover, so only a quorum of the members can deny it.

@@ -1,5 +1,8 @@
 //! Copied data directories, and the branches that a recovery from them abandons.
 
+use morrow_ceremony::reconfigure::RunningNetwork;
+use morrow_client::Connector;
+use morrow_types::Genesis;
 use rustix::process::Signal;
 
 use crate::observer::OBSERVER;
@@ -93,4 +96,41 @@ async fn observer_that_was_paused_during_a_recovery_takes_no_abandoned_block() {
     assert!(network.read_blocks(TWIN, 3) != expected);
     network.signal_validator(OBSERVER, Signal::CONT);
     assert!(network.read_blocks(OBSERVER, 3) == expected);
+}
+
+#[test]
+fn reconfigure_ignores_the_handover_of_an_abandoned_branch() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_script("for id in 0 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
+    network.read_output("reconfigure rehearse --directory .");
+    network.wait_for_metric(0, "morrow_epoch", 1.0);
+    let height = network.get_metric(0, "morrow_durable_height") + 1.0;
+    network.read_output(&format!(
+        "observe --directory . --data-directory observer --to-height {height}"
+    ));
+    stop_validators(&mut network);
+    network.run_script("for id in 0 1 2 3; do mv $id.key validator-$id/validator.key; done");
+    recover_from_genesis(&mut network);
+    network.start_observer(&network.get_node_flag(OBSERVER));
+
+    let fetch_epoch = |indexes: &[usize]| {
+        let (genesis, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
+        let urls = indexes
+            .iter()
+            .map(|index| format!("http://{}", network.get_address(*index, 1)));
+        let connectors = urls
+            .map(|url| Connector::new(&url, None).unwrap())
+            .collect();
+        let configuration = RunningNetwork {
+            genesis,
+            verifier,
+            connectors,
+        }
+        .fetch_configuration();
+        configuration.ok().map(|it| it.change.epoch)
+    };
+    wait_until("the observer serves the abandoned handover", || {
+        fetch_epoch(&[OBSERVER]) == Some(1)
+    });
+    assert_eq!(fetch_epoch(&[OBSERVER, 0, 1, 2, 3]), Some(0));
 }
