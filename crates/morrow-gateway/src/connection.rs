@@ -2,7 +2,7 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use tower::ServiceExt;
 
 use crate::bodies::BODY_TIMEOUT;
 use crate::credentials::Grant;
-use crate::fragments::{FragmentScanner, TruncatedPaths};
+use crate::fragments::{FragmentScanner, replace_fragment};
 use crate::{Gateway, Server};
 
 const MAX_HTTP2_STREAM_COUNT: u32 = 16_384;
@@ -45,7 +45,8 @@ pub struct ConnectionState {
     anonymous_stream_count: Arc<AtomicUsize>,
     /// Cancelled when the client has not read a response in time.
     pub write_timeout: CancellationToken,
-    pub truncated_paths: TruncatedPaths,
+    /// Whether any HTTP/1 request so far may have lost a fragment.
+    pub has_fragment: Arc<AtomicBool>,
 }
 
 impl ConnectionState {
@@ -131,16 +132,17 @@ async fn serve_http(
         )),
         None => Either::Right(socket),
     };
-    let (mut scanner, paths) = (FragmentScanner::new(), state.truncated_paths.clone());
-    let stream = InspectReader::new(stream, move |bytes| scanner.scan_bytes(bytes, &paths));
+    let (mut scanner, has_fragment) = (FragmentScanner::new(), state.has_fragment.clone());
+    let stream = InspectReader::new(stream, move |bytes| {
+        scanner.scan_bytes(bytes, &has_fragment)
+    });
     let (access_state, gateways) = (state.clone(), server.0.subscribe());
     let check_access = move || match access_state.is_revoked(&gateways.borrow()) {
         true => Err(io::Error::other("the token was withdrawn")),
         false => Ok(()),
     };
     let authentication = state.authentication.clone().cancelled_owned();
-    let paths = state.truncated_paths.clone();
-    let filter = HeaderFilter::new(MAX_HEADER_BYTES, move |target| paths.record_target(target));
+    let filter = HeaderFilter::new(MAX_HEADER_BYTES, replace_fragment);
     let (stream, resets) =
         ResetCount::attach_with_access(stream, filter, authentication, check_access);
     let request_state = state.clone();

@@ -62,7 +62,7 @@ pub struct Credentials {
 #[derive(PartialEq)]
 pub(crate) struct Grant {
     token: Token,
-    can_pay: bool,
+    pub can_pay: bool,
 }
 
 /// The result of checking a request's token.

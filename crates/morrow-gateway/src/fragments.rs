@@ -3,49 +3,17 @@
 //! hyper and h2 cut a target at that character before any handler runs, which would make `RENT#1`
 //! and `RENT#2` one reference.
 
-use std::collections::HashSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use morrow_crypto::{Digest, hash_parts};
 use morrow_service::http2::PREFACE;
 
 const VERSION_PREFIX: &[u8] = b" HTTP/1.";
-/// With more paths than this, all requests of the connection are refused.
-const MAX_PATH_COUNT: usize = 256;
 
-/// The requests of one connection that may have lost a fragment.
-#[derive(Clone, Default)]
-pub struct TruncatedPaths(Arc<Mutex<PathSet>>);
-
-#[derive(Default)]
-struct PathSet {
-    digests: HashSet<Digest>,
-    contains_all: bool,
-}
-
-impl TruncatedPaths {
-    pub fn contains_path(&self, path: &str) -> bool {
-        let paths = self.lock_paths();
-        paths.contains_all || paths.digests.contains(&hash_parts(&[path.as_bytes()]))
-    }
-
-    /// Records the `:path` of an HTTP/2 request, if it has a fragment.
-    pub fn record_target(&self, target: &[u8]) {
-        if let Some(length) = target.iter().position(|byte| *byte == b'#') {
-            self.insert_path(&target[..length]);
-        }
-    }
-
-    fn insert_path(&self, path: &[u8]) {
-        let mut paths = self.lock_paths();
-        match paths.digests.len() < MAX_PATH_COUNT {
-            true => drop(paths.digests.insert(hash_parts(&[path]))),
-            false => paths.contains_all = true,
-        }
-    }
-
-    fn lock_paths(&self) -> MutexGuard<'_, PathSet> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+/// Turns the fragment in the `:path` of an HTTP/2 request into a query string, which handlers see
+/// and refuse.
+pub fn replace_fragment(target: &mut [u8]) {
+    if let Some(byte) = target.iter_mut().find(|byte| **byte == b'#') {
+        *byte = b'?';
     }
 }
 
@@ -54,7 +22,7 @@ pub enum FragmentScanner {
     Preface(usize),
     /// After a `#` and the rest of its word, the number of bytes that may end a request line.
     Http1(Option<usize>),
-    /// Its targets are compressed, and go to [`TruncatedPaths::record_target`].
+    /// Its targets are compressed, and go to [`replace_fragment`].
     Http2,
 }
 
@@ -63,8 +31,9 @@ impl FragmentScanner {
         Self::Preface(0)
     }
 
-    /// Must get each received byte before the server does.
-    pub fn scan_bytes(&mut self, mut bytes: &[u8], paths: &TruncatedPaths) {
+    /// Sets `has_fragment` once an HTTP/1 target may have one. Must get each received byte before
+    /// the server does.
+    pub fn scan_bytes(&mut self, mut bytes: &[u8], has_fragment: &AtomicBool) {
         while let (Self::Preface(length), [byte, rest @ ..]) = (&mut *self, bytes) {
             if *byte != PREFACE[*length] {
                 *self = Self::Http1(None);
@@ -77,14 +46,14 @@ impl FragmentScanner {
         }
         match self {
             Self::Preface(_) | Self::Http2 => {}
-            Self::Http1(match_length) => scan_lines(match_length, bytes, paths),
+            Self::Http1(match_length) => scan_lines(match_length, bytes, has_fragment),
         }
     }
 }
 
 /// Searches for the end of a request line, as in `#1 HTTP/1.1\r\n`. No valid body has those bytes,
 /// because JSON allows `#` only in a string, and a line break only outside one.
-fn scan_lines(match_length: &mut Option<usize>, bytes: &[u8], paths: &TruncatedPaths) {
+fn scan_lines(match_length: &mut Option<usize>, bytes: &[u8], has_fragment: &AtomicBool) {
     for byte in bytes {
         *match_length = match (*match_length, byte) {
             (_, b'#') => Some(0),
@@ -92,7 +61,7 @@ fn scan_lines(match_length: &mut Option<usize>, bytes: &[u8], paths: &TruncatedP
             (Some(length), _) if VERSION_PREFIX.get(length) == Some(byte) => Some(length + 1),
             (Some(length), b'0' | b'1') if length == VERSION_PREFIX.len() => Some(length + 1),
             (Some(length), b'\r' | b'\n') => {
-                paths.lock_paths().contains_all |= length > VERSION_PREFIX.len();
+                has_fragment.fetch_or(length > VERSION_PREFIX.len(), Ordering::Relaxed);
                 None
             }
             (Some(0), _) => Some(0),
@@ -108,14 +77,14 @@ mod tests {
 
     use super::*;
 
-    /// Returns whether `/a` and `/b` are refused, which must not depend on the size of the reads.
-    fn scan_input(input: &[u8]) -> [bool; 2] {
+    /// Returns whether `input` has a fragment, which must not depend on the size of the reads.
+    fn scan_input(input: &[u8]) -> bool {
         let results = [1, 7, input.len()].map(|read_size| {
-            let (mut scanner, paths) = (FragmentScanner::new(), TruncatedPaths::default());
+            let (mut scanner, has_fragment) = (FragmentScanner::new(), AtomicBool::default());
             input
                 .chunks(read_size)
-                .for_each(|bytes| scanner.scan_bytes(bytes, &paths));
-            ["/a", "/b"].map(|path| paths.contains_path(path))
+                .for_each(|bytes| scanner.scan_bytes(bytes, &has_fragment));
+            has_fragment.into_inner()
         });
         assert_eq!(results, [results[0]; 3]);
         results[0]
@@ -124,9 +93,9 @@ mod tests {
     #[test]
     fn request_line_is_told_from_a_body() {
         let valid = "PUT /a%231 HTTP/1.1\r\nX: #1\r\n\r\n{\"memo\":\"#1 HTTP/1.1\"\r\n}";
-        assert_eq!(scan_input(valid.as_bytes()), [false; 2]);
+        assert!(!scan_input(valid.as_bytes()));
         for line in ["PUT /a#1 HTTP/1.1\r\n", "GET /a# HTTP/1.0\n"] {
-            assert_eq!(scan_input(format!("{valid}{line}").as_bytes()), [true; 2]);
+            assert!(scan_input(format!("{valid}{line}").as_bytes()));
         }
     }
 
@@ -147,15 +116,13 @@ mod tests {
             encode_frame(1, 0x28, b"\x02\0\0\0\0\x10\x82\x86\x44\x04/a\0\0"),
             encode_frame(9, 4, b"#1"),
         ];
-        let paths = TruncatedPaths::default();
-        let recorder = paths.clone();
-        let filter = HeaderFilter::new(1024, move |target| recorder.record_target(target));
+        let filter = HeaderFilter::new(1024, replace_fragment);
         let socket = std::io::Cursor::new(input.concat());
         let (mut stream, _) = ResetCount::attach_with_access(socket, filter, async {}, || Ok(()));
-        stream.read_to_end(&mut Vec::new()).await.unwrap();
-        assert_eq!(
-            ["/a", "/b"].map(|path| paths.contains_path(path)),
-            [true, false]
-        );
+        let mut output = Vec::new();
+        stream.read_to_end(&mut output).await.unwrap();
+        let output = String::from_utf8_lossy(&output);
+        assert!(output.contains("/a?1"));
+        assert_eq!(output.matches("?1").count(), 1);
     }
 }

@@ -54,7 +54,7 @@ pub struct Limits {
     pub timeout: Duration,
 }
 
-/// The state that a request uses. It keeps the settings with which it began.
+/// The state that a request uses, with the settings of one reload.
 struct Gateway {
     client: Client,
     payer: Payer,
@@ -126,6 +126,23 @@ impl Server {
         server.await?;
         monitor.abort();
         Ok(())
+    }
+
+    /// Runs `operation`, and starts it again after each reload, because the validators may no longer
+    /// serve the previous client. It must be safe to cancel and to repeat.
+    async fn run_with_current_settings<F: Future>(
+        &self,
+        operation: impl Fn(Arc<Gateway>) -> F,
+    ) -> F::Output {
+        let mut gateways = self.0.subscribe();
+        loop {
+            let gateway = gateways.borrow_and_update().clone();
+            tokio::select! {
+                biased;
+                output = operation(gateway) => return output,
+                _ = gateways.changed() => {}
+            }
+        }
     }
 
     fn get_gateway(&self) -> Arc<Gateway> {

@@ -18,10 +18,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Gateway;
 use crate::bodies::attach_guard;
 use crate::error::{ApiError, ErrorCode};
 use crate::request::{parse_batch, parse_field, parse_order};
+use crate::{Gateway, Server};
 
 /// Holds the longest memo with every byte escaped.
 const MAX_PAYMENT_BYTES: usize = 32 * 1024;
@@ -50,25 +50,24 @@ struct BatchEntry<'a> {
 }
 
 pub async fn put_payment(
-    State(gateway): State<Arc<Gateway>>,
+    State(server): State<Server>,
     path: ReferencePath,
     body: Body,
 ) -> Result<Response, ApiError> {
+    let gateway = server.get_gateway();
     let (body, body_permit) = gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?;
     let orders = [parse_order(parse_reference(path)?, &body)?].into();
     drop(body);
-    let (mut results, permit) = pay_orders(gateway, orders, body_permit).await?;
+    let (mut results, permit) = pay_orders(server, orders, body_permit).await?;
     create_response(&results.remove(0)?, permit)
 }
 
-pub async fn post_batch(
-    State(gateway): State<Arc<Gateway>>,
-    body: Body,
-) -> Result<Response, ApiError> {
+pub async fn post_batch(State(server): State<Server>, body: Body) -> Result<Response, ApiError> {
+    let gateway = server.get_gateway();
     let (body, body_permit) = gateway.capacity.read_body(body, MAX_BATCH_BYTES).await?;
     let parser = spawn_blocking(move || parse_batch(&body));
     let orders: Arc<[Order]> = parser.await.context("cannot parse the batch")??.into();
-    let (results, permit) = pay_orders(gateway, orders.clone(), body_permit).await?;
+    let (results, permit) = pay_orders(server, orders.clone(), body_permit).await?;
     let encoder = spawn_blocking(move || {
         let entries = orders
             .iter()
@@ -88,21 +87,26 @@ pub async fn post_batch(
 }
 
 pub async fn get_payment(
-    State(gateway): State<Arc<Gateway>>,
+    State(server): State<Server>,
     path: ReferencePath,
 ) -> Result<Response, ApiError> {
-    let limit = gateway.timeout;
-    let result = timeout(limit + TIMEOUT_MARGIN, look_up_payment(gateway, path)).await;
-    result.with_context(|| format!("the lookup has no result within {limit:?}"))?
+    let (reference, gateway) = (parse_reference(path)?, server.get_gateway());
+    let (permit, limit) = (
+        gateway.capacity.payments.acquire_permit(1)?,
+        gateway.timeout,
+    );
+    let lookup = server.run_with_current_settings(|gateway| look_up_payment(gateway, &reference));
+    let result = timeout(limit + TIMEOUT_MARGIN, lookup).await;
+    let receipt =
+        result.with_context(|| format!("the lookup has no result within {limit:?}"))??;
+    create_response(&receipt, permit)
 }
 
-async fn look_up_payment(gateway: Arc<Gateway>, path: ReferencePath) -> Result<Response, ApiError> {
-    let reference = parse_reference(path)?;
-    let permit = gateway.capacity.payments.acquire_permit(1)?;
+async fn look_up_payment(gateway: Arc<Gateway>, reference: &Reference) -> PaymentResult {
     match gateway.payer.look_up_reference(reference.clone()).await? {
         ReferenceState::Paid(settlement) => {
             let receipt = fetch_receipt(&gateway, settlement, Instant::now() + FETCH_TIMEOUT).await?;
-            create_response(&ReceiptFile::new(gateway.client.get_network(), &receipt), permit)
+            Ok(ReceiptFile::new(gateway.client.get_network(), &receipt))
         }
         ReferenceState::Attempted => Err(ErrorCode::Pending.with_message(format_args!(
             "reference {reference} was submitted and is not in the log yet. Repeat the payment to finish it"
@@ -116,10 +120,11 @@ async fn look_up_payment(gateway: Arc<Gateway>, path: ReferencePath) -> Result<R
 
 /// A disconnect cancels this, and frees its permits. A transfer that was sent can still be ordered.
 async fn pay_orders(
-    gateway: Arc<Gateway>,
+    server: Server,
     orders: Arc<[Order]>,
     body_permit: OwnedSemaphorePermit,
 ) -> Result<(Vec<PaymentResult>, OwnedSemaphorePermit), ApiError> {
+    let gateway = server.get_gateway();
     // The member may have left while the body arrived.
     gateway
         .check_token_member(gateway.get_followed_epoch())
@@ -127,7 +132,12 @@ async fn pay_orders(
     let permit = gateway.capacity.payments.acquire_permit(orders.len())?;
     let payment = async {
         let _guards = (body_permit, gateway.metrics.payment_seconds.start_timer());
-        let statuses = gateway.payer.pay_with_receipts(orders.clone()).await?;
+        let pay_with_settings = |gateway: Arc<Gateway>| {
+            let orders = orders.clone();
+            async move { gateway.payer.pay_with_receipts(orders).await }
+        };
+        let statuses = server.run_with_current_settings(pay_with_settings).await?;
+        let gateway = server.get_gateway();
         let deadline = Instant::now() + FETCH_TIMEOUT;
         let results = stream::iter(statuses)
             .enumerate()

@@ -1,8 +1,9 @@
 //! Maps paths to handlers, behind the check of the token.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRef, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderValue, Version};
@@ -63,22 +64,23 @@ async fn handle_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let request = request.map(|body| Body::new(DrainedBody(body)));
     let authorization = authorize_request(&server, &connection, &request);
     if request.version() == Version::HTTP_2 && !connection.is_authenticated() {
         connection.record_anonymous_stream();
     }
+    let has_fragment = connection.has_fragment.load(Ordering::Relaxed);
+    // A proxy may reuse the connection for the hub, whose requests `has_fragment` would refuse. A
+    // body can still set it after the response.
+    let is_last_request = request.version() < Version::HTTP_2
+        && (has_fragment || !(matches!(authorization, Ok(true)) || request.body().is_end_stream()));
+    let request = request.map(|body| Body::new(DrainedBody(body)));
     let response = match authorization {
-        Ok(())
-            if connection
-                .truncated_paths
-                .contains_path(request.uri().path()) =>
-        {
-            refuse_fragment(request.version())
-        }
-        Ok(()) => next.run(request).await,
+        Ok(_) if has_fragment => create_target_error().into_response(),
+        Ok(_) => next.run(request).await,
         Err(error) => error.into_response(),
     };
+    let header = is_last_request.then_some((CONNECTION, "close"));
+    let response = (AppendHeaders(header), response).into_response();
     let responses = &server.get_gateway().metrics.responses;
     responses
         .with_label_values(&[response.status().as_str()])
@@ -86,11 +88,12 @@ async fn handle_request(
     response.map(|body| Body::new(TimedBody::new(body, connection.write_timeout)))
 }
 
+/// Returns whether the request has the token that can pay.
 fn authorize_request(
     server: &Server,
     connection: &ConnectionState,
     request: &Request,
-) -> Result<(), ApiError> {
+) -> Result<bool, ApiError> {
     let header = request.headers().get(AUTHORIZATION);
     let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
     // The borrow delays a reload until the grant is recorded, so that no withdrawal misses it.
@@ -99,15 +102,18 @@ fn authorize_request(
         .credentials
         .check_access(request.uri().path(), header)
     {
-        Access::Granted(grant) => connection.record_grant(grant),
-        Access::Public => {}
+        Access::Granted(grant) => {
+            let can_pay = grant.can_pay;
+            connection.record_grant(grant);
+            Ok(can_pay)
+        }
+        Access::Public => Ok(false),
         Access::Denied => {
             let message =
                 "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
-            return Err(ErrorCode::Unauthorized.with_message(message));
+            Err(ErrorCode::Unauthorized.with_message(message))
         }
     }
-    Ok(())
 }
 
 async fn refuse_departed_member(
@@ -122,17 +128,12 @@ async fn refuse_departed_member(
 async fn refuse_query(request: Request) -> Result<Request, ApiError> {
     match request.uri().query() {
         None => Ok(request),
-        Some(_) => Err(ErrorCode::InvalidRequest.with_message(
-            "the path takes no query string; write a question mark in a reference as %3F",
-        )),
+        Some(_) => Err(create_target_error()),
     }
 }
 
-/// An HTTP/1 connection closes, because all of its later requests would be refused too.
-fn refuse_fragment(version: Version) -> Response {
-    let header = (version < Version::HTTP_2).then_some((CONNECTION, "close"));
-    let error = ErrorCode::InvalidRequest.with_message(
-        "a request target on this connection has a fragment; write a number sign in a reference as %23",
-    );
-    (AppendHeaders(header), error).into_response()
+fn create_target_error() -> ApiError {
+    ErrorCode::InvalidRequest.with_message(
+        "the path has a fragment or a query string; in a reference, write a number sign as %23 and a question mark as %3F",
+    )
 }

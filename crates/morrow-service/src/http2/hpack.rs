@@ -13,8 +13,8 @@ const NEVER_INDEXED: u8 = 0x10;
 const HUFFMAN_FLAG: u8 = 0x80;
 const LENGTH_MASK: u8 = 0x7f;
 
-/// Receives each `:path` before the server parses it.
-type PathInspector = Box<dyn FnMut(&[u8]) + Send>;
+/// Receives each `:path`, and may edit it before the server parses it.
+type PathInspector = Box<dyn FnMut(&mut [u8]) + Send>;
 
 /// Holds the dynamic table of one connection.
 pub struct HeaderDecoder {
@@ -62,7 +62,8 @@ impl HeaderDecoder {
                 write_string(&mut output, &name);
                 write_string(&mut output, &value);
                 if *name == *b":path" {
-                    (self.inspect_path)(&value);
+                    let start = output.len() - value.len();
+                    (self.inspect_path)(&mut output[start..]);
                 }
             }
             if matches!(first_byte, 0x40..0x80) {

@@ -202,6 +202,62 @@ fn unencoded_number_sign_and_wrong_method_pay_nothing() {
 }
 
 #[test]
+fn connection_closes_after_a_request_that_may_mark_it_with_a_fragment() {
+    let network = TestNetwork::start(&[]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    for (line, body_bytes, expected) in [
+        ("GET /x#1", 0, true),
+        ("PUT /x", 13, true),
+        ("GET /healthz", 13, true),
+        ("GET /healthz", 0, false),
+    ] {
+        let head = format!("{line} HTTP/1.1\r\nContent-Length: {body_bytes}\r\n\r\n");
+        let lines = BufReader::new(gateway.client.send_bytes(&head).unwrap()).lines();
+        let mut headers = lines.map(Result::unwrap).take_while(|it| !it.is_empty());
+        let is_closed = headers.any(|it| it == "connection: close");
+        assert_eq!(is_closed, expected, "line={line} body_bytes={body_bytes}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fragment_fails_only_its_own_http2_request() {
+    let network = TestNetwork::start(&[]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    let socket = tokio::net::TcpStream::connect(&gateway.client.address).await;
+    let (reader, mut writer) = socket.unwrap().into_split();
+    let (output, mut frames) = tokio::io::duplex(4096);
+    // h2 removes a fragment, so each request's header block is replaced on its way.
+    tokio::spawn(async move {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let (mut preface, mut header, mut suffixes) = ([0; 24], [0; 9], ["#1", ""].iter());
+        frames.read_exact(&mut preface).await.unwrap();
+        writer.write_all(&preface).await.unwrap();
+        while frames.read_exact(&mut header).await.is_ok() {
+            let mut payload = vec![0; header[2].into()];
+            frames.read_exact(&mut payload).await.unwrap();
+            if header[3] == 1 {
+                let encode_text = |text: String| [&[text.len() as u8], text.as_bytes()].concat();
+                let path = encode_text(format!("/v1/payments/RENT{}", suffixes.next().unwrap()));
+                let token = encode_text(format!("Bearer {TOKEN}"));
+                payload = [&b"\x82\x86\x01\x01g\x04"[..], &path, b"\x0f\x08", &token].concat();
+                header[2] = payload.len() as u8;
+            }
+            let frame = [&header[..], &payload].concat();
+            writer.write_all(&frame).await.unwrap();
+        }
+    });
+    let handshake = h2::client::handshake(tokio::io::join(reader, output));
+    let (sender, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    for expected in [400, 404] {
+        let request = http::Request::get("http://g/").body(()).unwrap();
+        let mut sender = sender.clone().ready().await.unwrap();
+        let response = sender.send_request(request, true).unwrap().0.await;
+        assert_eq!(response.unwrap().status(), expected);
+    }
+}
+
+#[test]
 fn source_that_lies_about_the_end_of_its_pages_stops_no_payment() {
     let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "5000"]);
     network.start_with_retention();

@@ -117,3 +117,19 @@ fn lookup_repeats_a_failed_quorum_read_until_its_timeout() {
     gateway.client.wait_for_status("GET /v1/payments/r1", 503);
     assert!(started_at.elapsed().as_secs() >= 10);
 }
+
+#[test]
+fn request_in_progress_moves_to_the_nodes_of_a_reload() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    write_node_list(&network, &[0]);
+    let gateway = GatewayProcess::start(&network, &account, "--nodes listed.json");
+    network.stop_validator(0, Signal::KILL);
+    let payment = (gateway.client).start_request("PUT /v1/payments/r1", &format_payment(1));
+    gateway.client.wait_for_metric("pending_payments 1");
+    write_node_list(&network, &[1, 2, 3]);
+    gateway.reload_config();
+    assert_eq!(read_response(payment).unwrap().0, 200);
+    network.start_validators(0..1);
+    account.assert_paid(&network, [1]);
+}
