@@ -22,7 +22,7 @@ Linux only. A validator or proxy under another user needs the variable. Lookups 
 
 ## Test
 
-`listener_of_another_user_gets_no_transfer`, in Rust and in Python. Both need root.
+`listener_of_another_user_gets_no_transfer`, in Rust and in Python. Both need root. `test_known_issue_listener_of_another_user_gets_no_lookup` is expected to fail.
 
 ## Gaps in the first version
 
@@ -32,4 +32,4 @@ A model that tested the fix found three.
 |---|---|---|
 | A gateway that refused every server was ready, and logged nothing. | The client logs the refusal, and the gateway is not ready. | The Rust test above |
 | The Python client kept a connection that another user had accepted before the validator started. | Whenever the listener changes, the accepted sockets are checked too. That user can still keep the port refused. | `test_connection_that_another_user_has_accepted_blocks_the_port` |
-| The Python client refused a port that a NAT rule redirects. | A port without a listener is accepted if a connection succeeds. | None in the suite, because it needs such a rule |
+| The Python client refused a port that a NAT rule redirects. | A port without a listener is accepted if a connection succeeds. | `test_port_that_connects_without_a_listed_socket_gets_transfers` |

@@ -7,4 +7,4 @@ A port that a NAT rule redirects has no listener of its own, which the check of 
 
 ## Test
 
-None in the suites. Only the finder's script covers it.
+`test_port_that_connects_without_a_listed_socket_gets_transfers`.

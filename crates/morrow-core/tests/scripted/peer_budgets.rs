@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use morrow_core::Input;
 use morrow_crypto::hash_parts;
 use morrow_types::*;
 
@@ -58,6 +59,9 @@ fn request_that_precedes_the_acknowledgement_of_a_slow_chunk_is_served() {
     };
     cluster.sent.clear();
     cluster.inject(3, 0, create_request(1));
+    // The driver's report starts the chunk's probe.
+    let (to, byte_count) = (MemberId(3), 0);
+    cluster.handle(0, Input::BlockServed { to, byte_count });
     cluster.run_for(1000);
     cluster.inject(3, 0, create_request(2));
     cluster.inject(3, 0, Message::ProbeAcknowledgement(u64::MAX));

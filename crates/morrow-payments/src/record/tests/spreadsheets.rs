@@ -195,3 +195,29 @@ fn entry_without_a_fingerprint_does_not_establish_a_notation() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rewriting_that_looks_like_a_new_reference_is_refused() {
+    // The cell format `"INV-"0`, and one cell read with two orders of day and month.
+    let decisions = [["1001", "INV-1001"], ["2027-01-02", "2027-02-01"]].map(|[paid, new]| {
+        run_on_empty_record(&Fixture::load(4), |tables| {
+            pay_order(tables, &create_row(paid, 1));
+            describe_decision(tables, &create_row(new, 1))
+        })
+    });
+    assert_ne!(decisions, ["new"; 2], "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_interrupted_file_with_swapped_dates_resumes() {
+    let rows = ["01/02/2027", "02/01/2027"].map(|text| create_row(text, 1));
+    run_on_empty_record(&Fixture::load(4), |tables| {
+        let decisions = rows.each_ref().map(|row| describe_decision(tables, row));
+        assert_eq!(decisions, ["new"; 2]);
+        pay_order(tables, &rows[0]);
+        let decisions = rows.each_ref().map(|row| describe_decision(tables, row));
+        assert_eq!(decisions, ["paid", "new"], "known issue");
+    });
+}
