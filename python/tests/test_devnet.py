@@ -123,6 +123,12 @@ def test_ceremony_network_over_mutual_tls(tmp_path: Path) -> None:
         authority.write_text("\ufeff" + authority.read_text(), newline="\r\n")
         with Client(client.network, [node]) as resaved_client:
             assert get_receipt(resaved_client.submit(receipt.transfer)) == receipt
+        certificate = authority.read_text().removeprefix("\ufeff")
+        other = node.tls.certificate.read_text().strip()
+        for separator in ["", "\n\ufeff", "\n "]:
+            authority.write_text(other + separator + certificate)
+            with Client(client.network, [node]) as appended_client:
+                assert get_receipt(appended_client.submit(receipt.transfer)) == receipt
         authority.write_text("")
         with pytest.raises(FormatError, match="has no PEM certificate"):
             Client(client.network, [node])

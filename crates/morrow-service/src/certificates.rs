@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use morrow_types::read_text_file;
+use morrow_types::read_pem_text;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -282,7 +282,7 @@ impl CertificateReport {
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
-    let text = read_text_file(path)?;
+    let text = read_pem_text(path)?;
     let sections = (1..).zip(CertificateDer::pem_slice_iter(text.as_bytes()));
     let certificates = sections.map(|(number, der): (usize, _)| {
         (der.ok()

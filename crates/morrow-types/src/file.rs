@@ -47,6 +47,18 @@ pub fn read_text_file(path: &Path) -> Result<String, FileError> {
     add_path(path, read_text(path))
 }
 
+/// Reads concatenated PEM files, and starts a line with each section, because parsers skip any
+/// other. A boundary that follows other text, such as a comment sign, stays disabled.
+pub fn read_pem_text(path: &Path) -> Result<String, FileError> {
+    const BOUNDARY: &str = "-----BEGIN ";
+    let text = read_text_file(path)?;
+    let parts = text.split(BOUNDARY).map(|part| {
+        let part = part.trim_end_matches([' ', '\t', '\u{feff}']);
+        [part, if part.ends_with("-----") { "\n" } else { "" }].concat()
+    });
+    Ok(Vec::from_iter(parts).join(BOUNDARY))
+}
+
 /// Like `serde_json::from_str`, but each array and object must be one in the result's own JSON too.
 /// A derived `Deserialize` also takes an array for a struct, and an object for a unit variant.
 pub fn parse_strict_json<T: Serialize + DeserializeOwned>(text: &str) -> serde_json::Result<T> {

@@ -11,7 +11,7 @@ use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
-use morrow_types::{MemberId, read_text_file};
+use morrow_types::{MemberId, read_pem_text};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio_util::io::InspectWriter;
@@ -236,7 +236,7 @@ fn check_key_mode(path: &Path) -> Result<(), ClientError> {
 
 /// tonic accepts an authority file without a certificate, and then blames every validator.
 fn read_pem_file(path: &Path, label: &'static str) -> Result<String, ClientError> {
-    let text = read_text_file(path)?;
+    let text = read_pem_text(path)?;
     if !text.contains(&format!("{label}-----")) {
         let path = path.to_owned();
         return Err(ClientError::MissingPemSection { path, label });

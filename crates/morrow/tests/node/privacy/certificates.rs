@@ -93,6 +93,20 @@ async fn client_file_admits_each_certificate_but_not_their_issuer() {
     assert!(issuer_client.get_status().await.is_err());
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn appended_certificate_is_admitted_unless_it_is_commented_out() {
+    let mut tls = TlsNetwork::initialize();
+    let prefixes = ["", "", "\u{feff}", "\r\n\u{feff}", "\n ", "\n# "];
+    let clients = prefixes.map(|prefix| (prefix, tls.create_client(YEAR)));
+    let sections = (clients.iter()).map(|(prefix, (text, _))| format!("{prefix}{}", text.trim()));
+    tls.write_file(CLIENT_FILE, &String::from_iter(sections));
+    tls.network.start_validators(0..3);
+    for (prefix, (_, client)) in clients {
+        let is_admitted = client.get_status().await.is_ok();
+        assert_eq!(is_admitted, !prefix.contains('#'), "prefix={prefix:?}");
+    }
+}
+
 #[test]
 fn version_1_certificate_is_refused_at_the_start() {
     for name in [CLIENT_FILE, "api.pem"] {
