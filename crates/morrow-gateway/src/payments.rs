@@ -114,7 +114,7 @@ async fn look_up_payment(gateway: Arc<Gateway>, reference: &Reference) -> Paymen
         ReferenceState::Absent => Err(ErrorCode::NotFound.with_message(format_args!(
             "reference {reference} is not paid so far"
         ))),
-        ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(&reference, &refusal)),
+        ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(reference, &refusal)),
     }
 }
 
