@@ -23,7 +23,7 @@ use crate::{BlockReader, StorageError};
 
 /// The latest version of an archive. This build reads all earlier ones.
 pub const ARCHIVE_FORMAT_VERSION: u32 = 3;
-/// The version of an archive without handovers, which release 0.2.0 can read too.
+/// The version of an archive of epoch 0, which needs no handover and which release 0.2.0 can read too.
 const INDEXED_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"MORROWAR";
@@ -75,13 +75,16 @@ pub fn export_archive(
     check_range(first, last)?;
     let network = reader.store.network.id;
     let handovers = list_handovers(reader, last)?;
-    let version = match handovers.is_empty() {
+    // The loop below reports a block that cannot be read.
+    let last_chunk = reader.read_chunk(last, 0).ok().flatten();
+    let last_index = last_chunk.and_then(|chunk| chunk.lane_indexes.first().copied());
+    let version = match handovers.is_empty() && last_index.map(get_index_epoch) == Some(0) {
         true => INDEXED_FORMAT_VERSION,
         false => ARCHIVE_FORMAT_VERSION,
     };
     output.write_all(&encode(&(MAGIC, version, network, first, last)))?;
     let (mut index, mut offset) = (Vec::new(), HEADER_BYTES);
-    if !handovers.is_empty() {
+    if version > INDEXED_FORMAT_VERSION {
         output.write_all(&(handovers.len() as u32).to_le_bytes())?;
         offset += LENGTH_BYTES;
     }
@@ -150,6 +153,7 @@ pub struct ArchiveReader<R> {
     /// The file offsets of the blocks that were read. The index must agree with them.
     block_offsets: BTreeMap<Height, u64>,
     has_index: bool,
+    has_handover_list: bool,
     is_at_end: bool,
 }
 
@@ -191,6 +195,7 @@ impl<R: Read> ArchiveReader<R> {
             offset,
             block_offsets: BTreeMap::from([(first, offset)]),
             has_index: version >= INDEXED_FORMAT_VERSION,
+            has_handover_list: version > INDEXED_FORMAT_VERSION,
             is_at_end: false,
         })
     }
@@ -218,6 +223,11 @@ impl<R: Read> ArchiveReader<R> {
             .copied()
             .filter(|epoch| !is_stored(*epoch)))
         .collect()
+    }
+
+    /// Returns whether the archive's format version can hold handovers.
+    pub fn has_handover_list(&self) -> bool {
+        self.has_handover_list
     }
 
     /// Returns the heights that the archive claims to hold.

@@ -47,6 +47,10 @@ impl ArchiveFile {
         self.reader.get_heights()
     }
 
+    pub fn has_handover_list(&self) -> bool {
+        self.reader.has_handover_list()
+    }
+
     pub fn verify_handovers(&self) -> Result<()> {
         let result = self.reader.verify_handovers(&self.network, &*self.verifier);
         result.map(drop).with_context(|| self.error_context.clone())

@@ -129,6 +129,8 @@ struct Summary {
     /// The epochs of the blocks whose handovers the archive lacks.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     missing_handovers: Vec<u64>,
+    #[serde(skip)]
+    has_handover_list: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -221,10 +223,15 @@ fn verify_file(arguments: VerifyArguments) -> Result<()> {
     let summary = verify_archive(&arguments.archive, network, verifier)?;
     let epochs = &summary.missing_handovers;
     ensure!(
-        epochs.is_empty() || arguments.allow_missing_handovers,
+        epochs.is_empty() || !summary.has_handover_list || arguments.allow_missing_handovers,
         "{} has valid blocks, but lacks the handovers of epochs {epochs:?}; export it again, or pass --allow-missing-handovers",
         arguments.archive.display()
     );
+    if !epochs.is_empty() {
+        tracing::warn!(
+            "the archive lacks the handovers of epochs {epochs:?}, so an import needs a node or another archive that has them"
+        );
+    }
     print_summary(&summary, arguments.common.json)
 }
 
@@ -232,6 +239,7 @@ fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -
     let mut summary = Summary::default();
     let mut archive = ArchiveFile::open(path, network, verifier)?;
     archive.verify_handovers()?;
+    summary.has_handover_list = archive.has_handover_list();
     while let Some(block) = archive.read_block()? {
         let header = block.get_header();
         if summary.first_height == Height(0) {

@@ -6,7 +6,7 @@ use morrow_node::Config;
 use serde_json::Value;
 
 use crate::client_support::parse_json_lines;
-use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
+use crate::support::{TestNetwork, VALIDATOR_COUNT, wait_until};
 
 const LAST_HEIGHT: u64 = 53;
 
@@ -119,10 +119,7 @@ fn version_0_2_exports_and_observer_directory_open_whole() {
         timeout 120 morrow follow --genesis genesis.json --node http://{listen} --json \
             --from-height 1 --to-height $(wc -l <blocks.jsonl) | cmp - blocks.jsonl"
     ));
-    // Its blocks reach epoch 1, and that release wrote no handover.
-    let verify = "archive verify blocks.archive --genesis genesis.json";
-    assert_failure(&network.run_client(verify), 1, "handovers of epochs [1]");
-    let archive = network.run_json(&format!("{verify} --allow-missing-handovers"));
+    let archive = network.run_json("archive verify blocks.archive --genesis genesis.json");
     let blocks = parse_json_lines(&network.read_file("blocks.jsonl"));
     assert_eq!(archive[0]["last_digest"], blocks.last().unwrap()["digest"]);
     assert_eq!(archive[0]["transfer_count"], 2);
