@@ -29,8 +29,11 @@ Without a budget, hostile peers could take turns at returning, and keep the fact
 | First durable block | 2.5 to 7.6 | 0.5 to 1.0 | Not measured |
 | Last waiting receipt | 6.4 to 11.2 | 3.9 to 6.2 | 2.7 to 6.2 |
 
-The expected-failure test had asked for the last receipt within 5 s. A run without attackers misses that too, with no gap of over 0.3 s between blocks, so the rest is presumably the clients' retry delay.
-A new test asks for the first block within 1.5 s. A reader called that weaker, so `known_issue_receipts_follow_an_outage_within_five_seconds` keeps the old assertion.
+The target is the last receipt within 5 s, and the rest of the delay was the Rust client's. Honest validators refuse during the outage, and count as tried. Hostile ones hold the transfer.
+After the outage, the client sends no copies for a while, because all validators were just full. One transfer therefore went to three silent validators in turn, for 1.8 s each.
+
+After each timeout elsewhere, the client now asks the preferred validator again if that had refused for another reason than an overload. The last receipt then comes after 3.4 to 4.4 s, with 1 to 5% fewer requests.
+Forgetting every refusal was rejected, because validators that always refuse could then keep a transfer among themselves. The Python client widens each retry anyway.
 
 ## Cost
 
@@ -41,5 +44,5 @@ No reset follows a peer's third return within an hour, or happens at a validator
 
 ## Tests
 
-`timeouts_that_an_outage_has_raised_do_not_delay_the_next_block` in `morrow-sim`. `return_of_a_peer_resets_the_timeouts_at_most_twice_in_a_row` and
+`timeouts_that_an_outage_has_raised_do_not_delay_the_next_block` and `receipts_follow_an_outage_within_five_seconds` in `morrow-sim`. `return_of_a_peer_resets_the_timeouts_at_most_twice_in_a_row` and
 `late_candidate_of_a_scaled_rank_gets_a_vote_once_a_quorum_cannot_close_it` in `morrow-core`.

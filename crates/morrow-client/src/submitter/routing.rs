@@ -361,6 +361,14 @@ impl<C> Submitter<C> {
         if let Some(attempt) = attempt {
             if cause == UnknownCause::NoAnswer {
                 pending.add_other_holder(attempt.validator);
+                // A refusal during an outage says nothing about the time after it, when the validators
+                // that have not been tried may be only those that never answer.
+                if !pending.can_return_to_preferred
+                    && !pending.other_holders.contains(&pending.preferred)
+                    && !pending.expired_by.contains(pending.preferred)
+                {
+                    pending.tried.remove(pending.preferred);
+                }
             }
             // A timeout at a validator that delivers is a backlog, which copies would only worsen.
             let is_backlog = cause == UnknownCause::NoAnswer
