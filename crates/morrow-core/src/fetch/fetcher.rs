@@ -17,6 +17,9 @@ struct Request {
     asked: BTreeMap<ValidatorIndex, Duration>,
     /// The peers of the latest attempt.
     awaited: Vec<ValidatorIndex>,
+    /// Whether that attempt counts toward its peers' limits. It stops when the next one is due, even
+    /// if that is postponed.
+    is_open: bool,
     first_due_at: Duration,
     due_at: Duration,
     attempt_count: u32,
@@ -48,6 +51,7 @@ impl<K: Copy + Ord> Fetcher<K> {
             holders,
             asked: BTreeMap::new(),
             awaited: Vec::new(),
+            is_open: false,
             first_due_at: time,
             due_at: time,
             attempt_count: 0,
@@ -110,13 +114,17 @@ impl<K: Copy + Ord> Fetcher<K> {
             return;
         }
         let mut open_counts = vec![0; io.network.validator_count];
-        for peer in self.requests.values().flat_map(|request| &request.awaited) {
+        let open = self.requests.values().filter(|request| request.is_open);
+        for peer in open.flat_map(|request| &request.awaited) {
             open_counts[peer.as_usize()] += 1;
         }
         let max_doubling_count = if self.is_link_full(io) { 0 } else { 2 };
         self.due_at = Duration::MAX;
         for (key, request) in &mut self.requests {
             if request.due_at <= io.now {
+                if std::mem::take(&mut request.is_open) {
+                    (request.awaited.iter()).for_each(|peer| open_counts[peer.as_usize()] -= 1);
+                }
                 request.due_at = io.now + io.get_delay(FETCH_DELAY) / 2;
                 if let Some(message) = to_message(*key, io.now - request.first_due_at) {
                     let count =
@@ -143,7 +151,6 @@ impl Request {
         count: usize,
     ) {
         for peer in self.awaited.drain(..) {
-            open_counts[peer.as_usize()] -= 1;
             sources.record_failure(peer);
         }
         // Whoever fetched the data also serves it, so some attempts go beyond the known holders.
@@ -161,6 +168,7 @@ impl Request {
             self.awaited.push(peer);
         }
         if !self.awaited.is_empty() {
+            self.is_open = true;
             self.attempt_count = self.attempt_count.saturating_add(1);
             let timeout = sources
                 .get_hedge_delay()
@@ -168,5 +176,34 @@ impl Request {
                 / 2;
             self.due_at = io.now + timeout.min(io.get_delay(MAX_FETCH_TIMEOUT));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Model;
+    use morrow_types::{Genesis, Parameters};
+
+    use super::*;
+    use crate::io::Now;
+
+    #[test]
+    fn postponed_requests_do_not_block_another_request() {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let (network, timeout) = (genesis.to_network(), Duration::from_secs(10));
+        let now = Now {
+            monotonic: Duration::ZERO,
+            unix_ms: 0,
+        };
+        let mut io = Io::new(network, ValidatorIndex(0), [0; 32], timeout, now);
+        let (mut fetcher, urgent_key) = (Fetcher::new(&network, 1), 3 * MAX_QUEUED_ANSWERS);
+        (0..urgent_key).for_each(|key| fetcher.request(key, None, io.now));
+        fetcher.poll(&mut io, |_| Message::GetReports);
+        io.now += timeout;
+        fetcher.request(urgent_key, None, io.now);
+        fetcher.poll_selected(&mut io, |key, _| {
+            (key == urgent_key).then_some(Message::GetReports)
+        });
+        assert!((network.iter_validators()).any(|peer| fetcher.has_asked(&urgent_key, peer)));
     }
 }

@@ -19,14 +19,19 @@ const LANE: usize = 15;
 const TARGET: usize = 10;
 
 /// Makes a chain available at the holders alone. Each of its batches holds `transfers`.
-fn send_hidden_chain(cluster: &mut Cluster, length: u64, transfers: &[Transfer]) -> Vec<BatchId> {
+fn send_hidden_chain(
+    cluster: &mut Cluster,
+    lane: usize,
+    length: u64,
+    transfers: &[Transfer],
+) -> Vec<BatchId> {
     let first_index = get_first_index(cluster.get_status(0).view);
-    let mut ids = vec![BatchId::create_root(to_index(LANE))];
+    let mut ids = vec![BatchId::create_root(to_index(lane))];
     for index in first_index..first_index + length {
         let batch = create_child(ids[ids.len() - 1], index, transfers);
         ids.push(batch.id);
         for holder in HOLDERS {
-            cluster.inject(LANE, holder, Message::Batch(Arc::clone(&batch)));
+            cluster.inject(lane, holder, Message::Batch(Arc::clone(&batch)));
             HOSTILE.for_each(|from| cluster.inject(from, holder, create_report(&[batch.id], &[])));
         }
         cluster.run_for(60);
@@ -42,7 +47,7 @@ fn echo_tip(cluster: &mut Cluster, tip: BatchId) {
 #[test]
 fn hidden_ancestors_are_fetched_in_parallel() {
     let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
-    let tip = send_hidden_chain(&mut cluster, 48, &[])[47];
+    let tip = send_hidden_chain(&mut cluster, LANE, 48, &[])[47];
     cluster.run_to_phase(750);
     echo_tip(&mut cluster, tip);
     let receipt_ms = cluster.measure_receipt_ms(TARGET);
@@ -56,7 +61,7 @@ fn hidden_ancestors_are_fetched_in_parallel() {
 fn hidden_backlog_stays_within_the_window() {
     let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
     let transfers = vec![cluster.create_large_transfer(); 60];
-    send_hidden_chain(&mut cluster, 30, &transfers);
+    send_hidden_chain(&mut cluster, LANE, 30, &transfers);
     let batch_count = cluster.list_statements(0, |report| &report.available).len();
     let limits = LaneLimits::new(&cluster.network);
     let window_bytes = limits.base_window_bytes * 3 / 2 + limits.shared_window_bytes;
@@ -69,7 +74,7 @@ fn hidden_backlog_stays_within_the_window() {
 #[test]
 fn invented_ancestors_cause_bounded_requests_and_are_never_reported() {
     let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
-    let ids = send_hidden_chain(&mut cluster, 2, &[]);
+    let ids = send_hidden_chain(&mut cluster, LANE, 2, &[]);
     let create_unsigned_fork = |_| {
         let fields = cluster.create_fields();
         let unsigned = fields.sign_with(&cluster.network, |_| Signature([1; 64]));
@@ -102,4 +107,33 @@ fn invented_ancestors_cause_bounded_requests_and_are_never_reported() {
     let mut reported = cluster.list_statements(TARGET, |report| &report.held);
     reported.retain(|id| id.lane == to_index(LANE) && !ids.contains(id));
     assert_eq!(reported, []);
+}
+
+#[test]
+fn unanswerable_requests_for_invented_ancestors_do_not_delay_the_real_ones() {
+    let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
+    let tips =
+        Vec::from_iter(HOSTILE.map(|lane| send_hidden_chain(&mut cluster, lane, 48, &[])[47]));
+    cluster.run_to_phase(750);
+    for tip in &tips {
+        let invented = (0..48).map(|number| BatchId {
+            index: tip.index - 1,
+            digest: morrow_crypto::Digest([number; 32]),
+            ..*tip
+        });
+        let reported = Vec::from_iter(invented.chain([*tip]));
+        HOSTILE.for_each(|from| cluster.inject(from, TARGET, create_report(&reported, &[])));
+    }
+    tips.iter().for_each(|tip| echo_tip(&mut cluster, *tip));
+    let receipt_ms = cluster.measure_receipt_ms(TARGET);
+    let peers = cluster.get_status(TARGET).peers;
+    assert!((tips.iter()).all(|tip| peers[tip.lane.as_usize()].lane_ordered_index == tip.index));
+    let is_invented = |id: &BatchId| id.digest.0 == [id.digest.0[0]; 32];
+    let invented_count = (cluster.iter_sent(TARGET))
+        .filter(|sent| matches!(sent, Message::GetBatch(id) if is_invented(id)))
+        .count();
+    assert!(
+        invented_count > 48 && receipt_ms < 1000,
+        "invented_count={invented_count} receipt_ms={receipt_ms}"
+    );
 }
