@@ -109,6 +109,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         rank: factory.draw_rank(),
     },
     |_| Message::PauseLiveData(true),
+    |_| Message::BatchPending(0),
 ];
 
 /// Real values that a member has seen.

@@ -19,7 +19,12 @@ fn known_issue_link_below_the_live_traffic_falls_behind_again() {
     let mut scenario =
         Scenario::from_toml(include_str!("../scenarios/saturated-lanes.toml")).unwrap();
     scenario.network.ingress_mbit_s = Some(45);
-    assert!(run(&scenario).unwrap().violations.is_empty(), "known issue");
+    let report = run(&scenario).unwrap();
+    // The run ends at the first moment without a lag, so the violations alone depend on chance.
+    assert!(
+        report.violations.is_empty() && report.service.max_durable_lag_ms < 5_000.0,
+        "known issue"
+    );
 }
 
 #[test]

@@ -20,9 +20,11 @@ impl EpochManager {
         }
         // A probe is about the connection, so it is acknowledged whatever its epoch is.
         if let Message::Probe(sent_at_ns) = envelope.message {
+            self.receive_envelope(sender, envelope);
             self.send_message(sender.member, Message::ProbeAcknowledgement(sent_at_ns));
+        } else {
+            self.receive_envelope(sender, envelope);
         }
-        self.receive_envelope(sender, envelope);
         if matches!(cost, MessageCost::Request(_)) {
             self.charge_answers(sender.member, first_output);
         }

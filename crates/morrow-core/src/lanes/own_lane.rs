@@ -49,6 +49,8 @@ pub(super) struct OwnLane {
     sent: BTreeMap<u64, SentBatch>,
     /// By peer, the send time of the latest probe that it has acknowledged.
     acknowledged_at: Vec<Duration>,
+    /// By peer, its latest [`morrow_types::Message::BatchPending`] and when that arrived.
+    pending_indexes: Vec<(u64, Duration)>,
     /// Enough peers to make a batch available have received or lost all data from before this.
     drained_at: Duration,
 }
@@ -60,6 +62,7 @@ impl OwnLane {
             progress_at: io.now,
             sent: BTreeMap::new(),
             acknowledged_at: vec![Duration::ZERO; io.network.validator_count],
+            pending_indexes: vec![(u64::MAX, Duration::ZERO); io.network.validator_count],
             drained_at: Duration::ZERO,
         }
     }
@@ -160,6 +163,10 @@ impl OwnLane {
         oldest.is_some_and(|(_, sent)| io.now > sent.created_at + get_congestion_delay(io) / 2)
     }
 
+    pub fn record_pending_index(&mut self, io: &Io, from: ValidatorIndex, index: u64) {
+        self.pending_indexes[from.as_usize()] = (index, io.now);
+    }
+
     /// Returns whether the acknowledgement shows that more data has left the network's queues.
     pub fn record_acknowledgement(
         &mut self,
@@ -184,7 +191,8 @@ impl OwnLane {
     }
 
     /// Repeats the overdue batches. No timeout tells lost data from queued data, so each waits for a
-    /// probe that has followed it on the bulk channel. Returns whether such a probe is needed.
+    /// probe that has followed it on the bulk channel, and that has not overtaken it in the
+    /// receiver's queues. Returns whether such a probe is needed.
     pub fn retransmit_batches(&mut self, io: &mut Io, table: &mut LaneTable) -> bool {
         let mut needs_probe = false;
         let first_index = table.get_store(io.index).get_ordered_index() + 1;
@@ -199,7 +207,13 @@ impl OwnLane {
             {
                 continue;
             }
-            if self.drained_at < sent.sent_at + timeout / 2 {
+            let drained_count = (self.acknowledged_at.iter().zip(&self.pending_indexes))
+                .filter(|&(probed_at, (index, received_at))| {
+                    *probed_at >= sent.sent_at + timeout / 2
+                        && (*index > id.index || received_at < probed_at)
+                })
+                .count();
+            if drained_count + 1 < table.limits.availability_threshold {
                 needs_probe = true;
                 continue;
             }

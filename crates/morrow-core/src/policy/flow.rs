@@ -25,6 +25,8 @@ pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;
 /// How long a validator still serves the batches of a durable block, while the pool has capacity for
 /// them. A peer that lags by more than this downloads whole blocks anyway.
 pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);
+/// How long forwarded shards wait for the admission of this validator's own shard.
+pub const MAX_OWN_SHARD_DELAY: DeltaPercent = DeltaPercent(10_000);
 /// How long a validator downloads blocks beside the live data, before it asks its peers to pause that.
 pub const PAUSE_DELAY: DeltaPercent = DeltaPercent(1000);
 /// A pause that starts this soon after another one is extended.

@@ -232,3 +232,59 @@ fn finalized_batch_does_not_wait_for_the_signature_checks_of_others() {
     cluster.run_for(500);
     assert_eq!(cluster.read_log(0), [transfer]);
 }
+
+/// Submits a transfer to validator 0, and runs until its batch is sent and has not yet arrived.
+fn send_own_batch(cluster: &mut Cluster) -> Ticket {
+    let (transfer, batch_count) = (cluster.create_transfer(), cluster.list_batches(0).len());
+    let ticket = cluster.submit(0, &transfer);
+    cluster.run_until(|cluster| cluster.list_batches(0).len() > batch_count);
+    ticket
+}
+
+#[test]
+fn batch_that_waits_for_a_check_or_a_sync_at_its_receivers_is_not_retransmitted() {
+    for is_sync_slow in [false, true] {
+        let mut cluster = Cluster::start_all(4);
+        cluster.run_for(4000);
+        let ticket = send_own_batch(&mut cluster);
+        cluster.job_duration = std::time::Duration::from_secs(if is_sync_slow { 0 } else { 4 });
+        (1..4).for_each(|index| cluster.nodes[index].is_data_held = is_sync_slow);
+        cluster.run_for(4000);
+        cluster.job_duration = std::time::Duration::ZERO;
+        (1..4).for_each(|index| cluster.nodes[index].is_data_held = false);
+        cluster.wait_for_receipt(ticket);
+        let send_count = cluster.list_batches(0).len();
+        assert_eq!(send_count, 1, "is_sync_slow={is_sync_slow}");
+    }
+}
+
+#[test]
+fn lost_batch_is_retransmitted_while_its_child_waits_for_a_sync() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(4000);
+    cluster.set_filter(|_, _, message| message.get_channel() == Channel::Control);
+    send_own_batch(&mut cluster);
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Probe(_)));
+    (1..4).for_each(|index| cluster.nodes[index].is_data_held = true);
+    send_own_batch(&mut cluster);
+    cluster.heal();
+    cluster.run_for(1500);
+    let batches = cluster.list_batches(0);
+    assert!(batches[2..].contains(&batches[0]));
+}
+
+#[test]
+fn forwarded_shards_wait_for_a_late_own_shard() {
+    let mut cluster = Cluster::new(7, Parameters::default());
+    (0..5).for_each(|index| cluster.start(index));
+    cluster.run_for(4000);
+    let transfers = [cluster.create_transfer()];
+    let batch = create_batch(6, get_first_index(cluster.get_status(0).view), &transfers);
+    let fragments = encode_fragments(&cluster.network, &batch).unwrap();
+    for (to, fragment) in fragments.into_iter().enumerate().take(5) {
+        cluster.run_for(if to == 4 { 3000 } else { 0 });
+        cluster.inject(6, to, Message::Fragment(Arc::new(fragment)));
+    }
+    cluster.run_for(2000);
+    assert_eq!(cluster.read_log(4), transfers);
+}
