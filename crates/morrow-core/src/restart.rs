@@ -74,6 +74,8 @@ pub(crate) struct Restart {
     twin_seen_at: Option<Duration>,
     /// The operator accepts that a forgotten vote may be contradicted.
     pub accepts_lost_votes: bool,
+    /// Whether this run has set the vote floor only because the log is a copy.
+    pub is_floor_of_copy: bool,
     query_at: Duration,
 }
 
@@ -89,6 +91,7 @@ impl Restart {
             reporters: ValidatorSet::default(),
             twin_seen_at: None,
             accepts_lost_votes: false,
+            is_floor_of_copy: false,
             query_at: io.now,
         };
         if voter.get_vote_floor().is_none() {
@@ -104,6 +107,7 @@ impl Restart {
             self.answers.fill(None);
             self.query_at = io.now;
         }
+        self.is_floor_of_copy = false;
         voter.mark_lost(io);
         io.emit(Event::StateLost);
     }
@@ -297,18 +301,44 @@ impl Restart {
                 TipRelation::Recovered => floor.min(view.minus(2)),
                 _ => floor.min(view.minus(1)),
             };
+            self.is_floor_of_copy = voter.get_floors().is_log_copied;
             voter.enable(io, floor);
             self.resumed_in = Some(view);
             self.query_at = io.now + get_heartbeat_period(&io.network) * POLL_HEARTBEATS;
             io.emit(Event::VotingResumed { floor });
         }
         if io.poll_timer(Timer::RestartQuery, self.query_at) {
-            self.send_queries(io, voter.get_vote_floor().is_none(), view);
+            if self.is_floor_unreachable(io, voter, view) {
+                voter.restore_copy_flag(self.is_floor_of_copy);
+                self.begin_recovery(io, voter);
+            }
+            self.send_queries(io, voter, view);
         }
     }
 
-    fn send_queries(&mut self, io: &mut Io, is_lost: bool, view: View) {
-        let (peers, period) = if self.resumed_in.is_some() {
+    fn is_abstaining(&self, voter: &Voter, view: View) -> bool {
+        self.resumed_in.is_some() && voter.get_vote_floor() >= Some(view)
+    }
+
+    /// Returns whether this validator abstains while so many peers have lost state that no quorum can
+    /// pass its floor. A validator that is only behind them passes it on their certificates.
+    fn is_floor_unreachable(&self, io: &Io, voter: &Voter, view: View) -> bool {
+        let mut answers = self.answers.iter().flatten();
+        let recovering_count = answers.clone().filter(|it| it.is_recovering).count();
+        self.is_abstaining(voter, view)
+            && recovering_count >= io.network.validator_count - io.network.quorum
+            && answers.all(|answer| answer.certified_view < view)
+    }
+
+    fn send_queries(&mut self, io: &mut Io, voter: &Voter, view: View) {
+        let is_lost = voter.get_vote_floor().is_none();
+        let (peers, period) = if self.is_abstaining(voter, view) {
+            let peers = io
+                .network
+                .iter_validators()
+                .filter(|peer| *peer != io.index);
+            (peers.collect(), get_heartbeat_period(&io.network))
+        } else if self.resumed_in.is_some() {
             let peers = list_reachable_peers(io, None);
             (
                 vec![peers[io.draw_index(peers.len())]],

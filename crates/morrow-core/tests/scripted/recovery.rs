@@ -740,6 +740,58 @@ fn copied_network_resumes_without_a_flag_or_a_loss() {
     }
 }
 
+/// Moves the validators below `count`, and runs until they all abstain.
+fn start_abstentions(cluster: &mut Cluster, count: usize) {
+    (0..count).for_each(|index| stop_and_copy(cluster, index));
+    (0..count).for_each(|index| cluster.start(index));
+    cluster.run_until(|cluster| {
+        (0..count).all(|it| {
+            matches!(
+                cluster.get_status(it).voting,
+                VotingState::Abstaining { .. }
+            )
+        })
+    });
+}
+
+#[test]
+fn blocks_resume_after_a_move_while_f_moved_validators_abstain() {
+    for (validator_count, fault_count) in [(4, 1), (7, 2), (9, 2)] {
+        let mut cluster = start_validators(validator_count);
+        let mut transfers = vec![order_transfer(&mut cluster).transfer];
+        for downtime_ms in [0, 20_000] {
+            start_abstentions(&mut cluster, fault_count);
+            stop_and_copy(&mut cluster, fault_count);
+            cluster.run_for(downtime_ms);
+            cluster.start(fault_count);
+            transfers.push(wait_for_new_blocks(&mut cluster).transfer);
+        }
+        for index in 0..validator_count {
+            assert_eq!(cluster.read_log(index), transfers);
+            let votes = cluster.list_votes(index);
+            assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
+        }
+    }
+}
+
+#[test]
+fn wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f() {
+    let mut cluster = start_cluster();
+    order_transfer(&mut cluster);
+    start_abstentions(&mut cluster, 1);
+    cluster.cut_power(1);
+    cluster.nodes[1].disk.wipe();
+    cluster.start(1);
+    cluster.run_for(20_000);
+    let expected = VotingState::Recovering {
+        answer_count: 2,
+        required_count: 3,
+    };
+    (0..2).for_each(|index| assert_eq!(cluster.get_status(index).voting, expected));
+    accept_lost_votes(&mut cluster, 0..2, None);
+    wait_for_new_blocks(&mut cluster);
+}
+
 fn move_network(cluster: &mut Cluster) {
     (0..4).for_each(|index| stop_and_copy(cluster, index));
     (0..4).for_each(|index| cluster.start(index));
