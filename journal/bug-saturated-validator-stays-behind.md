@@ -18,7 +18,9 @@ The hard part was the end of a pause.
 |---|---|
 | End within one block of the network | The link of 1.5 times the load caught up. On [slow paths](bug-per-peer-limit-blocks-catch-up.md) the pause never ended. |
 | End once the latest block is being downloaded | Those paths recovered. Links below the live traffic fell behind again within 5 s, and in 70 s all validators were never caught up at once. |
-| **The same, and a repeated pause lasts 600Δ longer** | Chosen. The extension ends when blocks become small, because the lanes may then be waiting for this validator's reports. |
+| The same, and a repeated pause lasts 600Δ longer | The extension ends when blocks become small, because the lanes may then be waiting for this validator's reports. But up to 18 blocks are on their way at once. With one-second blocks, one run at 50 Mbit/s had no lasting pause for 27 s, ended it 15 blocks behind, and failed. |
+| A lag of 30Δ also starts a pause, which lasts while the lag falls | That run was unchanged, because four timeouts of the next block counted as its refusal, which ends a pause. |
+| **The same, and only answers count as refusals** | Chosen. On slow paths the pause ends after 150Δ without a gain. |
 
 The simulator used to end its floods with the clients' load, which hid this bug. They now last for the whole run.
 

@@ -7,18 +7,28 @@ use std::time::Duration;
 
 use morrow_types::Message;
 
-use crate::io::Io;
-use crate::policy::flow::{PAUSE_DELAY, PAUSE_EXTENSION, PAUSE_REPEAT_PERIOD, PAUSE_TIMEOUT};
+use crate::io::{DeltaPercent, Io};
+use crate::log::DownloadLag;
+use crate::policy::flow::{
+    PAUSE_DELAY, PAUSE_EXTENSION, PAUSE_REPEAT_PERIOD, PAUSE_TIMEOUT, SHORT_LAG_PAUSE_DELAY,
+    SHORT_LAG_RETRY_DELAY, SHORT_LAG_TIMEOUT,
+};
 
 /// A smaller block does not show that the lanes work without this validator's reports.
 const MIN_LARGE_BLOCK_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct LiveDataPause {
-    /// When the pause starts or is renewed. `None` while the validator needs none.
-    request_at: Option<Duration>,
+    /// Since when the validator has had a lag.
+    lagging_since: Option<Duration>,
+    /// The same for a backlog. Each new block is one for a moment, until its download starts.
+    backlog_since: Option<Duration>,
+    /// When the pause is renewed.
+    request_at: Duration,
+    /// The lowest lag of this pause since its latest backlog, and when that was reached.
+    min_lag: Option<(DownloadLag, Duration)>,
     is_active: bool,
-    /// When the validator last depended on downloads.
+    /// When the pause started, or the validator last had a backlog.
     downloading_at: Duration,
     /// How long the pause outlasts that.
     extension: Duration,
@@ -37,33 +47,93 @@ impl LiveDataPause {
         }
     }
 
-    /// Starts, renews or ends the pause, which lasts while `is_downloading`.
+    /// Starts, renews or ends the pause.
     ///
     /// A validator that needs another pause soon after one has ended cannot carry the live data. It
     /// follows by downloads for a while, unless the load falls or the lanes wait for it.
-    pub fn update_state(&mut self, io: &mut Io, is_downloading: bool) {
-        let is_extended = self.is_active
-            && io.now < self.downloading_at + self.extension
-            && io.now < self.large_block_at + io.get_block_interval() * 2;
-        if is_downloading {
-            self.downloading_at = io.now;
-        } else if !is_extended {
-            self.request_at = None;
-            if std::mem::take(&mut self.is_active) {
-                self.ended_at = Some(io.now);
-                io.broadcast(Message::PauseLiveData(false));
+    pub fn update_state(&mut self, io: &mut Io, lag: Option<DownloadLag>) {
+        self.lagging_since = lag.map(|_| self.lagging_since.unwrap_or(io.now));
+        self.backlog_since =
+            (lag == Some(DownloadLag::Backlog)).then(|| self.backlog_since.unwrap_or(io.now));
+        let has_lasted = |since: Option<Duration>, delay| {
+            since.is_some_and(|time| io.now >= time + io.get_delay(delay))
+        };
+        let has_backlog = has_lasted(self.backlog_since, PAUSE_DELAY);
+        if !self.is_active {
+            let has_short_lag = has_lasted(self.lagging_since, SHORT_LAG_PAUSE_DELAY)
+                && !self.has_ended_within(io, SHORT_LAG_RETRY_DELAY);
+            if !has_backlog && !has_short_lag {
+                return;
             }
-            return;
-        }
-        if io.now < *(self.request_at).get_or_insert(io.now + io.get_delay(PAUSE_DELAY)) {
-            return;
-        }
-        if !std::mem::replace(&mut self.is_active, true) {
-            let period = io.get_delay(PAUSE_REPEAT_PERIOD);
-            let is_repeated = (self.ended_at).is_some_and(|time| io.now < time + period);
+            let is_repeated = self.has_ended_within(io, PAUSE_REPEAT_PERIOD);
             self.extension = io.get_delay(PAUSE_EXTENSION) * u32::from(is_repeated);
+            (self.is_active, self.request_at, self.min_lag) = (true, io.now, None);
+            self.downloading_at = io.now;
         }
-        self.request_at = Some(io.now + io.get_delay(PAUSE_TIMEOUT) / 3);
-        io.broadcast(Message::PauseLiveData(true));
+        self.min_lag = lag.map(|lag| match self.min_lag {
+            Some(min) if min.0 <= lag && !has_backlog => min,
+            _ => (lag, io.now),
+        });
+        // On slow paths each download outlasts several blocks, and only live data ends that lag.
+        let is_gaining =
+            (self.min_lag).is_some_and(|(_, time)| io.now < time + io.get_delay(SHORT_LAG_TIMEOUT));
+        let is_extended = io.now < self.downloading_at + self.extension
+            && (lag.is_some() || io.now < self.large_block_at + io.get_block_interval() * 2);
+        if has_backlog {
+            self.downloading_at = io.now;
+        } else if !is_gaining && !is_extended {
+            (self.is_active, self.ended_at) = (false, Some(io.now));
+            self.lagging_since = None;
+            return io.broadcast(Message::PauseLiveData(false));
+        }
+        if io.now >= self.request_at {
+            self.request_at = io.now + io.get_delay(PAUSE_TIMEOUT) / 3;
+            io.broadcast(Message::PauseLiveData(true));
+        }
+    }
+
+    fn has_ended_within(&self, io: &Io, period: DeltaPercent) -> bool {
+        (self.ended_at).is_some_and(|time| io.now < time + io.get_delay(period))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Model;
+    use morrow_types::{Genesis, Parameters, ValidatorIndex};
+
+    use super::*;
+    use crate::io::Now;
+
+    /// Returns the seconds in which a pause is active. One block arrives in each.
+    fn list_paused_seconds(block_counts: impl Iterator<Item = u64>) -> Vec<u64> {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let now = Now {
+            monotonic: Duration::ZERO,
+            unix_ms: 0,
+        };
+        let mut io = Io::new(
+            genesis.to_network(),
+            ValidatorIndex(0),
+            [0; 32],
+            Duration::ZERO,
+            now,
+        );
+        let (mut pause, mut paused_seconds) = (LiveDataPause::default(), Vec::new());
+        for (second, block_count) in (0..).zip(block_counts) {
+            io.now = Duration::from_secs(second);
+            pause.update_state(&mut io, Some(DownloadLag::Backlog));
+            pause.update_state(&mut io, Some(DownloadLag::Blocks(block_count)));
+            paused_seconds.extend(pause.is_active().then_some(second));
+        }
+        paused_seconds
+    }
+
+    #[test]
+    fn pause_lasts_while_a_short_lag_falls_and_ends_if_it_stays() {
+        let falling = (0..60).map(|second| 20 - second / 5);
+        assert_eq!(list_paused_seconds(falling), Vec::from_iter(3..60));
+        let constant = std::iter::repeat_n(4, 26);
+        assert_eq!(list_paused_seconds(constant), Vec::from_iter(3..18));
     }
 }

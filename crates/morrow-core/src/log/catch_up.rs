@@ -28,6 +28,15 @@ const REFUSED_ATTEMPT_COUNT: u32 = 4;
 /// After this many refusals of the next block, peers are taken to have pruned it.
 const MAX_FORWARD_ATTEMPTS: u32 = 16;
 
+/// How far a validator that depends on downloads is behind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum DownloadLag {
+    /// It lacks this many blocks, and is already downloading the latest.
+    Blocks(u64),
+    /// It lacks more blocks than it downloads at once, or its duplicate window.
+    Backlog,
+}
+
 impl Log {
     /// Returns whether the validator depends on fetching whole blocks.
     pub fn is_behind(&self) -> bool {
@@ -41,14 +50,21 @@ impl Log {
         self.sync.downloads.get_failure_count(height) >= REFUSED_ATTEMPT_COUNT
     }
 
-    /// Returns whether live batches are of no use yet. A validator whose live data `is_paused` lacks
-    /// the batches of the latest blocks too.
-    pub fn depends_on_downloads(&self, is_paused: bool) -> bool {
+    /// Returns the lag that downloads must close, if there is one. A validator whose live data
+    /// `is_paused` lacks the batches of the latest blocks too.
+    pub fn depends_on_downloads(&self, is_paused: bool) -> Option<DownloadLag> {
         let previous_height = self.sync.network_height.minus(1);
         let lacks_blocks = self.is_behind() || (is_paused && previous_height > self.tip.height);
-        // Once the latest block is on its way, only live data can shorten the lag further.
         let has_backlog = lacks_blocks && !self.sync.downloads.has_above(previous_height);
-        (has_backlog || !self.sync.is_window_complete()) && !self.is_next_block_refused()
+        let lag = match has_backlog || !self.sync.is_window_complete() {
+            true => Some(DownloadLag::Backlog),
+            false => lacks_blocks
+                .then(|| DownloadLag::Blocks(self.sync.network_height.0 - self.tip.height.0)),
+        };
+        let next_height = self.tip.height.plus(1);
+        lag.filter(|_| {
+            self.sync.downloads.count_failed_answers(next_height) < REFUSED_ATTEMPT_COUNT
+        })
     }
 
     /// Sequenced blocks whose certificates are missing give no receipts, so they count as lag too.

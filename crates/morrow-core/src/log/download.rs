@@ -120,7 +120,7 @@ pub(super) struct Download {
     pub round_count: u32,
     pub failure_count: u32,
     pub failed_at: Duration,
-    timeout_count: u32,
+    pub timeout_count: u32,
 }
 
 impl Download {

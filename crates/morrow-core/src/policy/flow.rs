@@ -29,6 +29,12 @@ pub const BATCH_RETENTION: DeltaPercent = DeltaPercent(2000);
 pub const MAX_OWN_SHARD_DELAY: DeltaPercent = DeltaPercent(10_000);
 /// How long a validator downloads blocks beside the live data, before it asks its peers to pause that.
 pub const PAUSE_DELAY: DeltaPercent = DeltaPercent(1000);
+/// The same while it is already downloading the latest block, so that live data may close the gap.
+pub const SHORT_LAG_PAUSE_DELAY: DeltaPercent = DeltaPercent(3000);
+/// A pause ends once such a lag has not fallen for this long.
+pub const SHORT_LAG_TIMEOUT: DeltaPercent = DeltaPercent(15_000);
+/// The time that live data then gets to close it.
+pub const SHORT_LAG_RETRY_DELAY: DeltaPercent = DeltaPercent(8000);
 /// A pause that starts this soon after another one is extended.
 pub const PAUSE_REPEAT_PERIOD: DeltaPercent = DeltaPercent(15_000);
 /// How long an extended pause outlasts the catch-up. A failed return to live data can cost 200Δ.

@@ -361,3 +361,21 @@ fn durability_catches_up_with_finality_after_lost_stored_votes() {
     cluster.wait_for_receipt(ticket);
     assert!((cluster.get_now().monotonic - submitted_at).as_millis() < 3000);
 }
+
+#[test]
+fn validator_whose_downloads_time_out_pauses_live_data_until_it_has_caught_up() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(4000);
+    cluster.set_filter(|_, to, message| to != 3 || message.get_channel() == Channel::Control);
+    cluster.measure_receipt_ms(0);
+    let has_sent = |cluster: &Cluster, is_paused| {
+        (cluster.iter_sent(3)).any(|message| *message == Message::PauseLiveData(is_paused))
+    };
+    cluster.run_for(6000);
+    assert!(has_sent(&cluster, true));
+    cluster.run_for(10_000);
+    assert!(!has_sent(&cluster, false));
+    cluster.heal();
+    cluster.run_until(|cluster| has_sent(cluster, false));
+    assert!(cluster.get_status(3).durable_height.plus(1) >= cluster.get_status(0).durable_height);
+}
