@@ -21,6 +21,10 @@ Validators, observers and gateways share this. Starting as unready would not do,
 A refusal is not authenticated. Between the expiry of an unneeded certificate and the next handshake of a client, anyone who reaches the port can end readiness, which 0.3.0 did by itself.
 `--check` only warns.
 
+No rule in the server can close this. In TLS 1.3 a client judges the chain before it authenticates, so an outsider can send the same bytes as a client that needs the expired certificate,
+and the server must answer both cases alike. Ignoring self-signed certificates would pass the test, but not help a cross-signature. Letting a refusal lapse, or counting only known addresses,
+would make an unusable server ready again. The operator ends the exposure by removing the certificate, of which the log warns 14 days ahead.
+
 ## Tests
 
 `reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_needs_no_alert` and `expired_issuer_ends_readiness_unless_a_client_accepts_the_chain`.

@@ -23,4 +23,4 @@ That first check had four holes:
 
 **Tests.** Ceremony `change_must_leave_enough_holders_of_the_sender_index`, `member_that_is_down_may_hold_the_sender_index` and `heights_below_a_gap_need_holders_too`;
 core `wipe_leaves_enough_holders_of_the_index_for_a_pending_change`, and the check of `lacks_sender_index` in `wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch`;
-morrow `change_is_refused_if_index_holders_are_wiped_after_its_proposal`.
+morrow `change_is_refused_if_index_holders_are_wiped_after_its_proposal` and `validator_is_unsafe_to_restart_until_it_has_fetched_the_sender_index`.

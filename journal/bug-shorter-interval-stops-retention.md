@@ -16,4 +16,4 @@ So no block counts for less than the current interval.
 
 ## Test
 
-`change_to_a_shorter_interval_does_not_stop_retention` in `morrow-storage`.
+`change_to_a_shorter_interval_does_not_stop_retention` and `change_to_a_longer_interval_keeps_the_period_and_agrees_with_catch_up` in `morrow-storage`.

@@ -315,6 +315,27 @@ fn change_to_a_shorter_interval_does_not_stop_retention() {
     assert_eq!(opened.reader.get_first_height(), Height(15));
 }
 
+/// Catch-up counts every block with the latest interval, so storage must prune what it gives up.
+#[test]
+fn change_to_a_longer_interval_keeps_the_period_and_agrees_with_catch_up() {
+    // Block 14 is 101 s old. Of the late blocks, 17 is the highest with over 5 successors of 20 s.
+    for (earlier_interval_ms, expected_height) in [(10_000, 14), (40_000, 17)] {
+        let (disk, options) = (create_disk(), create_options(100_000));
+        let mut chain = Chain::new(create_network());
+        let genesis =
+            Genesis::deal::<morrow_crypto::Bls>(4, 3, chain.network.parameters, [1; 32]).0;
+        let mut configuration = Configuration::from_genesis(&genesis);
+        configuration.change.epoch = 1;
+        configuration.change.parameters.block_interval_ms = 20_000;
+        let mut records = chain.add_blocks(20, 1, earlier_interval_ms);
+        records.extend(chain.add_handover(configuration));
+        records.extend((0..2).map(|_| chain.add_block(20_000)));
+        write_records(&mut open_disk(&disk, options).unwrap(), &records);
+        let opened = open_disk(&disk, options).unwrap();
+        assert_eq!(opened.reader.get_first_height(), Height(expected_height));
+    }
+}
+
 #[test]
 fn recurring_outages_do_not_stop_retention() {
     let mut opened = open_disk(&create_disk(), create_options(1_000_000)).unwrap();

@@ -79,6 +79,25 @@ fn new_key_pays_after_every_validator_was_wiped_with_pruned_history() {
     ));
 }
 
+#[test]
+fn validator_is_unsafe_to_restart_until_it_has_fetched_the_sender_index() {
+    let mut network = start_pruned_network(5);
+    network.stop_validator(0, Signal::TERM);
+    // Directories with the names of its temporary files fail every download from height 1 on.
+    network.run_script(
+        "cd validator-0/data && rm senders-* && seq -f senders-0000000001-%010.0f.bin.tmp 9999 | xargs mkdir",
+    );
+    network.start_validators(0..1);
+    let path = "/safez?operation=restart";
+    network.wait_for_probe_failure(0, path, "still fetching the sender index");
+    network.run_script("rmdir validator-0/data/senders-0000000001-*.tmp");
+    wait_until("a restart is safe", || {
+        network
+            .get_http(0, path)
+            .is_some_and(|(code, _)| code == 200)
+    });
+}
+
 /// Member 4 is stopped so that members 1 to 3 cannot fetch the index again before the handover.
 #[test]
 fn change_is_refused_if_index_holders_are_wiped_after_its_proposal() {
