@@ -6,6 +6,7 @@ Nothing is pruned by default, so each validator stopped at `disk_stop_mib`, and 
 **Cause.** There are no fees, and an ordered transfer must be kept until the operator's retention period ends.
 
 **Why it is open.** A hostile lane's transfers are as valid as a busy bank's. While validators keep every block and order at any positive rate, a finite disk fills.
+49 of 150 lanes are guaranteed 21 MB/s of the default budget. Large transfers with random memos store nearly all of that, which is 1.8 TB a day that no compression shrinks.
 Each way out breaks a promise, so none of these was built:
 
 | Option | What it breaks |

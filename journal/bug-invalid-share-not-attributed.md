@@ -12,7 +12,9 @@ Such a subject can get no certificate, so its shares were never checked. They ca
 Once their round accepts no more votes, they are checked with the late votes, and one signer's budget pays: four checks, and then one every 10 s.
 Checking at the round's certificate was rejected, because a slow validator would spend honest peers' budgets on votes that are still arriving.
 
-Checking all of them is not possible: each subject needs pairings of its own, and 49 signers can invent 147 subjects in an ordinary view and over 3,000 in a guarded one.
+Checking all of them is possible, but was rejected. Each subject needs its own hashes to the curve and its own proof, and [one proof](share-arithmetic.md) alone takes 77 to 190 µs.
+49 signers can invent 147 subjects in an ordinary view and over 3,000 in a guarded one, which makes at least 11 to 28 ms and 0.2 to 0.6 s. A whole honest view takes 12 to 29 ms.
+They could cause that work for ever with valid votes, which name nobody, while an unchecked share has no effect.
 So a sender that first spends its budget on valid votes for invented subjects is still not named. P5 states that limit.
 
 ## Cost

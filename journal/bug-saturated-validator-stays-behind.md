@@ -26,16 +26,46 @@ The simulator used to end its floods with the clients' load, which hid this bug.
 
 ## Results
 
-With 16 validators, saturated lanes and links below the budget, 0.3.0 had a lag of 49 s after 60 s. At 45 Mbit/s, every validator now catches up during the flood in three of four seeds.
-In seed 1, the slowest one downloads only 1.2 times the live rate. It reaches the latest block after 76 s, falls behind again, and is still gaining at the deadline. That case had passed by chance on an earlier build, and is now an expected failure.
-The scenario file has 50 Mbit/s instead, where three of three seeds pass with lags of up to 17 s, and 0.3.0 ends a longer run 118 s behind.
-With the first rule, `saturate-lanes` at 150 validators and seed 1 ran for 30 s with a largest lag of 10.6 s. 0.3.0 had reached 9.8 s in a run of half that length. The run of 300 s that first failed was not repeated, and a full core was not run.
+With 16 validators, saturated lanes and links below the budget, 0.3.0 had a lag of 49 s after 60 s. The scenario had been eased from 45 to 50 Mbit/s after a failure, and has 45 again, because the cause was the pause.
+Seeds 1 to 4 catch up during the flood, with lags of up to 18 s. In seed 1, the slowest link carries 1.2 times the rate of blocks. It also passes with six other client rates, 7 to 36 s before the deadline.
+
+With the first rule, `saturate-lanes` at 150 validators and seed 1 ran for 30 s with a largest lag of 10.6 s. 0.3.0 had reached 9.8 s in a run of half that length. The run of 300 s that first failed was not repeated.
+
+On real processes, one run each:
+
+| Case | Result |
+|---|---|
+| Four validators at 10,000 transfers a second. One is killed for 15 s, and then gets 1.1 times the CPU time that it had used. | Ready after 9 s. It later fell up to 15 blocks behind, and caught up again. This run preceded the last two rules. |
+| The same with 0.8 times | Ready after 67 s |
+| The same with 0.4 times | Gaining after 40 s, and still 81 blocks behind after 92 s |
+| Seven validators, 2 MB/s of blocks and paths of 1 MB/s. One is suspended for 4 or 20 s. | Ready after 6 and 28 s, against 8 and 28 s without the last two rules |
+
+The CPU limit was made with SIGSTOP and SIGCONT, on a busy machine.
 
 ## Cost
 
-A paused validator reports no batches, so it counts as a fault for the lanes. One whose link cannot carry the live data still falls behind between pauses. Hostile peers can ignore a pause, within [their limits](bug-snapshot-flood-fills-link.md).
+A paused validator reports no batches, so it counts as a fault for the lanes. Hostile peers can ignore a pause, within [their limits](bug-snapshot-flood-fills-link.md).
+
+## What remains
+
+**A link below the rate of blocks cannot catch up.** In `saturate-lanes` with 7 validators at 4 Mbit/s, blocks carry 77 transfers of about 4.25 KB a second, or 0.33 MB/s.
+The slowest link is always busy, has almost no duplicates, and delivers 0.28 MB/s. Only slowing the quorum could help, and f hostile validators could then do that too.
+That test had passed only because its flood ended, so its change to 8 Mbit/s was needed, but went too far: 6 passes, and is now tested too. At 4 Mbit/s its comparison of medians no longer holds, because the short interval makes receipts faster.
+
+**A link slightly above that rate falls behind after one delay.** The validator fetches batches that are still queued at their owners. Each then arrives twice, which keeps the owners' copies late.
+If quorums need that validator, everyone waits. `saturate-withhold` with 16 validators, 2,000 transfers a second and 40 Mbit/s has a p99 of 18 to 20 s in seeds 0 to 2, although no lane is starved and every transfer gets its receipt.
+Those links have about a 25th of the default budget. With a budget of half the slowest link, as the sizing rule asks, the p99 is 0.8 to 1.2 s.
+
+| Attempt | p99 in seeds 0 to 2, from 18 to 19 s | Verdict |
+|---|---|---|
+| Pause one owner after three late copies on a full link | 15 to 17 s | Too little |
+| The same without a sign of a full link | 12 to 16 s | Too little |
+| Wait for a delivering owner whenever answers are slow | 2.4, 18 and 15 s | Unreliable, and hostile owners could choose that wait. |
 
 ## Tests
 
-`saturated-link.toml` and `saturated-lanes.toml` in `morrow-sim`. `known_issue_link_below_the_live_traffic_falls_behind_again` is expected to fail.
-So is `known_issue_flood_leaves_the_slowest_link_behind`, with links of 4 Mbit/s, which had passed only because its flood ended.
+`saturated-link.toml`, `saturated-lanes.toml`, `link_below_the_rate_of_blocks_catches_up_after_the_flood` and `floods_that_use_their_whole_budget_leave_honest_lanes_their_share` in `morrow-sim`.
+The last one runs the four floods that generated scenarios scale down, and checks that they exceed their guaranteed rate.
+`validator_whose_downloads_time_out_pauses_live_data_until_it_has_caught_up` and `pause_lasts_while_a_short_lag_falls_and_ends_if_it_stays` in `morrow-core`.
+
+`known_issue_flood_leaves_the_slowest_link_behind` and `known_issue_link_below_the_live_traffic_falls_behind_again` are expected to fail.

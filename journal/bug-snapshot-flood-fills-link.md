@@ -24,6 +24,10 @@ The machine was too busy to compare latencies.
 Answers to a validator's earlier process count eight times, which can delay that peer's data after a restart.
 With other messages, 49 peers can still send 87 MB/s of bulk data and 44 MB/s of control messages, which together exceed 1 Gbit/s. Nothing at the receiver stops a host that ignores TCP's window.
 
+Lower limits for each peer cannot close that gap. A link of 1 Gbit/s carries about 117 MB/s of payload, and honest lanes are guaranteed 101/150 of the 64 MB/s budget, or 43 MB/s. That leaves 1.51 MB/s for each of 49 peers, before any honest vote.
+A busy honest peer can need as much: 0.92 MB/s of whole batches, 0.43 MB/s of forwarded shards and 0.15 MB/s of statements. Trimming the limits by 5% would pass the test and still leave no room for honest data, so they are unchanged.
+A fix needs a fair share of one limit for all peers, which was not built. Until then, a link needs about 1.6 Gbit/s to be safe from this.
+
 ## Tests
 
 `hostile_peers_cannot_fill_a_link_within_their_limits`, which covers the bulk channel, `unrequested_answer_delays_the_next_read` and `requested_answers_do_not_count_toward_the_rate_limit` in `morrow-node`.
