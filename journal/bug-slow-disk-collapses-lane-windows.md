@@ -15,7 +15,7 @@ A threshold above the lowest recent delay was rejected, because empty blocks nee
 
 ## Cost
 
-Full links of at most f validators narrow no window, even if [every block needs them](bug-large-memos-unanswered.md). A busy processor beside a slow disk still causes the refusals.
+Full links of at most f validators narrow no window, so those that [every block needs](bug-large-memos-unanswered.md) report their queue themselves. A busy processor beside a slow disk still causes the refusals.
 
 ## Test
 

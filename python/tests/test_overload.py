@@ -75,6 +75,7 @@ class VirtualNetwork:
         self.step = self.submitted_count = 0
         # From a block's cut to its receipts.
         self.commit_delay_s = 0.25
+        self.is_stalled = False
         self.censors: set[int] = set()
         self.free_at = [0.0] * VALIDATOR_COUNT
         self.calls_by_step = defaultdict[int, list[VirtualCall]](list)
@@ -102,7 +103,7 @@ class VirtualNetwork:
         now = self.get_time()
         if index in self.censors:
             due_at, answer = now + timeout_s, None
-        elif self.free_at[index] > now + MAX_QUEUE_S:
+        elif self.is_stalled or self.free_at[index] > now + MAX_QUEUE_S:
             due_at, answer = now, proto.TransferResult(busy=proto.Busy())
         else:
             self.free_at[index] = max(self.free_at[index], now) + 1 / LANE_RATE
@@ -171,6 +172,15 @@ def test_overload_in_bursts_is_shed(network: VirtualNetwork) -> None:
         network.run_load(1, 1500)
         network.run_load(4, 0)
     assert network.get_longest_wait_s() < 12
+
+
+def test_overload_that_ends_in_a_short_stall_leaves_no_backlog(network: VirtualNetwork) -> None:
+    network.run_load(8, 800)
+    network.is_stalled = True
+    network.run_load(5, 800)
+    network.is_stalled = False
+    network.run_load(4, 800)
+    assert network.get_longest_wait_s() < 3
 
 
 def test_censor_does_not_hide_an_overload_in_which_every_receipt_is_late(

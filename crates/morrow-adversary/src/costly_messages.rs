@@ -110,6 +110,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     },
     |_| Message::PauseLiveData(true),
     |_| Message::BatchPending(0),
+    |_| Message::SequencingLate,
 ];
 
 /// Real values that a member has seen.

@@ -1,16 +1,32 @@
 //! Open bugs. Each test asserts a promise that does not hold yet; the README lists them.
 
-use morrow_sim::{Report, Scenario, run};
+use std::sync::LazyLock;
+
+use morrow_sim::{Check, Report, Scenario, run};
 
 fn run_scenario(text: &str) -> Report {
     run(&Scenario::from_toml(text).unwrap()).unwrap()
 }
 
+/// The failed checks of a scenario that two tests share.
+static SLOW_PROCESSOR_FAILURES: LazyLock<Vec<Check>> = LazyLock::new(|| {
+    let report = run_scenario(include_str!("known_issues/slow-processors.toml"));
+    report.violations.iter().map(|it| it.check).collect()
+});
+
+#[test]
+fn overload_of_slow_processors_gives_every_transfer_an_outcome() {
+    let failures = &*SLOW_PROCESSOR_FAILURES;
+    assert!(
+        failures.iter().all(|check| *check == Check::NotCaughtUp),
+        "{failures:?}"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_slow_processors_hold_transfers_without_an_outcome() {
-    let report = run_scenario(include_str!("known_issues/slow-processors.toml"));
-    assert!(report.violations.is_empty(), "known issue");
+fn known_issue_slowest_processor_is_still_behind_after_an_overload() {
+    assert!(SLOW_PROCESSOR_FAILURES.is_empty(), "known issue");
 }
 
 #[test]
@@ -25,13 +41,6 @@ fn known_issue_link_below_the_live_traffic_falls_behind_again() {
         report.violations.is_empty() && report.service.max_durable_lag_ms < 5_000.0,
         "known issue"
     );
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_overload_under_attack_is_not_shed() {
-    let report = run_scenario(include_str!("known_issues/large-memos.toml"));
-    assert!(report.violations.is_empty(), "known issue");
 }
 
 #[test]

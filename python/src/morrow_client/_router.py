@@ -102,6 +102,10 @@ class Router:
         self._dip_size = self._dip_period_count = 0
         # Whether a transfer of the current period had already waited for a whole period.
         self._has_standing_queue = False
+        # Whether one was already overdue at the latest block, so that no stall explains its wait.
+        self._has_overdue_queue = False
+        # Whether one was shed. Such a load will not drain the backlog of a stall either.
+        self._has_shed = False
         # For this many more periods, a late block shows a slow network instead of a new stall.
         self._slow_period_count = 0
 
@@ -117,6 +121,7 @@ class Router:
 
     def record_shedding(self) -> None:
         """Call before the transfer's `record_outcome`."""
+        self._has_shed = True
         self._backlog_growth += 1
 
     def record_submission(self) -> None:
@@ -255,6 +260,7 @@ class Router:
         """Call for each transfer that no validator holds."""
         self._update_estimates(now)
         self._has_standing_queue |= now > submitted_at + self.attempt_timeout_s / 2
+        self._has_overdue_queue |= self._progress_at > submitted_at + self.attempt_timeout_s
 
     def is_excess(self, now: float, submitted_at: float) -> bool:
         """Returns whether a transfer that no validator holds is the excess of an overload."""
@@ -273,7 +279,10 @@ class Router:
             return
         was_saturated = self._blocked_at > self._period_started_at
         is_stalled = self._is_stalled(now)
-        may_be_overload = was_saturated and (not is_stalled or self._slow_period_count > 0)
+        is_short_stall = now < self._progress_at + _STALE_FACTOR * self.attempt_timeout_s
+        was_overloaded = self._has_shed or (self._has_overdue_queue and is_short_stall)
+        is_new_stall = is_stalled and self._slow_period_count == 0 and not was_overloaded
+        may_be_overload = was_saturated and not is_new_stall
         if may_be_overload and self._backlog_growth > self._dip_size:
             self._growth_period_count += 1
             self._dip_size = self._dip_period_count = 0
@@ -289,7 +298,7 @@ class Router:
             _MIN_GROWTH_PERIODS if is_stalled else max(self._slow_period_count - 1, 0)
         )
         self._period_started_at, self._backlog_growth = now, 0
-        self._has_standing_queue = False
+        self._has_standing_queue = self._has_overdue_queue = self._has_shed = False
 
     def _get_queue_state(self, now: float, position: int) -> QueueState:
         """A validator that never answers would take all the excess, so it gets only probes."""

@@ -172,6 +172,9 @@ impl<C> Submitter<C> {
             .in_flight
             .map_or(now, |attempt| attempt.sent_at);
         self.retry(now, tag, UnknownCause::Busy(reason));
+        if reason == BusyReason::Overloaded {
+            self.record_refused_transfer(now, tag);
+        }
         // An id from the future is a property of that transfer, which must not hold up the others.
         let horizon = now + Duration::from_millis(self.network.parameters.transfer_lifetime_ms);
         if reason != BusyReason::TooEarly || self.pending[&tag].expires_at <= horizon {

@@ -32,6 +32,10 @@ impl<C> Submitter<C> {
             self.update_backlog(now);
             self.record_progress(now);
         }
+        if height == self.known_height {
+            // Whichever copy was ordered, it was sent no earlier than that.
+            (self.late_frontier).record_delivery(now, self.pending[&tag].submitted_at);
+        }
         let awaited = self.end_attempt(tag).filter(|it| it.validator == from);
         let timeout = self.config.attempt_timeout;
         if now >= self.pending[&tag].submitted_at + STALE_FACTOR * timeout
@@ -91,14 +95,16 @@ impl<C> Submitter<C> {
     }
 
     /// Credits the contested receipts that arrived by `cutoff` and had no duplicate.
-    pub(super) fn confirm_contested_receipts(&mut self, cutoff: Duration) {
+    pub(super) fn confirm_contested_receipts(&mut self, now: Duration, cutoff: Duration) {
         while let Some((_, tag)) = self
             .contested_order
             .pop_front_if(|(time, _)| *time <= cutoff)
         {
-            if let Some(receipt) = self.contested.remove(&tag)
-                && self.credit_attempt(receipt.received_at, receipt.attempt)
-            {
+            let Some(receipt) = self.contested.remove(&tag) else {
+                continue;
+            };
+            (self.late_frontier).record_delivery(now, receipt.attempt.sent_at);
+            if self.credit_attempt(receipt.received_at, receipt.attempt) {
                 self.frontier
                     .confirm_delivery(receipt.received_at, receipt.attempt.sent_at);
             }

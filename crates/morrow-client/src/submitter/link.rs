@@ -51,6 +51,10 @@ pub struct Link {
     pub evicted_before: Duration,
     /// It left transfers unanswered while others delivered later ones, and has delivered none since.
     pub has_withheld: bool,
+    /// Such a validator may never refuse, and would take all the excess. While this is set, it counts
+    /// as full, except for one transfer at a time from `next_probe_at` on.
+    pub is_limited_to_probes: bool,
+    next_probe_at: Duration,
     /// The number of new transfers that will skip it, to compare it with other validators.
     pub bypass_count: u32,
     bypassed_at: Duration,
@@ -86,6 +90,8 @@ impl Link {
             queued_copies: BTreeSet::new(),
             evicted_before: Duration::ZERO,
             has_withheld: false,
+            is_limited_to_probes: false,
+            next_probe_at: Duration::ZERO,
             bypass_count: 0,
             bypassed_at: Duration::ZERO,
             contested_at: Duration::ZERO,
@@ -128,6 +134,8 @@ impl Link {
 
     pub fn has_capacity(&self, now: Duration) -> bool {
         self.pacer.get_queue_state(now) != QueueState::Full
+            && (!self.is_limited_to_probes
+                || (self.in_flight_count == 0 && now >= self.next_probe_at))
     }
 
     pub fn has_delivered_within(&self, now: Duration, period: Duration) -> bool {
@@ -208,6 +216,10 @@ impl Link {
         });
         self.suspension_count = self.suspension_count.saturating_add(1);
         true
+    }
+
+    pub fn record_withholding(&mut self, next_probe_at: Duration) {
+        (self.has_withheld, self.next_probe_at) = (true, next_probe_at);
     }
 
     /// Records the receipt of a newly ordered transfer.

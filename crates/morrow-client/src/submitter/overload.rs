@@ -12,7 +12,12 @@
 
 use std::time::Duration;
 
+use morrow_api::BusyReason;
+
 use super::Submitter;
+use super::link::Link;
+use super::timers::STALE_FACTOR;
+use crate::{Outcome, UnknownCause};
 
 /// The backlog is compared with its previous size at most this many times per attempt timeout.
 const PERIODS_PER_TIMEOUT: u32 = 2;
@@ -55,6 +60,8 @@ pub struct Backlog {
     blocked_at: Option<Duration>,
     /// Whether such a transfer of the current period had already waited for a whole period.
     has_standing_queue: bool,
+    /// Whether one was already overdue at the latest block, so that no stall explains its wait.
+    has_overdue_queue: bool,
     period_started_at: Duration,
     /// The size of the backlog at that time.
     initial_count: usize,
@@ -115,6 +122,31 @@ impl<C> Submitter<C> {
         {
             self.backlog.blocked_at = Some(now);
             self.backlog.has_standing_queue |= now > submitted_at + self.get_backlog_period();
+            self.backlog.has_overdue_queue |=
+                self.progress_at > submitted_at + self.config.attempt_timeout;
+        }
+    }
+
+    /// Slow validators refuse so late that the excess is always in flight, and none seems full. A refused
+    /// transfer therefore counts as blocked if it is overdue, most receipts are late, and an honest
+    /// validator has refused recently.
+    pub(super) fn record_refused_transfer(&mut self, now: Duration, tag: u64) {
+        let timeout = self.config.attempt_timeout;
+        let has_refused = |link: &&Link| {
+            link.pacer
+                .has_refused_within(now, SATURATION_MEMORY * timeout)
+        };
+        if now > self.pending[&tag].submitted_at + timeout
+            && !self.was_blocked_within(now, self.get_tick_interval())
+            && !self.lateness.has_spare_capacity()
+            && !self.is_stalled(now)
+            && self.links.iter().filter(has_refused).count()
+                >= self
+                    .network
+                    .get_honest_threshold()
+                    .min(self.config.validators.len())
+        {
+            self.record_blocked_transfer(now, tag);
         }
     }
 
@@ -130,19 +162,30 @@ impl<C> Submitter<C> {
             backlog.initial_count + backlog.dip_size,
         );
         let (is_stalled, count) = (self.is_stalled(now), backlog.growth_period_count);
-        let may_be_overload = backlog.blocked_at >= Some(backlog.period_started_at)
-            && (!is_stalled || backlog.slow_period_count > 0);
-        let (growth_period_count, dip_size, dip_period_count) = match may_be_overload {
+        // A load that was too high before a stall will not drain that stall's backlog either.
+        let is_short_stall = now < self.progress_at + STALE_FACTOR * self.config.attempt_timeout;
+        let was_overloaded =
+            backlog.shed_count > 0 || (backlog.has_overdue_queue && is_short_stall);
+        let is_new_stall = is_stalled && backlog.slow_period_count == 0 && !was_overloaded;
+        let was_blocked = backlog.blocked_at >= Some(backlog.period_started_at);
+        // Once the excess is shed, nothing is blocked until late refusals return.
+        let may_dip = (was_blocked || count >= MIN_GROWTH_PERIODS)
+            && backlog.dip_period_count < MAX_DIP_PERIODS;
+        let (growth_period_count, dip_size, dip_period_count) = match was_blocked {
+            _ if is_new_stall => (0, 0, 0),
             true if size > peak_size => (count.saturating_add(1), 0, 0),
             true if backlog.has_standing_queue => (count, peak_size - size, 0),
-            true if backlog.dip_period_count < MAX_DIP_PERIODS => {
-                (count, peak_size - size, backlog.dip_period_count + 1)
-            }
+            _ if may_dip => (
+                count,
+                peak_size.saturating_sub(size),
+                backlog.dip_period_count + 1,
+            ),
             _ => (0, 0, 0),
         };
         self.backlog = Backlog {
             blocked_at: backlog.blocked_at,
             has_standing_queue: false,
+            has_overdue_queue: false,
             period_started_at: now,
             initial_count: self.pending.len(),
             shed_count: 0,
@@ -156,21 +199,43 @@ impl<C> Submitter<C> {
         };
     }
 
-    /// Returns whether the waiting transfer `tag` is the excess of a lasting overload. Validators
-    /// must still be full, or late refusals alone could keep the client shedding. A transfer that a
-    /// validator holds is kept, because it may still be ordered.
-    pub(super) fn is_excess(&self, now: Duration, tag: u64) -> bool {
-        let (pending, max_wait) = (
-            &self.pending[&tag],
-            MAX_OVERLOAD_WAIT * self.get_delay_bound(),
-        );
-        let burst_wait = self.load_pauses.forgotten_at.saturating_sub(now) * PAUSE_WAIT_FACTOR
-            / PAUSE_MEMORY_FACTOR;
-        self.config.sheds_overload
+    /// Returns the latest submission time of the excess, during a lasting overload. Validators must
+    /// still be full, or late refusals alone could keep the client shedding.
+    fn get_excess_cutoff(&self, now: Duration) -> Option<Duration> {
+        let max_wait = MAX_OVERLOAD_WAIT * self.get_delay_bound();
+        let is_shedding = self.config.sheds_overload
             && self.backlog.growth_period_count >= MIN_GROWTH_PERIODS
             && self.was_blocked_within(now, max_wait)
-            && !self.is_stalled(now)
-            && now >= pending.submitted_at + max_wait + burst_wait
-            && pending.other_holders.is_empty()
+            && !self.is_stalled(now);
+        let pause_memory =
+            is_shedding.then(|| self.load_pauses.forgotten_at.saturating_sub(now))?;
+        now.checked_sub(max_wait + pause_memory * PAUSE_WAIT_FACTOR / PAUSE_MEMORY_FACTOR)
+    }
+
+    /// Returns whether the waiting transfer `tag` is the excess of a lasting overload. One that a
+    /// validator holds is kept, because it may still be ordered, unless that validator withholds.
+    pub(super) fn is_excess(&self, now: Duration, tag: u64) -> bool {
+        let pending = &self.pending[&tag];
+        Some(pending.submitted_at) <= self.get_excess_cutoff(now)
+            && (pending.other_holders.iter()).all(|it| self.links[it.as_usize()].has_withheld)
+    }
+
+    /// Sheds all the excess, also behind an older transfer that is kept.
+    pub(super) fn shed_excess(&mut self, now: Duration) {
+        let cutoff = self.get_excess_cutoff(now);
+        let tags = (self.waiting.iter().copied())
+            .take_while(|tag| Some(self.pending[tag].submitted_at) <= cutoff)
+            .filter(|tag| self.is_excess(now, *tag));
+        for tag in Vec::from_iter(tags) {
+            self.shed_transfer(tag);
+        }
+    }
+
+    pub(super) fn shed_transfer(&mut self, tag: u64) {
+        self.backlog.shed_count += 1;
+        self.finish(
+            tag,
+            Outcome::Unknown(UnknownCause::Busy(BusyReason::Overloaded)),
+        );
     }
 }

@@ -9,7 +9,7 @@ use super::link::{Attempt, Link};
 use super::pacer::QueueState;
 use super::timers::STALE_FACTOR;
 use super::{InFlight, Output, Pending, Submitter};
-use crate::{Outcome, UnknownCause};
+use crate::UnknownCause;
 
 /// A transfer is retried without delay until it has had this many attempts.
 const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
@@ -90,9 +90,7 @@ impl<C> Submitter<C> {
     pub(super) fn send_next_waiting(&mut self, now: Duration) {
         while let Some(&tag) = self.waiting.first() {
             if self.is_excess(now, tag) {
-                let cause = UnknownCause::Busy(BusyReason::Overloaded);
-                self.backlog.shed_count += 1;
-                return self.finish(tag, Outcome::Unknown(cause));
+                return self.shed_transfer(tag);
             }
             if self.is_blocked {
                 return;
@@ -176,18 +174,10 @@ impl<C> Submitter<C> {
         if untried.is_some() {
             return untried;
         }
-        // A suspended validator that never answers always has capacity, and would take all the excess.
-        let is_overloaded = !self.is_majority_suspended()
-            && self.links.iter().any(|link| {
-                self.is_healthy(now, link)
-                    && !link.has_capacity(now)
-                    && link.has_delivered_within(now, STALE_FACTOR * self.config.attempt_timeout)
-            });
         let find_open = |is_tried: bool| {
             self.find_next(|index, link| {
                 !pending.expired_by.contains(index)
                     && pending.tried.contains(index) == is_tried
-                    && !(is_overloaded && link.is_suspended() && link.has_withheld)
                     && self.is_open(now, link)
             })
         };

@@ -12,7 +12,7 @@ use morrow_api::HEARTBEAT_INTERVAL;
 use morrow_types::ValidatorIndex;
 
 use super::Submitter;
-use super::link::Link;
+use super::link::{Attempt, Link};
 use crate::{Outcome, UnknownCause};
 
 /// An overtaken validator that still delivers older transfers keeps one for this many attempt
@@ -108,7 +108,7 @@ impl LatenessCounts {
     }
 
     /// Returns whether most receipts are on time, which shows capacity for resends.
-    fn has_spare_capacity(&self) -> bool {
+    pub fn has_spare_capacity(&self) -> bool {
         self.on_time > self.late + Self::MIN_ON_TIME
     }
 }
@@ -139,9 +139,10 @@ impl<C> Submitter<C> {
         let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound());
         self.frontier.confirm_receipts(cutoff);
         (self.late_frontier).confirm_receipts(now.saturating_sub(self.config.attempt_timeout));
-        self.confirm_contested_receipts(cutoff);
+        self.confirm_contested_receipts(now, cutoff);
         self.compare_validators(now);
         self.finish_timed_out(now);
+        self.shed_excess(now);
         let has_healthy = self.links.iter().any(|link| self.is_healthy(now, link));
         while let Some(&(_, tag)) = self.delayed.first().filter(|(due_at, _)| *due_at <= now) {
             self.delayed.pop_first();
@@ -157,6 +158,21 @@ impl<C> Submitter<C> {
                 has_healthy && !self.links[index].is_responsive(now, self.config.silence_timeout);
             self.retry_overdue(now, validator, is_silent);
             self.send_queued_copies(now, validator);
+        }
+        self.limit_withholding_validators(now);
+    }
+
+    /// Limits those that have withheld transfers to probes, as long as another validator delivers.
+    fn limit_withholding_validators(&mut self, now: Duration) {
+        let period = BACKLOG_TIMEOUT_FACTOR * self.config.attempt_timeout;
+        let is_any_delivering = self.links.iter().any(|link| {
+            link.has_delivered_within(now, period)
+                && !link.has_withheld
+                && link.is_ready
+                && self.is_usable(now, link)
+        });
+        for link in &mut self.links {
+            link.is_limited_to_probes = link.has_withheld && is_any_delivering;
         }
     }
 
@@ -184,7 +200,7 @@ impl<C> Submitter<C> {
                     true if self.lateness.has_spare_capacity() => RetryAction::ResendAll,
                     true if self.budgets.speculative.take_token() => RetryAction::ResendOne,
                     true => RetryAction::Wait,
-                    false => self.evaluate_attempt(now, validator, attempt.sent_at),
+                    false => self.evaluate_attempt(now, validator, attempt),
                 };
                 match action {
                     RetryAction::Wait => return,
@@ -203,12 +219,25 @@ impl<C> Submitter<C> {
         }
     }
 
+    /// Returns whether other validators have delivered much later transfers than one of `sent_at`,
+    /// whose validator `is_delivering` or not. Late receipts count, since an overload may have no others.
+    fn is_withheld(&self, now: Duration, sent_at: Duration, is_delivering: bool) -> bool {
+        let timeout = self.config.attempt_timeout;
+        let margin = match is_delivering {
+            true => STALE_FACTOR * timeout,
+            false => BACKLOG_MARGIN * self.get_delay_bound(),
+        };
+        now >= sent_at + STALE_FACTOR * timeout
+            && self.late_frontier.confirmed_sent_at > sent_at + margin
+            && !self.is_stalled(now)
+    }
+
     /// Evaluates the oldest attempt at `validator`. It may suspend the validator or charge the budget.
     fn evaluate_attempt(
         &mut self,
         now: Duration,
         validator: ValidatorIndex,
-        sent_at: Duration,
+        Attempt { tag, sent_at, .. }: Attempt,
     ) -> RetryAction {
         let timeout = self.config.attempt_timeout;
         // A validator with a backlog has receipts in every block in which others have them.
@@ -223,12 +252,28 @@ impl<C> Submitter<C> {
         let is_omitted = !is_backlog
             && self.lateness.has_spare_capacity()
             && self.frontier.confirmed_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
-        if (now < sent_at + timeout && !is_omitted) || (is_backlog && self.is_saturated(now)) {
+        if now < sent_at + timeout && !is_omitted {
+            return RetryAction::Wait;
+        }
+        let is_delivering =
+            self.links[validator.as_usize()].has_delivered_within(now, STALE_FACTOR * timeout);
+        if self.is_withheld(now, sent_at, is_delivering) {
+            self.links[validator.as_usize()].record_withholding(now + STALE_FACTOR * timeout);
+            // Resending a queue that moves would only duplicate it, but an overload sheds it.
+            if !is_delivering || self.is_excess(now, tag) {
+                return RetryAction::ResendAll;
+            }
+        }
+        if is_backlog && self.is_saturated(now) {
             return RetryAction::Wait;
         }
         let margin = if is_backlog { BACKLOG_MARGIN } else { 1 };
         if self.frontier.confirmed_sent_at > sent_at + margin * self.get_delay_bound() {
             self.suspend(now, validator, sent_at, false);
+            // While all others are full, a transfer would otherwise return to it before it is stale.
+            if !is_backlog && self.pending[&tag].other_holders.contains(&validator) {
+                self.links[validator.as_usize()].record_withholding(now + STALE_FACTOR * timeout);
+            }
             let is_faster =
                 |link: &Link| link.on_time_sent_at > sent_at && self.is_healthy(now, link);
             if self.lateness.has_spare_capacity() && self.links.iter().any(is_faster) {
@@ -245,17 +290,6 @@ impl<C> Submitter<C> {
             }
         }
         if now >= sent_at + STALE_FACTOR * timeout {
-            // In an overload no receipt may be on time. A validator that neither orders nor refuses
-            // would then take the whole excess.
-            if self.late_frontier.confirmed_sent_at
-                > sent_at + BACKLOG_MARGIN * self.get_delay_bound()
-                && !self.is_stalled(now)
-                && !self.links[validator.as_usize()]
-                    .has_delivered_within(now, STALE_FACTOR * timeout)
-            {
-                self.links[validator.as_usize()].has_withheld = true;
-                return RetryAction::ResendAll;
-            }
             self.links[validator.as_usize()].schedule_bypass(now, timeout);
         }
         let is_allowed = match is_backlog {

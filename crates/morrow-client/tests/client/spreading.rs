@@ -245,6 +245,50 @@ fn censors_do_not_hide_an_overload_in_which_every_receipt_is_late() {
     );
 }
 
+/// Late receipts suspend most honest validators too, so the censors are not avoided for that.
+#[test]
+fn overload_leaves_no_transfer_with_censors() {
+    let mut model = create_model(16);
+    (model.commit_ms, model.refusal_delay_ms) = (2500, 500);
+    model.behaviors[11..].fill(Behavior::Censor);
+    model.run_load(20, 100 * LANE_RATE, |_| 0);
+    model.run_load(10, 0, |_| 0);
+    let outcome_count = (model.latencies_ms.len() + model.refusals_ms.len()) as u64;
+    assert_eq!(outcome_count, model.submitted_count);
+}
+
+#[test]
+fn validator_that_never_refuses_does_not_keep_taking_the_excess() {
+    let mut model = create_model(16);
+    model.behaviors[15] = Behavior::UnboundedQueue;
+    model.run_load(10, 24 * LANE_RATE, |_| 0);
+    let previous_count = model.send_counts[15];
+    model.run_load(20, 24 * LANE_RATE, |_| 0);
+    assert!(model.send_counts[15] < previous_count + 100);
+    model.run_load(10, 0, |_| 0);
+    let outcome_count = (model.latencies_ms.len() + model.refusals_ms.len()) as u64;
+    assert_eq!(outcome_count, model.submitted_count);
+}
+
+#[test]
+fn overload_is_shed_although_the_excess_is_always_in_flight() {
+    let mut model = create_model(31);
+    (model.lane_rate, model.commit_ms, model.refusal_delay_ms) = (5, 2500, 2000);
+    model.run_load(20, 600, |_| 0);
+    model.run_load(15, 0, |_| 0);
+    let outcome_count = (model.latencies_ms.len() + model.refusals_ms.len()) as u64;
+    assert_eq!(outcome_count, model.submitted_count);
+}
+
+#[test]
+fn overload_that_ends_in_a_short_stall_leaves_no_backlog() {
+    let mut model = Model::with_shedding(4, true);
+    (model.lane_capacity, model.stall_ms) = (50, 10_000..13_000);
+    model.run_load(14, 2000, |_| 0);
+    model.finish();
+    assert!(model.get_latency_ms(0, 1.0) < 8000);
+}
+
 #[test]
 fn small_lasting_excess_is_shed() {
     let mut model = create_model(16);

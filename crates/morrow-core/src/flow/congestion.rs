@@ -3,13 +3,17 @@
 //! The base windows that receivers allow can hold many seconds of work for slow links or machines.
 //! An owner therefore uses less, and narrows its window further when a batch or a block is late. The
 //! excess of an overload is then refused, instead of waiting in queues until its lease ends.
+//!
+//! A batch leaves that window once it is proposable, but can still queue at validators that a durable
+//! block needs. While blocks wait for those, the *pending limit* bounds all that is not durable.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use morrow_types::{MAX_TRANSFER_BYTES, ValidatorIndex, View};
+use morrow_types::{DurableBlock, MAX_TRANSFER_BYTES, ValidatorIndex, View};
 
 use super::cost::Charge;
+use super::pending_batches::PendingBatches;
 use crate::io::Io;
 use crate::policy::flow::{MAX_DELIVERY_DELAY, MIN_CONGESTION_DELAY};
 
@@ -24,6 +28,11 @@ const FINALITY_LAG_VIEWS: u64 = 3;
 
 /// For how many congestion delays a sign of a queue counts.
 const QUEUEING_MEMORY: u32 = 10;
+/// The same for a report of late sequencing, which its sender repeats.
+const LATE_SEQUENCING_MEMORY: u32 = 2;
+/// For how many congestion delays the pending limit outlasts a late block. Otherwise the clients'
+/// backlogs would refill the queue whenever the limit has shortened it.
+const PENDING_LIMIT_MEMORY: u32 = 3;
 
 pub(crate) struct CongestionWindow {
     cost: usize,
@@ -38,6 +47,9 @@ pub(crate) struct CongestionWindow {
     queueing_until: Duration,
     /// When each peer last acknowledged a probe late.
     late_probes: BTreeMap<ValidatorIndex, Duration>,
+    late_sequencing_until: Duration,
+    pending_limit_until: Duration,
+    pub pending_batches: PendingBatches,
 }
 
 /// Returns the wait of a batch or a submission that shows congestion.
@@ -73,6 +85,9 @@ impl CongestionWindow {
             durable_view: View(0),
             queueing_until: Duration::ZERO,
             late_probes: BTreeMap::new(),
+            late_sequencing_until: Duration::ZERO,
+            pending_limit_until: Duration::ZERO,
+            pending_batches: PendingBatches::default(),
         }
     }
 
@@ -126,9 +141,44 @@ impl CongestionWindow {
         }
     }
 
-    pub fn record_durability(&mut self, view: View) {
+    pub fn record_durability(&mut self, io: &Io, block: &DurableBlock) {
+        let view = block.certified.header.view;
         self.durable_view = view;
         self.finalizations.retain(|(other, _)| *other > view);
+        if let Some(index) = block.lane_indexes.get(io.index.as_usize()) {
+            self.pending_batches.release_batches(io, *index);
+        }
+    }
+
+    /// One report suffices, because a quorum needs every honest validator if f others are silent. A
+    /// false one has an effect only while a block is late, which takes over f validators.
+    pub fn record_late_sequencing(&mut self, io: &Io) {
+        self.late_sequencing_until = io.now + get_congestion_delay(io) * LATE_SEQUENCING_MEMORY;
+    }
+
+    /// Starts or extends the pending limit if a block is late because of a queue.
+    pub fn update_pending_limit(&mut self, io: &Io) {
+        if io.now < self.late_sequencing_until.max(self.queueing_until) && self.is_entry_late(io, 0)
+        {
+            self.pending_limit_until = io.now + get_congestion_delay(io) * PENDING_LIMIT_MEMORY;
+        }
+    }
+
+    /// Returns the limit on the bytes of the own batches that are not durable, while there is one.
+    pub fn get_pending_limit(&self, io: &Io) -> Option<usize> {
+        (io.now < self.pending_limit_until)
+            .then(|| self.min_cost + self.pending_batches.estimate_durable_bytes(io))
+    }
+
+    /// Returns whether the pending limit allows further batches of `byte_count`.
+    pub fn fits_pending_limit(&self, io: &Io, byte_count: usize) -> bool {
+        (self.get_pending_limit(io))
+            .is_none_or(|limit| self.pending_batches.count_bytes() + byte_count <= limit)
+    }
+
+    /// Returns whether the window is narrowed, or has a pending limit.
+    pub fn is_congested(&self, io: &Io) -> bool {
+        self.is_narrowed() || io.now < self.pending_limit_until
     }
 
     fn is_entry_late(&self, io: &Io, index: usize) -> bool {

@@ -239,10 +239,11 @@ impl LaneBudgets {
     /// Returns the cost that the own lane may have in batches that are not proposable. It ties
     /// the owner to the speed of the real links and machines, if they are slower than the budget.
     pub fn get_own_window(&self, io: &Io) -> usize {
-        match self.congestion_window.is_log_late(io) {
+        let cost = match self.congestion_window.is_log_late(io) {
             true => self.congestion_window.get_cost(),
             false => self.congestion_window.get_cost() + self.get_delivered_cost(io, io.index),
-        }
+        };
+        (self.congestion_window.get_pending_limit(io)).map_or(cost, |limit| limit.min(cost))
     }
 
     /// Returns whether the own lane may add a batch of `cost`. While the log is late, its batches stay

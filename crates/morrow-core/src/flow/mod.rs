@@ -7,6 +7,7 @@
 //! - `allocation` divides the network's data budget among the lanes.
 //! - `lane_budgets` applies each lane's rate, window and share of memory.
 //! - `congestion` narrows the own lane's window while its batches are late.
+//! - `pending_batches` measures how fast the own batches become durable.
 //! - `submissions` holds the transfers that wait for the own lane's budget.
 //! - `peer_budgets` charges every message to its sender, and paces the answers.
 
@@ -17,6 +18,7 @@ mod lane_budgets;
 mod limits;
 
 mod peer_budgets;
+mod pending_batches;
 mod submissions;
 
 pub(crate) use self::congestion::get_congestion_delay;

@@ -37,6 +37,8 @@ pub enum Behavior {
     SlowLane,
     /// It holds each submission for this many milliseconds, and never says `busy`.
     Lagging(u64),
+    /// It orders one submission a second, and never says `busy`.
+    UnboundedQueue,
     /// It drops the submissions of the last 2 s of every 12 s.
     IntermittentCensor,
     /// It drops one submission in ten.
@@ -328,6 +330,12 @@ impl Model {
             Behavior::Delaying => return lane.push_back((self.now_ms + DELAY_MS, tag, transfer)),
             Behavior::Lagging(lag_ms) => {
                 return lane.push_back((self.now_ms + lag_ms, tag, transfer));
+            }
+            Behavior::UnboundedQueue => {
+                let due_ms = lane
+                    .back()
+                    .map_or(self.now_ms, |(due_ms, ..)| due_ms + 1000);
+                return lane.push_back((due_ms, tag, transfer));
             }
             Behavior::IntermittentCensor if self.now_ms % 12_000 >= 10_000 => return,
             Behavior::SelectiveCensor if self.send_counts[from.as_usize()].is_multiple_of(10) => {
