@@ -54,7 +54,9 @@ pub fn read_pem_text(path: &Path) -> Result<String, FileError> {
     let text = read_text_file(path)?;
     let parts = text.split(BOUNDARY).map(|part| {
         let part = part.trim_end_matches([' ', '\t', '\u{feff}']);
-        [part, if part.ends_with("-----") { "\n" } else { "" }].concat()
+        let last_line = part.rsplit('\n').next().unwrap_or_default();
+        let follows_section = last_line.starts_with("-----END ") && last_line.ends_with("-----");
+        [part, if follows_section { "\n" } else { "" }].concat()
     });
     Ok(Vec::from_iter(parts).join(BOUNDARY))
 }
@@ -149,6 +151,16 @@ mod tests {
         let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
         let text = format!("\u{feff}{}\r\n", genesis.to_json().replace('\n', "\r\n"));
         assert_eq!(load_bytes(text.as_bytes()).unwrap(), genesis);
+    }
+
+    #[test]
+    fn pem_boundary_after_a_comment_stays_disabled() {
+        let (file, text) = (
+            tempfile::NamedTempFile::new().unwrap(),
+            "#----------BEGIN CERTIFICATE-----",
+        );
+        std::fs::write(&file, text).unwrap();
+        assert_eq!(read_pem_text(file.path()).unwrap(), text);
     }
 
     #[test]

@@ -178,6 +178,11 @@ impl BorshDeserialize for ValidatorSet {
         {
             *word = u64::deserialize_reader(reader)?;
         }
+        if words[..word_count].last() == Some(&0) {
+            return Err(std::io::Error::other(
+                "a validator set ends with an empty word",
+            ));
+        }
         Ok(Self::from_words(words))
     }
 }
@@ -189,5 +194,18 @@ impl FromIterator<ValidatorIndex> for ValidatorSet {
             set.insert(index);
         }
         set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validator_set_has_one_encoding() {
+        for (words, expected) in [(&[][..], true), (&[0, 1], true), (&[1u64, 0], false)] {
+            let result = borsh::from_slice::<ValidatorSet>(&borsh::to_vec(words).unwrap());
+            assert_eq!(result.is_ok(), expected, "words={words:?}");
+        }
     }
 }
