@@ -25,6 +25,9 @@ and add twice the longest recent one to the wait after which a transfer is shed.
 | Bursts 1 s apart at 150%, an excess of 40,000 | 77,080 shed | 37,050 |
 | Bursts 5 s apart at 150%, for 40 s | None shed, slowest receipt after 25 s | 32,910 shed, 10 s |
 
+The finder's script was lost. A rebuilt one with four patterns of bursts failed in 4 of 8 runs before the fix, and in 3 of 16 after it. Those three ran at one moment beside an overloaded network of 31 validators,
+and their receipts took 7 to 9 s instead of about 2 s, so the capacity was probably below the load for a while.
+
 Two options were rejected without being built. A reset whenever nothing waits would also end the shedding of a real overload after each large block.
 A longer fixed wait would add itself to the latency of every overload.
 

@@ -38,8 +38,17 @@ Shrinking the window to its minimum as well gave 131,852 receipts against 135,97
 
 Seeds 1 to 4 of that scenario now leave no transfer without an outcome. Seed 1 has 136,629 receipts instead of 112,911, at a p99 of 8.9 s instead of 30 s.
 
+## Real processes
+
+The finder's script ran at a raised priority, on cores that other work shared. In the three runs whose generator kept its schedule, no transfer lacked an outcome.
+In four others, the generator was up to 6 to 23 s late, and 12,495 to 350,317 transfers had none at the time limit.
+
+Seven validators and their clients also shared one `tbf` queue of 160 Mbit/s, at about twice its capacity. Every transfer had an outcome before and after the second fix, so this does not reproduce the bug.
+The slowest receipt took 7.7 s before and 9.7 s after. With `censor-deadline` and `repeat-shards` it took 16.9 and 7.5 s. Each figure is from one run.
+
 ## What remains
 
+- The script also requires a p99 under 10 s. Those three runs had 8.2, 10.1 and 11.4 s, so two still fail. It has not run on an idle machine.
 - With seeds 1 and 4, the slowest machine has not caught up 12 s after the load. It holds no transfer by then.
 - On slow links, the slowest receipts take 16 to 21 s, and miss the target of 10 s. The initial windows alone hold over 4 s of work for such links, and one batch took 8 s to become proposable.
   Initial windows of 30 KB still gave 15 to 24 s, although the p99 fell to 9 s. Other transfers wait at validators that fall behind after they have admitted them.
