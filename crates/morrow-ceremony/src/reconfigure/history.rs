@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use morrow_types::{Change, MemberId, RangeList, get_fault_count};
+use morrow_types::{Change, MemberId, RangeList, get_fault_count, get_quorum};
 
 use super::network::RunningNetwork;
 
@@ -101,8 +101,17 @@ fn check_index_holders(
         let leaving_count = count_members(false, Some(true)) + count_members(false, None);
         let holder_count = known_count.max(current_count.saturating_sub(leaving_count));
         let is_already_lost = holder_count > known_count + count_members(true, None);
+        if is_already_lost || holder_count >= required_count {
+            continue;
+        }
+        let answer_count = claims.values().flatten().count();
         ensure!(
-            is_already_lost || holder_count >= required_count,
+            answer_count >= get_quorum(claims.len()),
+            "only {answer_count} of {} members have reported their sender index of pruned blocks, which is too few to \
+             show that new keys can pay after this change. Use --nodes or --directory with a list of all members",
+            claims.len()
+        );
+        bail!(
             "{known_count} of {required_count} required next members report the sender index of the pruned block at \
              height {height}, without which no new key can pay. Wait for /safez?operation=restart on every member, and \
              change fewer members at once, or accept that loss with --allow-history-loss"
@@ -161,6 +170,14 @@ mod tests {
             [Some(1..1), None, Some(1..1), Some(1..1)],
             1..5
         ));
+    }
+
+    #[test]
+    fn refusal_for_too_few_answers_names_the_node_list() {
+        let claim = RangeList::from_ascending(std::iter::once(1..u64::MAX));
+        let claims = (0..4).map(|id| (MemberId(id), (id == 1).then(|| claim.clone())));
+        let result = check_index_holders(&claims.collect(), 90, &[1, 2, 3, 4].map(MemberId));
+        assert!(result.unwrap_err().to_string().contains("--nodes"));
     }
 
     #[test]
