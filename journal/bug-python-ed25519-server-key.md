@@ -1,24 +1,25 @@
-# The Python client cannot reach a server with an Ed25519 TLS key
+# The Python client did not name an unusable TLS key
 
-A model that tested the clients and connectors found it in release 0.3.0.
+A model that tested the clients and connectors found it for Ed25519 server keys in release 0.3.0, and another for Ed25519 client keys and for P-521 keys on either side.
 
 ## How it showed
 
-The Rust client paid, and the Python client returned `Unknown` with a handshake failure. With a P-256 key both worked.
+The Rust client paid. The Python client waited for its timeout, and returned `Unknown` with a handshake failure. With P-256, P-384 and RSA keys both worked.
 
 ## Cause
 
-Judging by the alert, grpcio does not offer Ed25519 signatures.
+Judging by the alerts, grpcio does not offer those signature algorithms.
 
 ## Fix
 
-This is open, and the guide names it. Refusing such keys in the validator would stop deployments that work with Rust clients and gateways.
-`grpc.ssl_channel_credentials` takes no list of signature algorithms, so a fix needs a second TLS stack and a local relay inside the client. That was not built.
+Such keys remain unusable, and the error now says so. `Client` raises at once if the certificates show one for every node. One such node is not enough, or a single member could disable every client that lists it. An authority's certificate does not show the server's key, so a handshake failure also names the supported types.
+
+Refusing such keys in the validator would stop deployments that work with Rust clients and gateways. `grpc.ssl_channel_credentials` takes no list of signature algorithms, so using them needs a second TLS stack and a local relay inside the client. That was not built.
 
 ## Cost
 
-A validator that serves Python clients needs another key type.
+A validator that serves Python clients needs a supported key type. A build of grpcio with another TLS library is refused too, even if it could use the key.
 
 ## Test
 
-`test_known_issue_server_key_of_type_ed25519_is_usable` in `python/tests/test_observer.py` is expected to fail.
+`python/tests/test_tls_keys.py` tries five key types on each side. It replaces the expected failure `test_known_issue_server_key_of_type_ed25519_is_usable`.

@@ -27,12 +27,7 @@ from mock_network import MockNetwork, Streamer, create_streamer
 from morrow_client import (
     Acknowledged,
     Client,
-    Network,
-    Node,
     Receipt,
-    TlsCredentials,
-    Unknown,
-    UnknownCause,
 )
 from morrow_client._proto import morrow_pb2 as proto
 from test_ledger import compute_balances, generate_transfers, read_balances, run_ledger
@@ -238,46 +233,6 @@ def test_one_claim_of_pruning_does_not_end_the_wait_for_other_sources(
         wait_until("the claim was read twice", lambda: liar.status_count >= 3)
         time.sleep(1)
         assert get_status(address).durable_height == 0
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="grpcio offers no Ed25519 signatures in TLS"
-)
-def test_known_issue_server_key_of_type_ed25519_is_usable(devnet: Devnet, tmp_path: Path) -> None:
-    for name, key_type in ("server", "ed25519"), ("client", "rsa:2048"):
-        command = f"openssl req -x509 -nodes -newkey {key_type} -subj /CN={name} -out {name}.pem "
-        command += f"-keyout {name}.key -addext subjectAltName=IP:127.0.0.1 "
-        command += "-addext basicConstraints=CA:FALSE"
-        subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
-    with (devnet.directory / "validator-0/config.toml").open("a") as config:
-        config.write(f'[api.tls]\ncertificate = "{tmp_path}/server.pem"\n')
-        config.write(
-            f'private_key = "{tmp_path}/server.key"\nclients = ["{tmp_path}/client.pem"]\n'
-        )
-    devnet.kill_validator(0)
-    devnet.start_validator(0)
-    url, paths = (
-        f"https://{get_address(devnet, 0)}",
-        [tmp_path / it for it in ("server.pem", "client.pem", "client.key")],
-    )
-    flags = [
-        f"--tls-{name}={path}"
-        for name, path in zip(("ca-certificate", "certificate", "private-key"), paths, strict=True)
-    ]
-    run_morrow(
-        "follow",
-        f"--node={url}",
-        "--genesis",
-        devnet.directory / "genesis.json",
-        "--to-height=1",
-        *flags,
-    )
-    with Client(
-        Network.load(devnet.directory / "genesis.json"),
-        [Node(0, url, TlsCredentials(paths[0], paths[1], paths[2]))],
-    ) as client:
-        lookup = client.get_receipt(bytes(32), client.generate_id(), timeout_s=3)
-    assert not isinstance(lookup, Unknown) or lookup.cause == UnknownCause.BUSY
 
 
 def test_recent_block_below_the_sources_height_is_not_ready(

@@ -17,6 +17,7 @@ import grpc
 from ._encoding import check_bytes, read_text_file
 from ._proto import morrow_pb2 as proto
 from ._server_user import ServerUserCheck
+from ._tls_keys import explain_handshake_failure
 from .errors import FormatError, MorrowError, ProofError
 from .header import HEADER_FIELD_NAMES, CertifiedHeader, Header
 from .nodes import Node
@@ -206,7 +207,9 @@ def _read_pem_file(path: Path, label: str) -> bytes:
 
 def describe_error(error: grpc.RpcError) -> str:
     """The validator chooses the details, so they are shortened and quoted."""
-    return f"{error.code().name} {(error.details() or '')[:_MAX_DETAIL_CHARACTERS]!r}"
+    details = error.details() or ""
+    advice = explain_handshake_failure(details)
+    return f"{error.code().name} {details[:_MAX_DETAIL_CHARACTERS]!r}{advice}"
 
 
 def decode_certified(message: proto.CertifiedHeader) -> CertifiedHeader:

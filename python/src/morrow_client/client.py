@@ -18,6 +18,7 @@ from ._request_queue import MAX_PENDING_REQUESTS
 from ._requests import ReceiptLookup, Submission
 from ._router import Router
 from ._submit_dispatcher import SubmitDispatcher, get_attempt_timeout_s
+from ._tls_keys import check_key_types
 from .chain import Block
 from .errors import FormatError
 from .network import Network
@@ -46,6 +47,7 @@ class Client:
         submissions at once as `Unknown`; otherwise they wait, which suits a large batch.
         """
         _check_nodes(nodes, {"preferred": preferred, "trusted": trusted})
+        check_key_types(nodes)
         self.network = network
         self._membership = Membership(network)
         self._trusted = trusted
