@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::continuity::{check_continuity, is_refusal, record_branch};
+use super::continuity::{check_continuity, is_refusal};
 use super::pruning::check_pruned;
 use super::{Failure, Head, MAX_UNCHECKED_GAP, Progress};
 use crate::Record;
@@ -50,7 +50,7 @@ pub struct LogFollower {
     lister: TransferLister,
     /// The start of the next page, unless it must be read from the record.
     next: Option<LogPosition>,
-    /// The validators' latest height, and when it was fetched.
+    /// The validators' latest height, and when the page that needed it was committed.
     latest_height: Option<(Height, Instant)>,
     /// When the cursor last advanced, unless a read has failed since.
     advanced_at: Option<Instant>,
@@ -86,7 +86,7 @@ impl LogFollower {
     pub async fn follow_log(mut self) {
         loop {
             if let Err(error) = self.read_next_page().await {
-                (self.next, self.advanced_at) = (None, None);
+                (self.next, self.advanced_at, self.latest_height) = (None, None, None);
                 let needs_user = error.is::<BlockUnavailable>() || is_refusal(&error);
                 let message = format!("{error:#}").into();
                 // Only a committed page shows that the user has acted, so an outage must not
@@ -234,9 +234,25 @@ impl LogFollower {
         } = page;
         let stores_receipts = self.stores_receipts;
         let received_at = Instant::now();
-        let is_continued = self
-            .advanced_at
-            .is_some_and(|it| it.elapsed() < MAX_UNCHECKED_GAP);
+        let mut head = self.progress.borrow().head;
+        let later_header = header.filter(|new| head.is_none_or(|it| it.header.height < new.height));
+        let is_new = head.is_some() || header.is_some_and(|it| self.is_recent(&it));
+        // Every request precedes the commit. On a slow link, a later one would cause a gap that
+        // needs another continuity check, and so on for each page.
+        let is_latest = match later_header {
+            Some(header) => self.is_latest(&header, is_last).await,
+            None => Ok(false),
+        };
+        let branch_header = later_header.filter(|it| {
+            matches!(is_latest, Ok(true))
+                && it.height < end.height
+                && (self.needs_branch || !self.is_continued())
+        });
+        let recoveries = match branch_header {
+            Some(header) => self.client.fetch_recoveries(&header).await,
+            None => None,
+        };
+        let is_continued = self.is_continued();
         self.needs_branch |= !is_continued;
         match header {
             _ if is_continued => {}
@@ -255,9 +271,20 @@ impl LogFollower {
                 header.map_or(0, |it| it.timestamp_ms),
             )?;
             header.inspect(|it| tables.get_cursor().record_last_block(it));
+            if let Some((header, recoveries)) = branch_header.zip(recoveries)
+                && header.height < tables.get_cursor().next_height
+            {
+                tables.get_cursor().anchors.set_branch(&header, recoveries);
+            }
             Ok((tables.get_cursor().next_height, tables.find_obstacle()?))
         });
         let (next_height, obstacle) = commit.await?;
+        // An outdated branch can only cause a refusal, so a failure to fetch it stops no payment.
+        self.needs_branch &= branch_header.is_none();
+        // The checks of this page must not use up the lifetime of its height.
+        if let Some((_, time)) = self.latest_height.as_mut().filter(|it| it.1 >= received_at) {
+            *time = Instant::now();
+        }
         if end > start {
             self.advanced_at = Some(Instant::now());
         }
@@ -266,17 +293,9 @@ impl LogFollower {
             true => end,
             false => LogPosition::from_height(next_height),
         });
-        let mut head = self.progress.borrow().head;
         match header.filter(|header| header.height < next_height) {
             Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
-            Some(header) if self.is_latest(&header, is_last).await? => {
-                // An outdated branch can only cause a refusal, so a failure stops no payment.
-                if std::mem::take(&mut self.needs_branch)
-                    && let Err(error) = record_branch(&self.client, &self.record, &header).await
-                {
-                    tracing::debug!(%error, "cannot record the branch of the log");
-                }
-                let is_new = head.is_some() || self.is_recent(&header);
+            Some(header) if is_latest? => {
                 head = Some(Head {
                     header,
                     received_at,
@@ -298,10 +317,20 @@ impl LogFollower {
         Ok(())
     }
 
+    fn is_continued(&self) -> bool {
+        (self.advanced_at).is_some_and(|it| it.elapsed() < MAX_UNCHECKED_GAP)
+    }
+
     /// One source's word is not enough, because it may be behind, or never admit to the end of the log.
     async fn is_latest(&mut self, header: &LogHeader, is_last: bool) -> Result<bool> {
-        Ok((is_last && self.is_recent(header))
-            || header.height >= self.fetch_latest_height().await?)
+        // A source's last page was current when it was requested, however long it has taken.
+        let read_at = (self.advanced_at.filter(|_| is_last)).unwrap_or_else(Instant::now);
+        Ok(match self.latest_height {
+            _ if is_last && self.is_recent(header) => true,
+            Some((height, _)) if header.height < height => false,
+            Some((_, time)) if read_at < time + LATEST_HEIGHT_LIFETIME => true,
+            _ => header.height >= self.fetch_latest_header().await?.height,
+        })
     }
 
     /// A change may have replaced the timing of genesis.

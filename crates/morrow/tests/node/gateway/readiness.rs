@@ -29,9 +29,8 @@ fn readiness_uses_the_block_interval_of_the_current_epoch() {
     });
 }
 
-#[test]
-fn gateway_on_slow_links_is_ready_only_if_current_and_answers_within_its_timeout() {
-    let network = TestNetwork::start(&[]);
+/// Writes `slow.json`, which lists a proxy for each validator.
+fn start_api_proxies(network: &TestNetwork) -> Arc<Proxies> {
     let (proxies, mut nodes) = (Arc::new(Proxies::default()), network.read_nodes());
     for (index, node) in nodes.nodes.iter_mut().enumerate() {
         node.url = format!(
@@ -40,6 +39,25 @@ fn gateway_on_slow_links_is_ready_only_if_current_and_answers_within_its_timeout
         );
     }
     network.write_file("slow.json", json!(nodes).to_string());
+    proxies
+}
+
+/// Each request for the latest header takes longer than the follower's `MAX_UNCHECKED_GAP`.
+#[test]
+fn gateway_with_slow_handshakes_reaches_the_end_of_the_log() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.format_single("r1", 1));
+    let proxies = start_api_proxies(&network);
+    proxies.handshake_delay_ms.store(1_600, Ordering::Relaxed);
+    let gateway = GatewayProcess::start(&network, &account, "--nodes slow.json");
+    gateway.client.pay_until_acknowledged(2..=2);
+}
+
+#[test]
+fn gateway_on_slow_links_is_ready_only_if_current_and_answers_within_its_timeout() {
+    let network = TestNetwork::start(&[]);
+    let proxies = start_api_proxies(&network);
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "--nodes slow.json --timeout 5");
     let client = &gateway.client;

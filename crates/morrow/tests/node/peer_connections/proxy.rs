@@ -17,6 +17,8 @@ pub struct Proxies {
     pub is_partitioned: AtomicBool,
     /// The limit for each connection and direction. 0 is unlimited.
     pub bytes_per_second: AtomicU64,
+    /// The delay of each connection's first bytes from the dialer, like that of a handshake.
+    pub handshake_delay_ms: AtomicU64,
     connections: Mutex<Vec<Weak<Connection>>>,
 }
 
@@ -84,6 +86,9 @@ impl Proxies {
         let (mut source, mut destination) = (&sockets[direction], &sockets[1 - direction]);
         let is_silenced = || connection.is_silenced[direction].load(Relaxed);
         let _ = destination.set_nodelay(true);
+        if direction == 0 {
+            thread::sleep(Duration::from_millis(self.handshake_delay_ms.load(Relaxed)));
+        }
         let mut buffer = [0; 2048];
         while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
             *connection.active_at.lock().unwrap() = Instant::now();
