@@ -20,7 +20,6 @@ mod token_member;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use anyhow::Result;
 pub use credentials::{Credentials, Token, load_tls_server};
@@ -50,8 +49,6 @@ pub struct Settings {
 pub struct Limits {
     /// The most payments and lookups in progress.
     pub max_pending_count: usize,
-    /// How long one of them waits for the validators and the state file.
-    pub timeout: Duration,
 }
 
 /// The state that a request uses, with the settings of one reload.
@@ -59,7 +56,6 @@ struct Gateway {
     client: Client,
     payer: Payer,
     credentials: Credentials,
-    timeout: Duration,
     capacity: Arc<Capacity>,
     metrics: Arc<Metrics>,
     shutdown: CancellationToken,
@@ -78,7 +74,6 @@ impl Server {
             client: settings.client,
             payer: settings.payer,
             credentials: settings.credentials,
-            timeout: limits.timeout,
             capacity: Capacity::new(limits.max_pending_count).into(),
             metrics: Metrics::new()?.into(),
             shutdown: CancellationToken::new(),
@@ -106,7 +101,6 @@ impl Server {
             client: settings.client,
             payer: settings.payer,
             credentials: settings.credentials,
-            timeout: previous.timeout,
             capacity: previous.capacity.clone(),
             metrics: previous.metrics.clone(),
             shutdown: previous.shutdown.clone(),

@@ -93,7 +93,7 @@ pub async fn get_payment(
     let (reference, gateway) = (parse_reference(path)?, server.get_gateway());
     let (permit, limit) = (
         gateway.capacity.payments.acquire_permit(1)?,
-        gateway.timeout,
+        gateway.payer.get_timeout(),
     );
     let lookup = server.run_with_current_settings(|gateway| look_up_payment(gateway, &reference));
     let result = timeout(limit + TIMEOUT_MARGIN, lookup).await;
@@ -155,11 +155,11 @@ async fn pay_orders(
             permit,
         ))
     };
-    timeout(gateway.timeout + TIMEOUT_MARGIN, payment).await.map_err(|_| {
+    gateway.payer.run_with_timeout(TIMEOUT_MARGIN, payment).await.ok_or_else(|| {
         gateway.metrics.count_unknown_payments(orders.len());
         ErrorCode::UnknownResult.with_message(format_args!(
             "no result within {:?}, so each reference may or may not be paid. Send the same request again",
-            gateway.timeout
+            gateway.payer.get_timeout()
         ))
     })?
 }

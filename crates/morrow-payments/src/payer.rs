@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use morrow_client::{Client, Lookup, ReceiptVerifier, SubmitterConfig};
+use morrow_client::{Client, Lookup, ReceiptVerifier};
 use morrow_types::{LogHeader, Receipt, TransferId};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -83,7 +83,6 @@ impl Payer {
     pub fn new(client: Client, record: Record, config: PayerConfig) -> Self {
         let network = client.get_network();
         assert_eq!(record.account.network.id, network.id);
-        let timeout = (config.timeout).unwrap_or(SubmitterConfig::new(network).timeout);
         Self {
             stores_receipts: config.stored_receipts != StoredReceipts::None,
             submissions: Submissions::default(),
@@ -95,10 +94,24 @@ impl Payer {
             log: LogReader::new(
                 client,
                 record,
-                timeout,
+                config.timeout,
                 config.stored_receipts == StoredReceipts::All,
             ),
         }
+    }
+
+    /// Returns the configured timeout, or else the default of the latest verified epoch.
+    pub fn get_timeout(&self) -> Duration {
+        self.log.get_timeout()
+    }
+
+    /// Returns `None` if `future` takes longer than [`Self::get_timeout`] plus `margin`.
+    pub fn run_with_timeout<F: Future>(
+        &self,
+        margin: Duration,
+        future: F,
+    ) -> impl Future<Output = Option<F::Output>> {
+        self.log.run_with_timeout(Instant::now() + margin, future)
     }
 
     /// Returns the record.
@@ -134,7 +147,7 @@ impl Payer {
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         let stall = Duration::from_millis(self.stall_ms.load(Ordering::Relaxed));
-        run.pay_orders(Instant::now() + self.log.timeout.saturating_sub(stall))
+        run.pay_orders(Instant::now() - stall.min(self.get_timeout()))
             .await?;
         self.stall_ms.store(0, Ordering::Relaxed);
         for status in &run.statuses {
@@ -158,7 +171,7 @@ impl Payer {
     ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         run.receipts.resize(run.statuses.len(), None);
-        run.pay_orders(Instant::now() + self.log.timeout).await?;
+        run.pay_orders(Instant::now()).await?;
         Ok(run
             .statuses
             .into_iter()
@@ -224,7 +237,7 @@ impl Payer {
     /// Reads the log up to the latest block.
     pub async fn read_log(&self) -> Result<()> {
         let stall = (self.log)
-            .wait_while_advancing(self.log.timeout, |it| it.head.is_some())
+            .wait_while_advancing(self.get_timeout(), |it| it.head.is_some())
             .await?;
         self.stall_ms
             .store(stall.as_millis() as u64, Ordering::Relaxed);

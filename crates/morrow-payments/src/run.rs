@@ -9,7 +9,7 @@ use morrow_client::{Outcome, UnknownCause};
 use morrow_types::{IdAge, Receipt, Transfer, TransferId};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::decision::{Attempt, Decision, check_order, decide_order, start_attempt};
 use crate::log::{LogReader, Progress, UncomparedRecord};
@@ -79,14 +79,14 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Gives every order a status, shortly after `deadline` at the latest.
-    pub async fn pay_orders(&mut self, deadline: Instant) -> Result<()> {
+    /// Gives every order a status, at the latest shortly after the timeout, counted from `started_at`.
+    pub async fn pay_orders(&mut self, started_at: Instant) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            if !self.wait_for_slot(deadline).await? {
+            if !self.wait_for_slot(started_at).await? {
                 return Ok(());
             }
             self.decide_orders(Pass::Send).await?;
-            self.send_attempts(deadline + OUTCOME_GRACE).await?;
+            self.send_attempts(started_at + OUTCOME_GRACE).await?;
         }
         self.decide_orders(Pass::Offline).await?;
         self.finish_open_orders(&format!(
@@ -215,7 +215,7 @@ impl<'a> Run<'a> {
 
     /// Waits until an id of the record's slot is likely to be ordered. Returns whether any order is
     /// still open then. Safety does not depend on this wait.
-    async fn wait_for_slot(&mut self, deadline: Instant) -> Result<bool> {
+    async fn wait_for_slot(&mut self, started_at: Instant) -> Result<bool> {
         if !self.has_open_orders() {
             return Ok(false);
         }
@@ -239,8 +239,9 @@ impl<'a> Run<'a> {
             return Ok(true);
         }
         self.decide_orders(Pass::Offline).await?;
+        let wait = log.run_with_timeout(started_at, log.wait_for_progress(is_usable));
         if self.has_open_orders()
-            && let Err(error) = log.wait_until(deadline, is_usable).await
+            && let Err(error) = wait.await.unwrap_or_else(|| Err(log.describe_failure()))
         {
             self.decide_orders(Pass::Offline).await?;
             self.report_log_failure(&format!("{error:#}"));
@@ -251,7 +252,7 @@ impl<'a> Run<'a> {
     /// Sends the attempt of each open order. An order stays open if its id has expired, if another
     /// transfer took the id, or if the submission that it joined has timed out. The record then decides
     /// what follows.
-    async fn send_attempts(&mut self, deadline: Instant) -> Result<()> {
+    async fn send_attempts(&mut self, started_at: Instant) -> Result<()> {
         if !self.has_open_orders() {
             return Ok(());
         }
@@ -280,7 +281,7 @@ impl<'a> Run<'a> {
         let is_late = tokio::select! {
             biased;
             result = receive_all => result.map(|()| false)?,
-            is_late = async { timeout_at(deadline, progress.wait_for(is_past_end)).await.is_err() } => is_late,
+            is_late = async { log.run_with_timeout(started_at, async { drop(progress.wait_for(is_past_end).await) }).await.is_none() } => is_late,
         };
         for index in self.list_open_indexes().into_iter().filter(|_| is_late) {
             self.report_unknown(index, UnknownCause::NoAnswer);
@@ -462,7 +463,12 @@ mod tests {
         let client = Client::new(network, Arc::new(verifier), &nodes, ClientConfig::default());
         let directory = tempfile::tempdir().unwrap();
         let record = Record::open(&directory.path().join("state"), &key, &network, true);
-        let log = LogReader::new(client.unwrap(), record.unwrap(), Duration::ZERO, false);
+        let log = LogReader::new(
+            client.unwrap(),
+            record.unwrap(),
+            Some(Duration::ZERO),
+            false,
+        );
         let order = Order {
             reference: "a".parse().unwrap(),
             payment: Payment {

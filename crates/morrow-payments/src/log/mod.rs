@@ -6,6 +6,7 @@ mod import;
 mod pruning;
 mod quorum_read;
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,8 +15,8 @@ pub use continuity::record_branch;
 use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
-use morrow_client::Client;
-use morrow_types::{Height, LogHeader};
+use morrow_client::{Client, SubmitterConfig};
+use morrow_types::{Height, LogHeader, Network};
 pub use pruning::find_first_height;
 use quorum_read::QuorumReader;
 use tokio::sync::{Mutex, watch};
@@ -67,7 +68,8 @@ pub struct Progress {
 pub struct LogReader {
     pub client: Client,
     pub record: Record,
-    pub timeout: Duration,
+    /// `None` selects the default of the latest verified epoch.
+    timeout: Option<Duration>,
     /// Whether the follower stores the receipts that it finds.
     stores_receipts: bool,
     quorum_reader: QuorumReader,
@@ -78,7 +80,12 @@ pub struct LogReader {
 }
 
 impl LogReader {
-    pub fn new(client: Client, record: Record, timeout: Duration, stores_receipts: bool) -> Self {
+    pub fn new(
+        client: Client,
+        record: Record,
+        timeout: Option<Duration>,
+        stores_receipts: bool,
+    ) -> Self {
         Self {
             quorum_reader: QuorumReader::new(client.clone()),
             client,
@@ -87,6 +94,31 @@ impl LogReader {
             stores_receipts,
             comparison: Mutex::default(),
             follower: OnceLock::new(),
+        }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout.unwrap_or_else(|| {
+            let network = Network {
+                parameters: self.client.get_parameters(),
+                ..*self.client.get_network()
+            };
+            SubmitterConfig::new(&network).timeout
+        })
+    }
+
+    /// Returns `None` once the timeout has passed since `started_at`. A new epoch can extend it.
+    pub async fn run_with_timeout<F: Future>(
+        &self,
+        started_at: Instant,
+        future: F,
+    ) -> Option<F::Output> {
+        let mut future = pin!(future);
+        loop {
+            match timeout_at(started_at + self.get_timeout(), &mut future).await {
+                Err(_) if Instant::now() < started_at + self.get_timeout() => {}
+                result => return result.ok(),
+            }
         }
     }
 
@@ -135,8 +167,8 @@ impl LogReader {
     async fn compare_record(&self, is_required: bool) -> Result<Result<(), UncomparedRecord>> {
         let deadline = Instant::now()
             + match is_required {
-                true => self.timeout,
-                false => self.timeout.min(MAX_COMPARISON_WAIT),
+                true => self.get_timeout(),
+                false => self.get_timeout().min(MAX_COMPARISON_WAIT),
             };
         let mut reason = "too few nodes have answered in time".to_owned();
         let search = || search_for_lost_blocks(&self.client, &self.record);
@@ -159,10 +191,22 @@ impl LogReader {
         deadline: Instant,
         is_reached: impl Fn(&Progress) -> bool,
     ) -> Result<Progress> {
+        let result = timeout_at(deadline, self.wait_for_progress(is_reached)).await;
+        result.unwrap_or_else(|_| Err(self.describe_failure()))
+    }
+
+    pub fn describe_failure(&self) -> anyhow::Error {
+        self.watch_progress().borrow().describe_failure()
+    }
+
+    /// Like [`Self::wait_until`], without a deadline.
+    pub async fn wait_for_progress(
+        &self,
+        is_reached: impl Fn(&Progress) -> bool,
+    ) -> Result<Progress> {
         let mut receiver = self.watch_progress();
         let is_final = |progress: &Progress| progress.needs_user() || is_reached(progress);
-        let result = timeout_at(deadline, receiver.wait_for(is_final)).await;
-        let reached = result.ok().and_then(Result::ok).map(|it| it.clone());
+        let reached = receiver.wait_for(is_final).await.ok().map(|it| it.clone());
         match reached {
             Some(progress) if !progress.needs_user() => Ok(progress),
             Some(progress) => Err(progress.describe_failure()),
@@ -192,7 +236,7 @@ impl LogReader {
 
     /// Waits until the record has every payment that had a receipt at the time of this call.
     pub async fn wait_until_fresh(&self) -> Result<()> {
-        let deadline = Instant::now() + self.timeout.min(MAX_FRESHNESS_WAIT);
+        let deadline = Instant::now() + self.get_timeout().min(MAX_FRESHNESS_WAIT);
         let mut bounds = self.quorum_reader.join_next_read();
         let mut is_open = true;
         loop {

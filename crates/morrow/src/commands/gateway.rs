@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use morrow_client::{Client, ClientConfig, SubmitterConfig};
+use morrow_client::{Client, ClientConfig};
 use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_server};
 use morrow_payments::{Payer, PayerConfig, StoredReceipts};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
@@ -90,7 +90,6 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let network = *client.get_network();
     let limits = Limits {
         max_pending_count: arguments.max_pending as usize,
-        timeout: (arguments.get_timeout()).unwrap_or(SubmitterConfig::new(&network).timeout),
     };
     let config = PayerConfig {
         timeout: arguments.get_timeout(),

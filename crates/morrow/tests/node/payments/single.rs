@@ -156,3 +156,18 @@ async fn call_that_is_cancelled_while_the_state_file_is_busy_records_nothing() {
         []
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn default_timeout_follows_the_latest_epoch() {
+    let network = TestNetwork::start(&["--delay-bound-ms", "100"]);
+    let payer = create_payer(&network, network.create_client());
+    payer.read_log().await.unwrap();
+    assert_eq!(payer.get_timeout(), Duration::from_secs(60));
+    network.read_output("reconfigure propose --directory . --channel c --block-interval-ms 10000");
+    network.approve_change(0..4, "c");
+    network.run_members(0..4, "ready --channel c");
+    network.read_output("reconfigure submit --directory . --channel c --wait 60");
+    crate::support::wait_until("the timeout is ten attempts of 10.8 s", || {
+        payer.get_timeout() == Duration::from_secs(108)
+    });
+}
