@@ -51,7 +51,7 @@ impl fmt::Display for BusyReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Overloaded => "the validator is overloaded",
-            Self::Behind => "the validator is catching up",
+            Self::Behind => "the validator is catching up, or disks are too full for new transfers",
             Self::TooEarly => "the id's creation time is ahead of the validator's clock",
             Self::RateLimited => "the validator's lookup rate limit was reached",
         })

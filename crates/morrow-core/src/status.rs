@@ -186,6 +186,10 @@ pub struct Status {
     pub network_height: Height,
     /// Whether a quorum has answered a recent query. If not, `network_height` may be far too low.
     pub is_network_height_known: bool,
+    /// Whether peers claim full disks, and the other active validators are too few to make a batch
+    /// available. That takes more than f full or inactive peers.
+    #[serde(skip)]
+    pub lacks_batch_storage: bool,
     /// Time since the latest query that a quorum has answered in this epoch, with heights that are
     /// synced here. No wall clock affects it.
     pub confirmation_age_ms: Option<u64>,

@@ -86,6 +86,10 @@ impl Snapshot {
             ),
             (is_block_old, "the latest durable block is not recent"),
             (!status.is_caught_up, "the validator is catching up"),
+            (
+                status.lacks_batch_storage,
+                "too few reachable validators have disk space for new transfers",
+            ),
         ]))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_types::{
-    Batch, BatchId, DurableBlock, HashedBatch, Transfer, TransferRef, ValidatorIndex, View,
+    Batch, BatchId, DurableBlock, HashedBatch, IdAge, Transfer, TransferRef, ValidatorIndex, View,
     get_first_index,
 };
 
@@ -229,7 +229,8 @@ impl OwnLane {
     }
 
     /// Answers the tickets of the own batches that `block` has passed. A transfer is retried if
-    /// its batch expired. A downloaded block has no `placements`, so storage answers.
+    /// its batch expired and its id has not. A downloaded block has no `placements`, so storage
+    /// answers.
     pub fn resolve_tickets(
         &mut self,
         io: &mut Io,
@@ -255,6 +256,12 @@ impl OwnLane {
                     stage,
                 });
             }
+            let has_expired = |transfer: TransferRef| {
+                let created_ms = transfer.get_id().get_created_ms();
+                io.network
+                    .get_id_age(created_ms, block.certified.header.timestamp_ms)
+                    == IdAge::Expired
+            };
             for (index, (ticket, transfer)) in
                 tickets.into_iter().zip(batch.transfers.iter()).enumerate()
             {
@@ -264,6 +271,9 @@ impl OwnLane {
                         resolutions.lookups.push((ticket, transfer.to_transfer()))
                     }
                     Some(Placement::TooEarly) => resolutions.early_tickets.push(ticket),
+                    None if has_expired(transfer) => {
+                        resolutions.lookups.push((ticket, transfer.to_transfer()))
+                    }
                     None => resolutions.retries.push((ticket, transfer.to_transfer())),
                 }
             }

@@ -105,6 +105,7 @@ impl Validator {
             durable_age_ms: self.log.get_durable_at().map(get_age_ms),
             network_height: self.log.sync.network_height,
             is_network_height_known,
+            lacks_batch_storage: self.lacks_batch_storage(),
             confirmation_age_ms: (self.health.get_confirmation_age(clocks))
                 .map(|age| age.as_millis() as u64),
             is_caught_up: self.is_caught_up(clocks),

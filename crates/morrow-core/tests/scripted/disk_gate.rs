@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use morrow_core::{Input, MAX_SYNC_WAIT, Machine, Refusal};
+use morrow_types::Parameters;
 
 use crate::cluster::{Answer, Cluster};
 
@@ -58,6 +59,42 @@ fn full_disks_store_no_new_transfer_and_resume_with_more_space() {
     assert_eq!(cluster.read_log(1), []);
 
     (1..4).for_each(|index| cluster.handle(index, Input::DiskSpace { is_full: false }));
+    cluster.wait_for_receipt(ticket);
+}
+
+#[test]
+fn transfer_in_an_unavailable_batch_expires() {
+    let parameters = Parameters {
+        transfer_lifetime_ms: 10_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(2_000);
+    (2..4).for_each(|index| cluster.handle(index, Input::DiskSpace { is_full: true }));
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    cluster.run_until(|cluster| cluster.answers.contains_key(&ticket));
+    assert_eq!(cluster.answers[&ticket], Answer::Expired);
+}
+
+#[test]
+fn validator_refuses_transfers_while_too_few_peers_have_disk_space() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2_000);
+    cluster.cut_power(3);
+    cluster.handle(2, Input::DiskSpace { is_full: true });
+    cluster.run_for(15_000);
+    let transfer = cluster.create_transfer();
+    let refused = cluster.submit(0, &transfer);
+    assert_eq!(
+        cluster.answers.get(&refused),
+        Some(&Answer::Refused(Refusal::Behind))
+    );
+
+    cluster.handle(2, Input::DiskSpace { is_full: false });
+    cluster.run_for(3_000);
+    let ticket = cluster.submit(0, &transfer);
     cluster.wait_for_receipt(ticket);
 }
 
