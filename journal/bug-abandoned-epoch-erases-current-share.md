@@ -15,4 +15,6 @@ It erased its current share within half a second, and only then exited for its a
 
 **Cost.** An erasure that a restart interrupted takes 10Δ longer. The protection assumes that a connected peer's header arrives in that time.
 
+This did not cover [a whole network in the abandoned epoch](bug-abandoned-backup-destroys-group-key.md).
+
 **Test.** Core `restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number`.

@@ -42,6 +42,15 @@ pub fn recover_handover(
     let epoch = configuration.change.epoch;
     let completion = format!("Complete: the data directory holds the handover into epoch {epoch}");
     let handovers = EpochRecord::list_handovers(&opened.restored.epochs);
+    if let Some(latest) = handovers.last().filter(|it| it.get_epoch() >= epoch) {
+        ensure!(
+            latest.configuration.threshold == configuration.threshold,
+            "epoch {} of the data directory has other shares than {}. If a recovery has abandoned that epoch, use only blocks below height {}; otherwise restore the current keys",
+            latest.get_epoch(),
+            get_share_label(&share.configuration),
+            latest.certified.header.height
+        );
+    }
     if handovers.iter().any(|stored| stored.get_epoch() == epoch) {
         return Ok(completion);
     }

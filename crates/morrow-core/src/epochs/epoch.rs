@@ -46,6 +46,8 @@ pub(super) struct Epoch {
     pub removal_senders: BTreeSet<MemberId>,
     /// The members that have sent a message of this epoch.
     pub confirmed_members: ValidatorSet,
+    /// Those that have sent a vote or a health query, which no member without its share does.
+    pub share_holders: ValidatorSet,
     /// When a block of this epoch was first known to be durable.
     pub established_at: Option<Duration>,
     /// Whether an earlier run entered this epoch, which a recovery may since have abandoned.
@@ -86,6 +88,7 @@ impl Epoch {
             exchange: Exchange::default(),
             next_epochs: Vec::new(),
             confirmed_members: ValidatorSet::default(),
+            share_holders: ValidatorSet::default(),
             is_restored: false,
             confirmed_at: None,
             erased_with_share: None,

@@ -156,14 +156,19 @@ impl EpochManager {
             epoch.departed.clear();
         }
         let log = self.role.get_log();
-        let peers = (epoch.confirmed_members.iter()).filter(|peer| !log.has_conflict_with(*peer));
+        let has_share = epoch.keys.get_signer().is_some();
+        // If every member was restored into an abandoned epoch, none has a share of it.
+        let members = match epoch.configuration.change.find_index(self.setup.member) {
+            Some(_) if !has_share => epoch.share_holders,
+            _ => epoch.confirmed_members,
+        };
+        let peers = members.iter().filter(|peer| !log.has_conflict_with(*peer));
         let is_confirmed = peers.count() + 1 >= epoch.network.quorum;
         epoch.confirmed_at = is_confirmed.then(|| epoch.confirmed_at.unwrap_or(now));
         let delay = epoch.network.get_delay(HEADER_TIMEOUT.0) * epoch.is_restored.into();
         if epoch.confirmed_at.is_none_or(|time| now < time + delay) {
             return;
         }
-        let has_share = epoch.keys.get_signer().is_some();
         if epoch.erased_with_share.replace(has_share) != Some(has_share) {
             let keyring = Arc::clone(&self.setup.keyring);
             let configuration = Arc::clone(&epoch.configuration);

@@ -60,8 +60,10 @@ struct GenesisKeyring {
 }
 
 impl Keyring for GenesisKeyring {
-    fn load_keys(&self, _: &Configuration) -> Option<EpochKeys> {
-        Some(self.keys.clone())
+    fn load_keys(&self, configuration: &Configuration) -> Option<EpochKeys> {
+        let mut keys = self.keys.clone();
+        keys.signer.take_if(|_| configuration.change.reshares);
+        Some(keys)
     }
 
     fn erase_retired_keys(&self, _: &Configuration) {

@@ -212,3 +212,30 @@ fn restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number()
         assert_eq!(has_erased_keys, !is_abandoned);
     }
 }
+
+#[test]
+fn member_without_the_share_of_its_epoch_erases_only_once_peers_vote_in_it() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    let mut handover = isolate_before_handover(&mut cluster);
+    Arc::make_mut(&mut handover.configuration).change.reshares = true;
+    let certified = &mut handover.certified;
+    certified.header.proposal = handover.configuration.compute_digest();
+    certified.certificate = cluster
+        .certify(certified.header.to_subject())
+        .signature
+        .vote;
+    offer_handover(&mut cluster, &handover);
+    send_from_next_epoch(&mut cluster, 2, Message::Heartbeat(Progress::default()));
+    cluster.run_for(30_000);
+    assert_eq!(cluster.get_status(0).epoch, 1);
+    assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+    let mut messages = cluster.sent.iter().map(|(_, _, message)| message);
+    let query = messages
+        .find(|it| matches!(it, Message::HealthQuery { .. }))
+        .unwrap()
+        .clone();
+    for from in [2, 3] {
+        send_from_next_epoch(&mut cluster, from, query.clone());
+    }
+    assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+}

@@ -218,6 +218,7 @@ async fn backups_from_before_a_resharing_resume_through_a_new_handover() {
             .run_members(2..3, &line_with_share)
             .contains("Complete")
     );
+    network.assert_member_failure(2, &format!("{line} --share share-0"), "has other shares");
     assert!(network.run_members(3..4, &line).contains("Complete"));
     assert!(network.run_members(0..2, &line).contains("Complete"));
     for id in 0..4 {
