@@ -69,5 +69,6 @@ And a spare card that follows a change of parameters is only suspected, so opera
 `ceremony_of_release_0_3_continues_and_skips_nobody`, and the module `verifiable_encryption`.
 `member_without_a_usable_card_must_be_removed` and `nobody_deals_for_a_member_without_a_card_that_can_be_removed` cover the refusal.
 `known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card` now has four members instead of seven, and is expected to fail.
+So is `known_issue_nobody_deals_for_a_used_spare_card_whose_owner_can_be_removed`, which shows the second override with five members.
 
 The protocol's unit tests hide 2 of 3 repetitions, because they create thousands of dealings. The tests of the command line and one unit test use the real 32 of 224.

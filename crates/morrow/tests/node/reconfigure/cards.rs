@@ -216,6 +216,39 @@ fn spare_card_of_a_cancelled_change_counts_as_absent() {
     assert_eq!(network.count_dealings("retry"), 1);
 }
 
+/// Five members could remove the card's owner, but only the owner has a record of its use.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_nobody_deals_for_a_used_spare_card_whose_owner_can_be_removed() {
+    let mut network = TestNetwork::initialize(&["--validators", "5"]);
+    network.start_validators(0..5);
+    network.run_members(4..5, "card --directory . --output 4.json --spare");
+    let propose_change = |channel: &str| {
+        network.run_members(0..4, "card --directory . --output {id}.json");
+        network.run_script(&format!(
+            "morrow reconfigure propose --directory . --channel {channel} ?.json"
+        ));
+    };
+    propose_change("cancelled");
+    (0..4).for_each(|id| network.approve_without_key_files(id, "cancelled"));
+    network.run_members(4..5, "step --channel cancelled --assume-current-epoch");
+    network.read_output("reconfigure propose --directory . --channel weight --lane-weight 0=2");
+    network.approve_change(0..5, "weight");
+    network.run_members(0..5, "ready --channel weight");
+    network.read_output("reconfigure submit --directory . --channel weight --wait 90");
+    wait_until("the spare card's secret is erased", || {
+        network.count_card_secrets(4) == 0
+    });
+    (0..5).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 1.0));
+
+    propose_change("retry");
+    network.approve_change(0..4, "retry");
+    network.run_client(
+        "reconfigure step --channel retry --assume-current-epoch --absent 4 --config validator-0/config.toml",
+    );
+    assert_eq!(network.count_dealings("retry"), 0, "known issue");
+}
+
 #[test]
 fn card_of_a_rival_change_is_refused_without_its_owner() {
     let network = TestNetwork::start(&[]);

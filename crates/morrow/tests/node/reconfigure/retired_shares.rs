@@ -1,9 +1,13 @@
 //! Shares that outlive their sharing, or that reach somebody who must not hold them.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 
 use crate::support::{TestNetwork, wait_until};
 
+/// How long a test observes that a share stays. It exceeds the 5 s between departure notices.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(15);
 const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1 --wait 90";
 
 /// Returns a network in which a change that replaces member 0 is ready for [`SUBMIT`].
@@ -39,6 +43,49 @@ fn known_issue_removed_member_that_reaches_only_f_peers_erases_its_share() {
         0,
         "known issue: the share remains"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_member_that_missed_two_removals_erases_its_share() {
+    let mut network = prepare_replacement();
+    network.stop_validator(0, Signal::KILL);
+    network.read_output(SUBMIT);
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 1 --no-submit");
+    network.spawn(5, network.create_validator_command(5));
+    network.read_output("reconfigure submit --directory . --channel changes/2-1 --wait 90");
+    (2..6).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 2.0));
+    network.stop_validator(1, Signal::KILL);
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_metric(0, "morrow_retired_keys", 1.0);
+    std::thread::sleep(ERASURE_TIMEOUT);
+    assert_eq!(
+        network.count_sharings(0),
+        0,
+        "known issue: the share remains"
+    );
+}
+
+/// Peers without a share may have restored an epoch that a recovery has abandoned.
+#[test]
+fn removed_member_keeps_its_share_while_no_peer_has_one_of_the_next_epoch() {
+    let mut network = prepare_replacement();
+    network.stop_validator(0, Signal::KILL);
+    network.run_script("for id in 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
+    network.read_output(SUBMIT);
+    (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    for id in 1..5 {
+        network.stop_validator(id, Signal::TERM);
+    }
+    network.run_script(
+        "for id in 1 2 3; do rm -r validator-$id/epochs; mv $id.key validator-$id/validator.key; done",
+    );
+    for id in 0..4 {
+        network.spawn(id, network.create_validator_command(id));
+    }
+    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_missing_share", 1.0));
+    std::thread::sleep(ERASURE_TIMEOUT);
+    assert_eq!(network.count_sharings(0), 1);
 }
 
 #[test]
