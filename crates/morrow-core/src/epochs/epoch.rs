@@ -46,7 +46,7 @@ pub(super) struct Epoch {
     pub removal_senders: BTreeSet<MemberId>,
     /// The members that have sent a message of this epoch.
     pub confirmed_members: ValidatorSet,
-    /// Those that have sent a vote or a health query, which no member without its share does.
+    /// Those that have sent a message that no member without its share sends.
     pub share_holders: ValidatorSet,
     /// When a block of this epoch was first known to be durable.
     pub established_at: Option<Duration>,

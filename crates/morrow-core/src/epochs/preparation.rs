@@ -158,12 +158,13 @@ impl EpochManager {
         let log = self.role.get_log();
         let has_share = epoch.keys.get_signer().is_some();
         // If every member was restored into an abandoned epoch, none has a share of it.
-        let members = match epoch.configuration.change.find_index(self.setup.member) {
-            Some(_) if !has_share => epoch.share_holders,
-            _ => epoch.confirmed_members,
+        let (members, own_count) = match epoch.configuration.change.find_index(self.setup.member) {
+            Some(_) => (epoch.share_holders, usize::from(has_share)),
+            // A departed member gets no votes, but only share holders admit it.
+            None => (epoch.confirmed_members, 1),
         };
         let peers = members.iter().filter(|peer| !log.has_conflict_with(*peer));
-        let is_confirmed = peers.count() + 1 >= epoch.network.quorum;
+        let is_confirmed = peers.count() + own_count >= epoch.network.quorum;
         epoch.confirmed_at = is_confirmed.then(|| epoch.confirmed_at.unwrap_or(now));
         let delay = epoch.network.get_delay(HEADER_TIMEOUT.0) * epoch.is_restored.into();
         if epoch.confirmed_at.is_none_or(|time| now < time + delay) {

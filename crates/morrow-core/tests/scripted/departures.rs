@@ -161,6 +161,14 @@ fn isolated_member_erases_its_share_only_once_a_quorum_is_in_the_next_epoch() {
     offer_handover(&mut cluster, &handover);
     cluster.run_for(30_000);
     assert_eq!(cluster.get_status(0).epoch, 1);
+    send_from_next_epoch(&mut cluster, 3, Message::Heartbeat(Progress::default()));
+    // This is how a member without a share polls.
+    let progress = Progress {
+        view: View(u64::MAX),
+        finalized_view: View(u64::MAX),
+        durable_height: Height(0),
+    };
+    send_from_next_epoch(&mut cluster, 2, Message::Heartbeat(progress));
     assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
     let heartbeat = Message::Heartbeat(Progress::default());
     send_from_next_epoch(&mut cluster, 2, heartbeat);
@@ -196,6 +204,7 @@ fn restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number()
         for from in [2, 3] {
             let message = Message::Certificate(cluster.certify(header.to_subject()));
             send_from_next_epoch(&mut cluster, from, message);
+            send_from_next_epoch(&mut cluster, from, Message::Heartbeat(Progress::default()));
         }
         header.timestamp_ms -= u64::from(is_abandoned);
         let certificate = cluster.certify(header.to_subject()).signature.vote;
@@ -234,7 +243,8 @@ fn member_without_the_share_of_its_epoch_erases_only_once_peers_vote_in_it() {
         .find(|it| matches!(it, Message::HealthQuery { .. }))
         .unwrap()
         .clone();
-    for from in [2, 3] {
+    for from in [1, 2, 3] {
+        assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
         send_from_next_epoch(&mut cluster, from, query.clone());
     }
     assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));

@@ -4,7 +4,7 @@ use morrow_storage::{FileDisk, Options};
 use morrow_types::{LogRecord, Subject, ValidatorIndex, View};
 use rustix::process::Signal;
 
-use crate::support::{TestNetwork, assert_failure, wait_until};
+use crate::support::{TestNetwork, assert_failure, get_max_height, wait_until};
 
 /// With validator 0 stopped, a receipt takes the share of validator 3.
 async fn assert_last_member_votes(network: &mut TestNetwork) {
@@ -276,5 +276,54 @@ async fn epoch_without_a_recovery_left_resumes_through_a_new_handover() {
         (0..4).for_each(|id| network.wait_until_ready(id));
         network.wait_for_metric(0, "morrow_epoch", epoch as f64);
     }
+    network.submit_transfers(5, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recover_refuses_an_abandoned_epoch_and_resumes_below_it() {
+    let stop_validators = |network: &mut TestNetwork| {
+        for id in 0..4 {
+            network.stop_validator(id, Signal::TERM);
+        }
+    };
+    let resume_network = |network: &mut TestNetwork| {
+        for id in 0..4 {
+            let mut command = network.create_validator_command(id);
+            command.arg("--accept-lost-votes");
+            network.spawn(id, command);
+        }
+        (0..4).for_each(|id| network.wait_until_ready(id));
+    };
+    let export = "archive export --data-directory backup --genesis genesis.json --output";
+    let restore_backup = |network: &TestNetwork, height: u64| {
+        network.read_output(&format!("{export} {height}.archive --to-height {height}"));
+        network.run_script("rm -r validator-?/data");
+        for id in 0..4 {
+            network.read_output(&format!(
+                "observe --directory . --data-directory validator-{id}/data --fill-validator {id} --import {height}.archive --to-height {height}"
+            ));
+        }
+    };
+    let mut network = TestNetwork::start(&[]);
+    let early_height = get_max_height(&network.submit_transfers(5, 0).await);
+    network.change_parameters("abandoned");
+    stop_validators(&mut network);
+    network.run_script("mv validator-0/data backup; rm -r validator-?/data");
+    resume_network(&mut network);
+    network.read_output("reconfigure rehearse --directory .");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    stop_validators(&mut network);
+
+    let summary = network.run_json(&format!("{export} all.archive")).remove(0);
+    let last_height = summary["last_height"].as_u64().unwrap();
+    restore_backup(&network, last_height);
+    let line = "recover --channel r --discard-above-height";
+    network.assert_member_failure(0, &format!("{line} {last_height}"), "has other shares");
+
+    restore_backup(&network, early_height);
+    let line = format!("{line} {early_height}");
+    network.run_members(0..4, &line);
+    assert!(network.run_members(0..4, &line).contains("Complete"));
+    resume_network(&mut network);
     network.submit_transfers(5, 0).await;
 }
