@@ -10,8 +10,10 @@ A validator that had set its vote floor answered as an intact one, although it d
 ## Fix
 
 A validator answers as recovering until the network has passed its floor. Of more than f overlapping losses, the last therefore stays in recovery.
-While it abstains, a validator also asks all peers again. If it and the recovering ones leave no quorum, it returns to recovery. That is the state in which all had started together:
-[clean copies resume by themselves](bug-moved-devnet-never-resumes.md), and any other loss gets the report and the procedure for more than f.
+While it abstains, a validator also asks all peers again. If it and the recovering ones leave no quorum, it returns to recovery. It then counts as a clean copy, as any log with a floor would after a move.
+[Such copies resume by themselves](bug-moved-devnet-never-resumes.md). A validator that has lost state in another way, and has no floor, gets the report and the procedure for more than f.
+
+The first version remembered in memory whether the floor came from a copy. A model that tested it halted the network by restarting the abstaining validator while two others were moved.
 
 Hostile peers can keep an abstaining validator in recovery by false answers, as they already could by silence. They cannot return one that votes.
 
@@ -23,8 +25,8 @@ Hostile peers can keep an abstaining validator in recovery by false answers, as 
 
 ## Cost
 
-The first validator returns to recovery at least 6 s after it set its floor, and blocks resume 30Δ later. If it restarts while it abstains, it no longer knows that its log was only a copy, so the members need `--accept-lost-votes`.
+The first validator returns to recovery at least 6 s after it set its floor, and blocks resume 30Δ later. That uses one of the epoch's recoveries.
 
 ## Tests
 
-`blocks_resume_after_a_move_while_f_moved_validators_abstain` and `wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f` in `morrow-core`.
+`blocks_resume_after_a_move_while_f_moved_validators_abstain`, `blocks_resume_after_moves_beside_a_restarted_or_wiped_validator_that_abstains` and `wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f` in `morrow-core`.

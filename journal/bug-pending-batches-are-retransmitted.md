@@ -22,11 +22,12 @@ Hostile peers gain nothing by it, because they could already withhold the acknow
 
 | | Before | After |
 |---|---|---|
-| Real processes: retransmissions for each batch | 1.04 | 0.01 |
-| Real processes: received bytes of batches for each ordered byte, median | 2.07 | 1.10 |
+| Real processes: retransmissions for each batch | 1.48 to 1.66 | Under 0.01 |
+| Real processes: received bytes of batches for each ordered byte, median | 2.5 to 2.9 | 1.1 |
+| Real processes: acknowledged, of 546,000 | 60,321 to 64,337 | 61,866 to 66,774 |
 | `slow-processors.toml`: acknowledged, of 254,749 | 112,911 | 143,864 |
 
-Each is one run. The real runs shared their cores with compilers. The second acknowledged 26,551 transfers and the first 96,229, which says nothing about the fix.
+The real runs alternated three times, on cores that other programs also used. So the fix saves traffic there, and adds no throughput.
 
 ## Cost
 

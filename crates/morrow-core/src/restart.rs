@@ -74,8 +74,6 @@ pub(crate) struct Restart {
     twin_seen_at: Option<Duration>,
     /// The operator accepts that a forgotten vote may be contradicted.
     pub accepts_lost_votes: bool,
-    /// Whether this run has set the vote floor only because the log is a copy.
-    pub is_floor_of_copy: bool,
     query_at: Duration,
 }
 
@@ -91,7 +89,6 @@ impl Restart {
             reporters: ValidatorSet::default(),
             twin_seen_at: None,
             accepts_lost_votes: false,
-            is_floor_of_copy: false,
             query_at: io.now,
         };
         if voter.get_vote_floor().is_none() {
@@ -107,7 +104,6 @@ impl Restart {
             self.answers.fill(None);
             self.query_at = io.now;
         }
-        self.is_floor_of_copy = false;
         voter.mark_lost(io);
         io.emit(Event::StateLost);
     }
@@ -301,7 +297,6 @@ impl Restart {
                 TipRelation::Recovered => floor.min(view.minus(2)),
                 _ => floor.min(view.minus(1)),
             };
-            self.is_floor_of_copy = voter.get_floors().is_log_copied;
             voter.enable(io, floor);
             self.resumed_in = Some(view);
             self.query_at = io.now + get_heartbeat_period(&io.network) * POLL_HEARTBEATS;
@@ -309,7 +304,7 @@ impl Restart {
         }
         if io.poll_timer(Timer::RestartQuery, self.query_at) {
             if self.is_floor_unreachable(io, voter, view) {
-                voter.restore_copy_flag(self.is_floor_of_copy);
+                voter.mark_copied();
                 self.begin_recovery(io, voter);
             }
             self.send_queries(io, voter, view);

@@ -52,7 +52,7 @@ impl Log {
 
     /// Returns the lag that downloads must close, if there is one. A validator whose live data
     /// `is_paused` lacks the batches of the latest blocks too.
-    pub fn depends_on_downloads(&self, is_paused: bool) -> Option<DownloadLag> {
+    pub fn get_download_lag(&self, is_paused: bool) -> Option<DownloadLag> {
         let previous_height = self.sync.network_height.minus(1);
         let lacks_blocks = self.is_behind() || (is_paused && previous_height > self.tip.height);
         let has_backlog = lacks_blocks && !self.sync.downloads.has_above(previous_height);

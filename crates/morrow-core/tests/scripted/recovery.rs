@@ -775,6 +775,30 @@ fn blocks_resume_after_a_move_while_f_moved_validators_abstain() {
 }
 
 #[test]
+fn blocks_resume_after_moves_beside_a_restarted_or_wiped_validator_that_abstains() {
+    for (is_wiped, last_index) in [(false, 2), (false, 1), (true, 2), (true, 1)] {
+        let mut cluster = start_cluster();
+        let mut transfers = vec![order_transfer(&mut cluster).transfer];
+        stop_and_copy(&mut cluster, 0);
+        if is_wiped {
+            cluster.nodes[0].disk.wipe();
+        }
+        cluster.start(0);
+        cluster.run_until(|it| matches!(it.get_status(0).voting, VotingState::Abstaining { .. }));
+        (1..=last_index).for_each(|index| stop_and_copy(&mut cluster, index));
+        cluster.run_for(3000);
+        cluster.cut_power(0);
+        (0..=last_index).for_each(|index| cluster.start(index));
+        transfers.push(wait_for_new_blocks(&mut cluster).transfer);
+        for index in 0..4 {
+            assert_eq!(cluster.read_log(index), transfers);
+            let votes = cluster.list_votes(index);
+            assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
+        }
+    }
+}
+
+#[test]
 fn wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f() {
     let mut cluster = start_cluster();
     order_transfer(&mut cluster);
