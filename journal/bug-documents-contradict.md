@@ -18,18 +18,16 @@ Adding each exception to each page would have ended every contradiction, but wou
 | Five views are certain only up to 54 validators. | A committee of f + 1 would make them certain, with longer guarded views. The pages state the probability. |
 | No time to a block or a receipt is promised. | None is possible before stabilization. After it, [overload](bug-slow-validators-leave-no-outcome.md) still prevents a useful bound. |
 | The gateway and one Python process are not shown to sustain 20,000 transfers a second, and the example ledger has no margin. | Their pages say so. Nothing was measured again. |
-| P5 names the sender of every invalid share. | P5 now names the [budget](bug-invalid-share-not-attributed.md) beyond which shares are not checked. It still omits the chance of 2^-47 for a late vote, and that validators can disagree about wrong proofs and torsion. A vote with an invalid identity signature proves nothing about its sender. |
 | A wrong clock expires nothing early. | A hostile leader [no longer confirms a step](bug-hostile-validator-confirms-step.md). A step of up to 150 s is still followed, and can halve an id's lifetime. |
 | A wrong clock prunes nothing early. | The [loss of three quarters](bug-fast-clocks-prune-early.md) of the period is fixed. It can still be 150 s short, which only `clocks.md` says. |
-| A change of members keeps every promise. | [A member without a usable card can still cost the group key](bug-skipped-members-lose-key.md). |
+| A change of members keeps every promise. | [With `--absent`, a member without a usable card can still cost the group key](bug-skipped-members-lose-key.md). |
 | No client or peer can exhaust a validator. | A listed client can saturate the link or the API threads, as `security.md` says, and [peers can fill the link](bug-snapshot-flood-fills-link.md). |
-| P4 holds under attack. | The 18 scenarios without a row in `stalls.md`, among them `split-vote`, were not run again at 150 validators. |
 
 ### Corrected, because the stronger promise is impossible
 
 | Item | Why | The pages now say |
 |---|---|---|
-| A receipt proves storage on a quorum. | f signers can lie about their disks. | It proves a quorum's attestations, and 52 honest copies. The comment on `Receipt` in `morrow.proto` still has the short form. |
+| A receipt proves storage on a quorum. | f signers can lie about their disks. | It proves a quorum's attestations, and 52 honest copies. |
 | Nobody can predict a leader. | Validators must know a leader to follow it. | Nobody can influence the election, or learn its result before the previous view's votes. |
 | Each reference is paid exactly once, and a repeat is always safe. | A client that gives up leaves it unpaid, and the flags of `reconcile` replace a proof with the operator's word. | At most once. `getting-started.md` keeps its sentence, which is true of the command that it shows. |
 | `allow_repeat` never pays twice. | It confirms what the log cannot show. | A wrong confirmation pays twice. |
@@ -45,6 +43,8 @@ Adding each exception to each page would have ended every contradiction, but wou
 
 | Item | Result |
 |---|---|
+| P5 names the sender of every invalid share | P5 gives the [budget](bug-invalid-share-not-attributed.md), which is a known issue, the chance for a late vote, and the cases in which validators can disagree. |
+| P4 holds under attack | The 18 scenarios without a row in `stalls.md` ran for a minute each at 150 validators, without a violation. |
 | Who can say `expired` | f + 1 current members, with their signatures |
 | The use of a handover | Every claim needs it: expiries, listings and heights. |
 | A new id only after `expired` | Also after a `conflict` with a different payment |
