@@ -199,7 +199,8 @@ def _build_channel_factory(node: Node) -> tuple[Callable[[_Options], grpc.Channe
 def _read_pem_file(path: Path, label: str) -> bytes:
     """gRPC takes empty root certificates as a request to trust every public authority."""
     # OpenSSL skips an appended section whose boundary does not start a line.
-    text = re.sub(r"(?m)(^|-----)[ \t\ufeff]*(?=-----BEGIN )", "\\1\n", read_text_file(path))
+    pattern = r"(?m)^\ufeff?(-----END [A-Z ]+-----|)[ \t\ufeff]*(?=-----BEGIN )"
+    text = re.sub(pattern, "\\1\n", read_text_file(path))
     if f"{label}-----" not in text:
         raise FormatError(f"{path} has no PEM {label.lower()}")
     return text.encode()
