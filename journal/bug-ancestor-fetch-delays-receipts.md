@@ -14,4 +14,4 @@ None was tried. One request for a range of ancestors should remove the round tri
 
 ## Test
 
-None yet. The seed passes on cc60f6d, which has no fix for this, so a test needs a scripted backlog.
+None yet. That seed passes on cc60f6d by chance. On 369ce0d, its scenario from `--print-scenario` fails with 9 of the seeds 1 to 60, among them 1.

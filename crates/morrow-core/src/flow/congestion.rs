@@ -13,9 +13,8 @@ use std::time::Duration;
 use morrow_types::{DurableBlock, MAX_TRANSFER_BYTES, ValidatorIndex, View};
 
 use super::cost::Charge;
-use super::pending_batches::PendingBatches;
+use super::pending_batches::{PendingBatches, get_congestion_delay};
 use crate::io::Io;
-use crate::policy::flow::{MAX_DELIVERY_DELAY, MIN_CONGESTION_DELAY};
 
 /// The limit on the initial windows of all lanes together. The clients of an overload fill each of them
 /// before its owner has a late batch.
@@ -50,11 +49,6 @@ pub(crate) struct CongestionWindow {
     late_sequencing_until: Duration,
     pending_limit_until: Duration,
     pub pending_batches: PendingBatches,
-}
-
-/// Returns the wait of a batch or a submission that shows congestion.
-pub(crate) fn get_congestion_delay(io: &Io) -> Duration {
-    io.get_delay(MAX_DELIVERY_DELAY).max(MIN_CONGESTION_DELAY)
 }
 
 fn scale_cost(cost: usize, numerator: Duration, denominator: Duration) -> usize {

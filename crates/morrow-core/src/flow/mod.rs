@@ -21,9 +21,9 @@ mod peer_budgets;
 mod pending_batches;
 mod submissions;
 
-pub(crate) use self::congestion::get_congestion_delay;
 pub(crate) use self::lane_budgets::LaneBudgets;
 pub use self::limits::LaneLimits;
+pub(crate) use self::pending_batches::get_congestion_delay;
 
 pub(crate) use self::peer_budgets::{MAX_QUEUED_ANSWERS, PeerBudgets, measure_answer};
 pub(crate) use self::submissions::SubmissionQueue;

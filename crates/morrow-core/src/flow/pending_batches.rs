@@ -5,8 +5,14 @@ use std::time::Duration;
 
 use morrow_types::Batch;
 
-use super::congestion::get_congestion_delay;
 use crate::io::Io;
+use crate::policy::flow::MAX_DELIVERY_DELAY;
+use crate::policy::flow::MIN_CONGESTION_DELAY;
+
+/// Returns the wait of a batch or a submission that shows congestion.
+pub(crate) fn get_congestion_delay(io: &Io) -> Duration {
+    io.get_delay(MAX_DELIVERY_DELAY).max(MIN_CONGESTION_DELAY)
+}
 
 /// The rate is the mean of this many target latencies, because an overload makes blocks uneven.
 const RATE_PERIOD: u32 = 2;
