@@ -58,6 +58,9 @@ fn start_after_a_kill_reads_little_of_the_state_file() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     network.run_json(&account.write_rows(&network, 1..=30_000));
+    // On a busy machine, `submit` can exit before it has read its last blocks. The first gateway
+    // would then add their payments to the write-ahead log, which the second must read.
+    network.run_json(&account.format_command("reconcile", ""));
     GatewayProcess::start(&network, &account, "").stop(Signal::KILL);
     let gateway = GatewayProcess::start(&network, &account, "");
     let counters = fs::read_to_string(format!("/proc/{}/io", gateway.child.id())).unwrap();
