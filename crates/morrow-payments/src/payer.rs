@@ -123,6 +123,7 @@ impl Payer {
     /// shows all of them to be paid, it first reads the log, however long that takes. If that fails,
     /// the remaining orders of this and of later calls have an unknown result. Only this call refuses
     /// a spreadsheet's reference for its notation, so check a whole file before paying any of it.
+    /// An order with an unknown result is unchecked.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         if self.catch_up.get() != Some(&Ok(())) {

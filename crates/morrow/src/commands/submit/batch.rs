@@ -71,6 +71,10 @@ pub async fn pay_chunks(
             None => open_chunks.push(orders),
         }
     }
+    // A row whose check has no result may be one that refuses the file.
+    if report.first_failure.is_some() {
+        return report.finish();
+    }
     let pay_chunk =
         |orders: Arc<[Order]>| async { (payer.pay_orders(orders.clone()).await, orders) };
     let mut unstarted = open_chunks.into_iter().map(pay_chunk);

@@ -1,7 +1,9 @@
 //! CSV files as people and spreadsheets write them.
 
-use super::{Account, HEADER};
-use crate::support::{TestNetwork, assert_failure};
+use rustix::process::Signal;
+
+use super::{Account, HEADER, wait_for_time};
+use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure};
 
 #[test]
 fn amount_with_a_comma_is_refused() {
@@ -217,4 +219,24 @@ fn conflict_with_an_attempt_refuses_the_file_without_a_quorum_of_nodes() {
         "nothing was submitted",
     );
     account.assert_paid(&network, []);
+}
+
+/// The check of the first 4,096 rows times out, and the network returns during that of the others.
+#[test]
+fn outage_during_the_check_of_a_conflicting_file_pays_no_row() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.write_rows(&network, [1]));
+    network.run_json(&account.format_single("r2", 0xffff));
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    let line = account.write_rows(&network, 1..=4100) + " --timeout 15";
+    let mut command = network.create_client_command(&line);
+    let started_ms = morrow_client::get_unix_ms();
+    let submission = std::thread::spawn(move || command.output().unwrap());
+    wait_for_time(started_ms + 17_000);
+    network.start_validators(0..VALIDATOR_COUNT);
+    assert_eq!(submission.join().unwrap().status.code(), Some(1));
+    account.assert_paid(&network, [1, 0xffff]);
 }
