@@ -174,6 +174,8 @@ pub struct Submitter<C> {
     waiting: BTreeSet<u64>,
     /// Tags to move to `waiting`, by time.
     delayed: BTreeSet<(Duration, u64)>,
+    /// Tags that time out before `config.timeout` has passed, by time.
+    early_deadlines: BTreeSet<(Duration, u64)>,
     outputs: VecDeque<Output<C>>,
     /// The round-robin position in `config.validators`.
     cursor: usize,
@@ -263,6 +265,12 @@ impl<C> Submitter<C> {
         }
     }
 
+    /// Ends the submission with `tag` at `deadline`, unless its timeout ends it earlier.
+    #[cfg(feature = "transport")]
+    pub(crate) fn set_deadline(&mut self, tag: u64, deadline: Duration) {
+        self.early_deadlines.insert((deadline, tag));
+    }
+
     /// Returns the context of a submission without an outcome.
     #[cfg(feature = "transport")]
     pub(crate) fn get_context_mut(&mut self, tag: u64) -> Option<&mut C> {
@@ -304,6 +312,7 @@ impl<C> Submitter<C> {
             next_tag: 0,
             waiting: BTreeSet::new(),
             delayed: BTreeSet::new(),
+            early_deadlines: BTreeSet::new(),
             outputs: VecDeque::new(),
             cursor: 0,
             group: None,

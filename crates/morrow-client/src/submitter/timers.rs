@@ -182,6 +182,12 @@ impl<C> Submitter<C> {
         {
             self.finish(tag, Outcome::Unknown(pending.cause));
         }
+        while let Some(&(_, tag)) = self.early_deadlines.first().filter(|it| it.0 <= now) {
+            self.early_deadlines.pop_first();
+            if let Some(pending) = self.pending.get(&tag) {
+                self.finish(tag, Outcome::Unknown(pending.cause));
+            }
+        }
     }
 
     fn retry_overdue(&mut self, now: Duration, validator: ValidatorIndex, is_silent: bool) {

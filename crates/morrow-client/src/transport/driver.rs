@@ -260,6 +260,9 @@ impl Driver {
             match result {
                 _ if is_outdated && has_time => {
                     self.attempt_log.finish_trace(submission.tag);
+                    let submitter =
+                        (self.submitters).get_or_create_member(now, submission.preferred);
+                    submitter.set_deadline(submitter.get_next_tag(), deadline - self.started_at);
                     self.start_submission(now, unix_ms, submission);
                 }
                 ProofResult::Proven if !is_outdated => {

@@ -208,6 +208,25 @@ async fn submitter_adopts_the_timing_of_a_later_epoch() {
     assert_eq!(client.get_snapshot().await.statistics.resend_count, 0);
 }
 
+/// Three claims are f + 1 of epoch 0, which lacks a ready quorum, and too few in epoch 1.
+#[tokio::test]
+async fn new_epoch_does_not_restart_the_timeout_of_an_unconfirmed_expiry() {
+    let behaviors = [&[FalseExpired; 3][..], &[Stalling], &[Unavailable; 3]].concat();
+    let mock = MockNetwork::start(&behaviors).await;
+    let client = mock.create_client(ClientConfig {
+        timeout: Some(Duration::from_secs(12)),
+        ..ClientConfig::default()
+    });
+    let transfer = sign_transfer(&mock.network, get_unix_ms() - 3_600_000, 1);
+    let grow_network = async {
+        sleep(Duration::from_secs(10)).await;
+        mock.log.lock().unwrap().grow_network(10);
+    };
+    let submission = timeout(Duration::from_secs(21), client.submit(transfer));
+    let (outcome, ()) = tokio::join!(submission, grow_network);
+    assert!(matches!(outcome, Ok(Outcome::Unknown(_))), "{outcome:?}");
+}
+
 /// A timeout of 5 s in each proof would exceed the test's.
 #[tokio::test]
 async fn silent_addresses_delay_only_the_first_proofs() {
