@@ -20,7 +20,7 @@ The import joined blocks by height, and compared only the order of timestamps, w
 
 ## Cost
 
-Some valid receipts from just after a recovery need an archive instead. A file that has not seen the recovery cannot judge an import; its next comparison with the log checks its last block and its last transfer.
+Some valid receipts from just after a recovery need an archive instead. A file that has not seen the recovery cannot judge an import; its next comparison with the log checks its last block, its last transfer and [each imported block](bug-lost-import-below-current-one.md).
 
 ## Test
 

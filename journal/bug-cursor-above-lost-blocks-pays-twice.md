@@ -23,6 +23,8 @@ Another copy may have paid at exactly the height of the lost transfer. Each bloc
 That test alone would stop every key that had read a lost block, and would miss a recovery under an earlier release or from empty data directories. After those, a payment
 at exactly that height went unnoticed. No client can close that alone: both logs leave the same index and no header of the height. So validators now keep the timestamp of each pruned block,
 and sign it on request. If f + 1 members name another timestamp for the transfer's block, the file is refused.
+A converted file lacks that timestamp, and members can lack it too. The timestamp of the cursor's block is then compared instead, unless a certified recovery explains a mismatch.
+A mismatch proves a loss, but not that of the transfer, so an archive or `--skip-pruned` can lift this refusal.
 
 Release 0.3.0 kept a timestamp without its height. The conversion assumes that it is the last block's, which is wrong only if that release stopped after a page without a header.
 `--skip-pruned` can therefore lift that mismatch too.
@@ -36,7 +38,12 @@ For the equal heights, a fingerprint in each tombstone fails because the block i
 A certified list of outages is bounded, and misses a short one. Index files already hold the timestamps, so they are copied when such a file is deleted.
 
 The timestamps are not transferred to a wiped validator, and release 0.3.0 kept none. If fewer than f + 1 members have one, the sender index decides as before.
-Refusing instead would stop every idle key after a rolling wipe.
+**That case is open.** Two fixes were considered and not built:
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever the timestamps are missing | Every key that was idle for a retention period before an upgrade or a rolling wipe would need `--skip-pruned`. That flag is the user's word, so routine use would also hide real losses. |
+| Transfer `timestamps.bin` to wiped validators | Its entries have no certificate, so each range needs f + 1 equal copies of up to 315 MB a year, from peers with different gaps. That is a new peer protocol, and it cannot help with blocks that 0.3.0 has pruned. |
 
 ## Cost
 
@@ -48,4 +55,5 @@ retention period needs `--skip-pruned` once if the sender index does not reach b
 `state_file_that_has_read_lost_blocks_is_refused`. It fails against the binary of release 0.3.0.
 `lost_blocks_are_noticed_after_their_heights_are_pruned` and `file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_it` cover the other cases.
 `uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` edits the state file to make the two heights equal.
-The expected failure `known_issue_uncertified_loss_is_noticed_without_timestamps` runs it for a file that, like a converted one, lacks the timestamp.
+`uncertified_loss_is_noticed_without_the_timestamp_of_the_last_transfer` runs it for a file that is like a converted one.
+The expected failure `known_issue_uncertified_loss_is_noticed_after_validators_are_wiped` first wipes three of four validators in turn.

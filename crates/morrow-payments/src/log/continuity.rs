@@ -39,6 +39,23 @@ async fn compare_with_log(
             (height > branch_end).then_some(&recoveries),
         )
     };
+    for &(height, timestamp_ms) in &anchors.imported_blocks {
+        if !compare_block(height).await? {
+            match client.check_block_timestamp(height, timestamp_ms).await? {
+                SenderHistory::Contradicted => record.report_lost_blocks().await?,
+                SenderHistory::Unavailable if height > branch_end => {
+                    bail!(UnconfirmedCursor(height))
+                }
+                SenderHistory::Unavailable | SenderHistory::Confirmed => {}
+            }
+        }
+        // From now on, a loss of this block is also one of the last transfer.
+        let removal = record.execute(move |tables| {
+            let blocks = &mut tables.get_cursor().anchors.imported_blocks;
+            Ok(blocks.remove(&(height, timestamp_ms)))
+        });
+        removal.await?;
+    }
     // The user's word does not cover a later recovery.
     let trusted_height = anchors.trusted_height.clamp(Height(1), branch_end.plus(1));
     let transfer_height = Some(anchors.last_transfer_height).filter(|it| *it >= trusted_height);
@@ -57,31 +74,45 @@ async fn compare_with_log(
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
     let history = client.check_sender_history(record.get_sender(), transfer_height, idle_heights);
     let error = UnconfirmedCursor(next_height.minus(1));
+    let cursor_height = timestamp_height.filter(|it| (read_height..=branch_end).contains(it));
+    let compare_cursor_timestamp = || async move {
+        match cursor_height {
+            Some(height) => {
+                client
+                    .check_block_timestamp(height, cursor.timestamp_ms)
+                    .await
+            }
+            None => Ok(SenderHistory::Unavailable),
+        }
+    };
     match history.await? {
         SenderHistory::Contradicted => record.report_lost_blocks().await.map(Ok),
         // After a recovery below it, the transfer at that height may be another one.
         _ if transfer_height > Some(branch_end) => bail!(error),
         // The same holds after a loss that no block certifies.
         SenderHistory::Confirmed => {
-            if let Some(height) = transfer_height.filter(|_| anchors.last_transfer_ms > 0) {
-                let result = client.check_block_timestamp(height, anchors.last_transfer_ms);
-                if result.await? == SenderHistory::Contradicted {
-                    record.report_lost_blocks().await?;
-                }
+            let Some(height) = transfer_height else {
+                return Ok(Ok(()));
+            };
+            let history = match anchors.last_transfer_ms {
+                0 => SenderHistory::Unavailable,
+                timestamp_ms => client.check_block_timestamp(height, timestamp_ms).await?,
+            };
+            match history {
+                SenderHistory::Contradicted => record.report_lost_blocks().await?,
+                SenderHistory::Confirmed => {}
+                // The loss of the cursor's block may include the transfer.
+                SenderHistory::Unavailable => ensure!(
+                    compare_cursor_timestamp().await? != SenderHistory::Contradicted,
+                    error
+                ),
             }
             Ok(Ok(()))
         }
         // A converted record lacks the key's transfers with explicit ids.
         SenderHistory::Unavailable => {
-            let Some(height) =
-                timestamp_height.filter(|it| (read_height..=branch_end).contains(it))
-            else {
-                return Ok(Err(error));
-            };
-            let result = client.check_block_timestamp(height, cursor.timestamp_ms);
-            Ok((result.await? == SenderHistory::Confirmed)
-                .then_some(())
-                .ok_or(error))
+            let is_confirmed = compare_cursor_timestamp().await? == SenderHistory::Confirmed;
+            Ok(is_confirmed.then_some(()).ok_or(error))
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The task that copies the account's transfers from the log into the record.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -302,6 +303,7 @@ impl LogFollower {
                     is_new,
                 });
                 self.logged_at = received_at;
+                self.record.has_reached_head.store(true, Ordering::Relaxed);
             }
             _ => self.log_progress(next_height),
         }

@@ -47,6 +47,8 @@ pub struct LogImport<'a> {
     headers: Option<(LogHeader, LogHeader)>,
     /// That of the latest block.
     position: BranchPosition,
+    /// The entry of the record's `imported_blocks` for the blocks in `headers`.
+    anchor: Option<(Height, u64)>,
     uncommitted_headers: Vec<LogHeader>,
     transfers: Vec<Receipt>,
     committed_at: Instant,
@@ -59,6 +61,7 @@ impl<'a> LogImport<'a> {
             record,
             headers: None,
             position: BranchPosition::default(),
+            anchor: None,
             uncommitted_headers: Vec::new(),
             transfers: Vec::new(),
             committed_at: Instant::now(),
@@ -85,6 +88,7 @@ impl<'a> LogImport<'a> {
             header.height
         );
         self.position = position;
+        self.anchor = continued.and(self.anchor);
         self.uncommitted_headers.push(header);
         self.headers = Some((continued.map_or(header, |(first, _)| first), header));
         self.transfers
@@ -112,16 +116,27 @@ impl<'a> LogImport<'a> {
             .await?;
         let transfers = std::mem::take(&mut self.transfers);
         let recoveries = self.position.recoveries.clone();
+        let previous_anchor = self.anchor;
         let commit = self.record.execute(move |tables| {
             (tables.get_cursor()).trust_archived_blocks(first.height, &last, recoveries)?;
+            let mut anchor = previous_anchor;
             for receipt in &transfers {
-                tables.settle_transfer(receipt, tables.stores_receipts())?;
+                if tables.settle_transfer(receipt, tables.stores_receipts())? {
+                    let header = &receipt.certified.header;
+                    anchor = Some((header.height, header.timestamp_ms));
+                }
             }
             tables.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)?;
-            tables.get_cursor().record_last_block(&last);
-            Ok(())
+            let cursor = tables.get_cursor();
+            cursor.record_last_block(&last);
+            // The blocks are linked, so the cursor or the last payment stands for the earlier ones.
+            let anchor = anchor.filter(|_| cursor.next_height != last.height.plus(1));
+            let blocks = &mut cursor.anchors.imported_blocks;
+            previous_anchor.inspect(|it| _ = blocks.remove(it));
+            blocks.extend(anchor);
+            Ok(anchor)
         });
-        commit.await?;
+        self.anchor = commit.await?;
         self.committed_at = Instant::now();
         Ok(())
     }

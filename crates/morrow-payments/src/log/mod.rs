@@ -7,6 +7,7 @@ mod pruning;
 mod quorum_read;
 
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -135,31 +136,32 @@ impl LogReader {
         receiver.clone()
     }
 
-    /// Fails if the network may have lost the record's payments. Once the follower has reached the end
+    /// Fails if the network may have lost the record's payments. Once a follower has reached the end
     /// of the log, they stay valid during an outage, because it would see the network resume.
     pub async fn check_recorded_payments(&self) -> Result<()> {
         let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
         if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
             return Ok(());
         }
+        let is_required = head.is_none() && !self.record.has_reached_head.load(Ordering::Relaxed);
         let mut comparison = self.comparison.lock().await;
         let result = match &*comparison {
             Some((ended_at, result)) if ended_at.elapsed() < COMPARISON_LIFETIME => result.clone(),
             // The chunks of one file must not each wait for the timeout.
             Some((ended_at, Err(error)))
-                if head.is_none() && ended_at.elapsed() < MAX_COMPARISON_WAIT =>
+                if is_required && ended_at.elapsed() < MAX_COMPARISON_WAIT =>
             {
                 Err(error.clone())
             }
             _ => {
                 // The future is large and rarely needed.
-                let result = Box::pin(self.compare_record(head.is_none())).await?;
+                let result = Box::pin(self.compare_record(is_required)).await?;
                 comparison.insert((Instant::now(), result)).1.clone()
             }
         };
-        match head {
-            Some(_) => Ok(()),
-            None => Ok(result?),
+        match is_required {
+            true => Ok(result?),
+            false => Ok(()),
         }
     }
 

@@ -17,6 +17,7 @@ mod tables;
 mod tests;
 
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -51,6 +52,9 @@ type Job = Box<dyn FnOnce(Option<&mut Tables>) -> (Reply, Result<()>) + Send>;
 #[derive(Clone)]
 pub struct Record {
     pub(crate) account: Arc<Account>,
+    /// Whether a follower has reached the end of the log since the record was opened. It is here
+    /// because a service replaces its payer at each reload.
+    pub(crate) has_reached_head: Arc<AtomicBool>,
     /// The time of the latest failed transaction.
     failed_at: watch::Receiver<Option<Instant>>,
     jobs: mpsc::Sender<Job>,
@@ -103,6 +107,7 @@ impl Record {
             })?;
         Ok(Self {
             account,
+            has_reached_head: Arc::default(),
             failed_at,
             jobs,
             _thread: Arc::new(JoinOnDrop(Some(thread))),
@@ -187,14 +192,20 @@ impl Record {
             &self.account.sender,
         )?;
         self.execute(move |tables| {
-            (tables.get_cursor()).check_receipt_header(&receipt.certified.header)?;
+            let header = &receipt.certified.header;
+            tables.get_cursor().check_receipt_header(header)?;
             tables.put_receipt(&receipt)?;
-            tables.settle_transfer(&receipt, false)
+            let is_new = tables.settle_transfer(&receipt, false)?;
+            if is_new {
+                let blocks = &mut tables.get_cursor().anchors.imported_blocks;
+                blocks.insert((header.height, header.timestamp_ms));
+            }
+            Ok(is_new)
         })
         .await
     }
 
-    /// Forgets the attempt at `reference`, on the user's word that it was not and will not be
+    /// Forgets the attempt at `reference`, on the user's word that its id was not and will not be
     /// ordered. Fails if the reference is paid or has no attempt.
     pub async fn forget_attempt(&self, reference: Reference) -> Result<()> {
         let message = format!("reference {reference} has no attempt with an unknown result");

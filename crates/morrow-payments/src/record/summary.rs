@@ -1,6 +1,6 @@
 //! The one row from which a transaction verifies everything else that it reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -97,6 +97,9 @@ pub struct Anchors {
     recovered_ms: u64,
     /// The height and the digest of a block at which the cursor has stood, normally the last.
     last_block: Option<(Height, Digest)>,
+    /// The height and the timestamp of each block that has supplied a payment offline, and has not
+    /// been compared with the log. Nothing links it to the cursor or to the last transfer.
+    pub imported_blocks: BTreeSet<(Height, u64)>,
 }
 
 impl Anchors {
@@ -159,7 +162,10 @@ impl NetworkState {
         let is_unlinked = (anchors.last_block).is_some_and(|(height, digest)| {
             header.height == height.plus(1) && header.previous != digest
         });
+        let mut imported =
+            (anchors.imported_blocks).range((header.height, 0)..=(header.height, u64::MAX));
         if is_unlinked
+            || imported.any(|it| it.1 != header.timestamp_ms)
             || (anchors.last_transfer_ms > 0
                 && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms))
         {
@@ -223,6 +229,7 @@ impl NetworkState {
     /// Accepts the blocks below the cursor without a confirmation by the validators.
     pub fn trust_read_blocks(&mut self) {
         self.anchors.trusted_height = self.next_height;
+        self.anchors.imported_blocks.clear();
         if self.has_flag(IS_TIMESTAMP_HEIGHT_ASSUMED) {
             self.set_heights(self.next_height, None);
         }

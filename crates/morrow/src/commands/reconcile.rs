@@ -44,7 +44,7 @@ pub struct Arguments {
     /// Record a receipt file
     #[arg(long, value_name = "FILE", group = "offline", help_heading = OFFLINE_HEADING)]
     receipt: Vec<PathBuf>,
-    /// Forget an attempt with an unknown result. You confirm that it was not and will not be paid
+    /// Forget an attempt with an unknown result. You confirm that its id was not and will not be ordered
     #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
     assume_unpaid: Vec<Reference>,
     /// Name a payment of release 0.2.0 that the file lacked. You confirm that it had this spelling

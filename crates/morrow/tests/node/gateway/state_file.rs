@@ -137,6 +137,29 @@ fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
 }
 
 #[test]
+fn reload_during_an_outage_does_not_change_whether_receipts_are_served() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let expected = (200, gateway.client.pay_until_acknowledged(1..=1).remove(0));
+    for index in 0..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    gateway.reload_config();
+    let (lookup, payment) = ("GET /v1/payments/r1", "PUT /v1/payments/r1");
+    assert_eq!(
+        gateway.client.request_json(payment, &format_payment(1)),
+        expected
+    );
+    assert_eq!(gateway.client.request_json(lookup, ""), expected);
+
+    gateway.stop(Signal::KILL);
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
+    gateway.reload_config();
+    assert_eq!(gateway.client.request_json(lookup, "").0, 503);
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
     let mut network = start_with_backups(&[]);

@@ -10,6 +10,7 @@ use super::{Account, SHORT_LIFETIME, wait_for_time};
 use crate::gateway::property::hostile_api::start_hostile_api;
 use crate::observer::OBSERVER;
 use crate::peer_connections::proxy::Proxies;
+use crate::signals::recovery::restart_with_empty_disk;
 use crate::support::{TWIN, TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
 
 #[test]
@@ -123,18 +124,6 @@ fn archives_and_receipts_of_different_branches_are_not_joined() {
     let heights =
         (0..VALIDATOR_COUNT).map(|index| network.get_metric(index, "morrow_durable_height"));
     let height = heights.fold(0.0, f64::max) as u64 + 10;
-    let export_archive = |network: &TestNetwork,
-                          name: &str,
-                          first_height: u64,
-                          last_height: u64| {
-        let range = format!("--from-height {first_height} --to-height {last_height}");
-        network.read_output(&format!(
-            "observe --directory . --data-directory {name}-data {range}"
-        ));
-        network.read_output(&format!(
-            "archive export --data-directory {name}-data --genesis genesis.json --output {name} {range}"
-        ));
-    };
     export_archive(&network, "lost", 1, height);
     restore_backups(&mut network);
     export_archive(&network, "start", 1, height);
@@ -163,6 +152,65 @@ fn archives_and_receipts_of_different_branches_are_not_joined() {
     }
     network.run_json(&(account.format_single("r1", 1) + " --state current"));
     account.assert_paid(&network, [1]);
+}
+
+fn export_archive(network: &TestNetwork, name: &str, first_height: u64, last_height: u64) {
+    let range = format!("--from-height {first_height} --to-height {last_height}");
+    network.read_output(&format!(
+        "observe --directory . --data-directory {name}-data {range}"
+    ));
+    network.read_output(&format!(
+        "archive export --data-directory {name}-data --genesis genesis.json --output {name} {range}"
+    ));
+}
+
+/// The state files have not seen the recovery, so they accept each import.
+#[test]
+fn lost_import_is_noticed_below_a_current_one() {
+    let mut network = start_with_backups(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let pay_reference = |network: &TestNetwork, reference: &str, name: &str| {
+        let flags = format!(" --state {name}.state --adopt-state --receipt {name}.json");
+        let output = network.run_json(&(account.format_single(reference, 1) + &flags));
+        output[0]["height"].as_u64().unwrap()
+    };
+    network.read_blocks(0, 2);
+    let lost_height = pay_reference(&network, "r1", "lost");
+    export_archive(&network, "lost", lost_height, lost_height);
+    restore_backups(&mut network);
+    network.read_blocks(0, lost_height);
+    let height = pay_reference(&network, "r2", "current");
+    let import_and_repeat = |network: &TestNetwork, state: &str, imports: &[&str], reference| {
+        let flags = format!(" --state {state} --adopt-state ");
+        for import in imports {
+            network.run_json(&account.format_command("reconcile", &(flags.clone() + import)));
+        }
+        network.run_client(&(account.format_single(reference, 1) + &flags))
+    };
+    let [lost, current] = ["--receipt lost.json", "--receipt current.json"];
+    for is_pruned in [false, true] {
+        if is_pruned {
+            prune_blocks(&mut network, VALIDATOR_COUNT, lost_height);
+            // The state files must be able to confirm their last transfer.
+            let flags = "--state current.state --receipt current.json";
+            let command = format!("{} {flags}", account.format_single("r3", 1));
+            std::fs::remove_file(network.directory.path().join("current.json")).unwrap();
+            assert!(network.run_json(&command)[0]["height"].as_u64() > Some(height));
+        }
+        let cases = [
+            [lost, current],
+            [current, lost],
+            ["--archive lost", current],
+        ];
+        for (index, imports) in cases.iter().enumerate() {
+            let output =
+                import_and_repeat(&network, &format!("{is_pruned}-{index}"), imports, "r1");
+            assert_failure(&output, 1, "has replaced blocks");
+        }
+        let reference = if is_pruned { "r3" } else { "r2" };
+        let output = import_and_repeat(&network, &format!("{is_pruned}"), &[current], reference);
+        assert!(output.status.success(), "{output:?}");
+    }
 }
 
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
@@ -252,7 +300,10 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
 
 /// Two sets of data directories hold two logs from one genesis, so no block certifies a recovery.
 /// The surviving log is written first, which puts its payment below the cursor of the lost one.
-fn repeat_payment_after_uncertified_loss(has_timestamp: bool) -> std::process::Output {
+/// `remove_timestamps` runs once the blocks are pruned.
+fn repeat_payment_after_uncertified_loss(
+    remove_timestamps: impl FnOnce(&mut TestNetwork, &Account),
+) -> std::process::Output {
     let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
     network.run_script("for path in validator-*; do cp -a $path/data $path/other; done");
     let swap_logs = |network: &mut TestNetwork| {
@@ -277,9 +328,6 @@ fn repeat_payment_after_uncertified_loss(has_timestamp: bool) -> std::process::O
     network.run_json(&lost_command);
     // A client cannot choose the height of its transfer, so `last_transfer_height` is overwritten.
     set_anchors(&account.state_path, 0..1, paid_height);
-    if !has_timestamp {
-        reset_anchors(&account.state_path, 1..2);
-    }
     let heights =
         (0..VALIDATOR_COUNT).map(|index| network.get_metric(index, "morrow_durable_height"));
     let pruned_height = heights.fold(0.0, f64::max) as u64 + 20;
@@ -287,25 +335,39 @@ fn repeat_payment_after_uncertified_loss(has_timestamp: bool) -> std::process::O
     swap_logs(&mut network);
     network.read_blocks(0, pruned_height);
     prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
+    remove_timestamps(&mut network, &account);
     network.run_client(&lost_command)
 }
 
 #[test]
 fn uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
     assert_failure(
-        &repeat_payment_after_uncertified_loss(true),
+        &repeat_payment_after_uncertified_loss(|_, _| ()),
         1,
         "has replaced blocks",
     );
 }
 
+/// Like a converted file, this one has the timestamp of its cursor, but not that of its last transfer.
+#[test]
+fn uncertified_loss_is_noticed_without_the_timestamp_of_the_last_transfer() {
+    let output = repeat_payment_after_uncertified_loss(|_, account| {
+        reset_anchors(&account.state_path, 1..2);
+    });
+    assert_failure(&output, 1, "cannot confirm");
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_uncertified_loss_is_noticed_without_timestamps() {
+fn known_issue_uncertified_loss_is_noticed_after_validators_are_wiped() {
+    let output = repeat_payment_after_uncertified_loss(|network, _| {
+        for index in 1..VALIDATOR_COUNT {
+            restart_with_empty_disk(network, index);
+            network.wait_until_safe_to_stop(index);
+        }
+    });
     assert!(
-        !repeat_payment_after_uncertified_loss(false)
-            .status
-            .success(),
+        !output.status.success(),
         "known issue: the transfer of r2 confirms the lost payment r1"
     );
 }

@@ -5,7 +5,7 @@ mod disk;
 mod history;
 mod peers;
 mod process;
-mod recovery;
+pub mod recovery;
 
 use serde_json::Value;
 
