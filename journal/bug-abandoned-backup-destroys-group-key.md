@@ -13,7 +13,7 @@ The first version applied the rule only to members without the share, and let th
 
 **Cost.** A member keeps its retired share until it has heard from a quorum of share holders.
 It still erases a current share if a quorum is hostile or was restored with both the data and the keys of the abandoned epoch. That epoch can then make blocks.
-By reading, so does a joiner that a pending change of the abandoned epoch lists, because it counts every member that answers.
+So did [a joiner](bug-joiner-erases-current-share.md). Share holders are now [identified by their status](bug-late-header-erases-current-share.md).
 
 **Tests.** Core `member_without_the_share_of_its_epoch_erases_only_once_peers_vote_in_it` and `isolated_member_erases_its_share_only_once_a_quorum_is_in_the_next_epoch`.
 On real processes, `recover_refuses_an_abandoned_epoch_and_resumes_below_it`.

@@ -13,7 +13,7 @@ It erased its current share within half a second, and only then exited for its a
 | Wait for a new block | A removed member gets none, and a hostile one can supply abandoned ones. |
 | Keep rival shares of the same epoch | The secrets of every cancelled change would stay. |
 
-**Cost.** An erasure that a restart interrupted takes 10Δ longer. The protection assumes that a connected peer's header arrives in that time.
+**Cost.** An erasure that a restart interrupted takes 10Δ longer. The protection assumed that a connected peer's header arrives in that time. [That was wrong](bug-late-header-erases-current-share.md), and the wait is gone.
 
 This did not cover [a whole network in the abandoned epoch](bug-abandoned-backup-destroys-group-key.md).
 

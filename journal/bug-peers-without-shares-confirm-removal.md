@@ -17,7 +17,7 @@ A member that lacks its share admits no departed member, and sends no notice. A 
 
 ## Cost and limits
 
-A skipped member does not count toward the 2f + 1 notices until it has its share. A peer that has itself departed still counts, or [more removed members would keep their shares](bug-two-removals-keep-share.md).
+A skipped member does not count toward the 2f + 1 notices until it has its share. Departed peers and `--min-epoch` [needed another fix](bug-unconfirmed-peers-send-notices.md).
 
 ## Test
 

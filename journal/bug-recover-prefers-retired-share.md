@@ -13,6 +13,6 @@ Their `recover` said that no handover was needed, the others waited for a third 
 | A vote with every share | Two handovers could be certified. |
 | The share for which f + 1 members have voted | At most f members may have a renewed backup. |
 
-**Cost.** A member with a pending share needs the flag too. Nothing on the disks stops a quorum with such backups from resuming under the retired shares, because that state equals one in which the change never activated.
+**Cost.** A member with a pending share needs the flag too. Nothing on the disks stops a quorum with such backups from [resuming under the retired shares](bug-old-key-backups-resume-retired-shares.md), because that state equals one in which the change never activated.
 
 **Test.** `backups_from_before_a_resharing_resume_through_a_new_handover`.

@@ -335,6 +335,8 @@ impl MessageFactory<'_> {
         let count = count_entries(Channel::Control, encode(&create_claim()).len());
         Arc::new(EpochStatus {
             packages: std::iter::repeat_with(create_claim).take(count).collect(),
+            share_configuration: None,
+            expects_answer: true,
         })
     }
 

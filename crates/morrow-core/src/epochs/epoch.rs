@@ -46,14 +46,10 @@ pub(super) struct Epoch {
     pub removal_senders: BTreeSet<MemberId>,
     /// The members that have sent a message of this epoch.
     pub confirmed_members: ValidatorSet,
-    /// Those that have sent a message that no member without its share sends.
+    /// Those that have claimed a share of this configuration.
     pub share_holders: ValidatorSet,
     /// When a block of this epoch was first known to be durable.
     pub established_at: Option<Duration>,
-    /// Whether an earlier run entered this epoch, which a recovery may since have abandoned.
-    pub is_restored: bool,
-    /// Since when a quorum has been in this epoch without showing another branch.
-    pub confirmed_at: Option<Duration>,
     /// Whether the member had its share when the retired keys were last erased.
     pub erased_with_share: Option<bool>,
 }
@@ -89,15 +85,12 @@ impl Epoch {
             next_epochs: Vec::new(),
             confirmed_members: ValidatorSet::default(),
             share_holders: ValidatorSet::default(),
-            is_restored: false,
-            confirmed_at: None,
             erased_with_share: None,
         }
     }
 
     /// Applies what an earlier run stored: the header of its last block, and its epoch log.
     pub fn restore_state(&mut self, last_header: Option<&LogHeader>, records: &[EpochRecord]) {
-        self.is_restored = true;
         if let (Some(last), Some(handover)) = (last_header, &self.handover)
             && has_departure_period_ended(&self.network, &handover.certified.header, last)
         {

@@ -40,7 +40,8 @@ impl EpochManager {
     /// Sends `status` to members and guests if it has changed, and repeats it during a change.
     pub(super) fn announce_status(&mut self, status: EpochStatus) {
         let (epoch, now) = (&mut self.epoch, self.now.monotonic);
-        let is_changing = !status.packages.is_empty() || !epoch.departed.is_empty();
+        let is_changing =
+            !status.packages.is_empty() || !epoch.departed.is_empty() || status.expects_answer;
         let is_due = match epoch.exchange.announced.as_deref() {
             None => is_changing || epoch.handover.is_some(),
             Some(announced) => {
@@ -89,6 +90,12 @@ impl EpochManager {
 
     /// `from` must be a member or a joiner in this epoch.
     pub(super) fn receive_status(&mut self, from: Sender, status: Arc<EpochStatus>) {
+        if status.expects_answer {
+            // A status that expects an answer itself is repeated anyway.
+            let own_status =
+                (self.epoch.exchange.announced.clone()).filter(|it| !it.expects_answer);
+            self.send_answer(from.member, own_status.map(Message::EpochStatus));
+        }
         let epoch = &mut self.epoch;
         epoch
             .packages

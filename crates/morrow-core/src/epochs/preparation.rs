@@ -11,14 +11,11 @@ use super::manager::EpochManager;
 use super::packages::PendingChange;
 use super::role::Role;
 use crate::consensus::VoteFloors;
-use crate::io::{DeltaPercent, Input, Priority};
+use crate::io::{Input, Priority};
 use crate::keyring::EpochKeys;
 use crate::outcome::ChangeOutcome;
 use crate::policy::delays::{DEPARTURE_PERIOD, get_heartbeat_period};
-use crate::status::Preparation;
-
-/// How long after its first message a member gets to show that it is on another branch.
-const HEADER_TIMEOUT: DeltaPercent = DeltaPercent(1000);
+use crate::status::{Participation, Preparation};
 
 impl EpochManager {
     /// Returns the epoch that a transition leads to, or else the current one.
@@ -114,6 +111,7 @@ impl EpochManager {
     pub(super) fn update_claims(&mut self) {
         let pending = self.epoch.packages.pending.values();
         let preparations = Vec::from_iter(pending.map(|pending| self.get_preparation(pending)));
+        let is_voter = self.get_participation() == Participation::Member;
         let Epoch {
             packages,
             configuration,
@@ -123,8 +121,13 @@ impl EpochManager {
         for (pending, preparation) in packages.pending.values_mut().zip(preparations) {
             pending.status.preparation = preparation;
         }
-        let (status, next_epochs) =
+        let (mut status, next_epochs) =
             packages.update_support(self.setup.member, &configuration.change, network, self.now);
+        // Epoch 0 retires no share.
+        if self.epoch.handover.is_some() {
+            status.share_configuration = is_voter.then_some(self.epoch.digest);
+            status.expects_answer = self.epoch.erased_with_share.is_none();
+        }
         // A leader's report must leave before its proposal.
         self.announce_status(status);
         if next_epochs != self.epoch.next_epochs {
@@ -139,8 +142,9 @@ impl EpochManager {
     /// The old shares stay until the new ones have certified a block. A member that lacks its share
     /// keeps the secrets that it needs to obtain it, so its arrival starts another erasure.
     ///
-    /// A recovery may have abandoned that block, so a quorum must also be running in the epoch.
-    /// The new branch can have an epoch of the same number, whose share the erasure would destroy.
+    /// A recovery may have abandoned that block, and the new branch can have an epoch of the same
+    /// number, whose share the erasure would destroy. So a quorum must also claim shares of this very
+    /// configuration, which no other message identifies.
     pub(super) fn retire_previous_epoch(&mut self) {
         let (now, epoch) = (self.now.monotonic, &mut self.epoch);
         if epoch.handover.is_none()
@@ -157,17 +161,10 @@ impl EpochManager {
         }
         let log = self.role.get_log();
         let has_share = epoch.keys.get_signer().is_some();
-        // If every member was restored into an abandoned epoch, none has a share of it.
-        let (members, own_count) = match epoch.configuration.change.find_index(self.setup.member) {
-            Some(_) => (epoch.share_holders, usize::from(has_share)),
-            // A departed member gets no votes, but only share holders admit it.
-            None => (epoch.confirmed_members, 1),
-        };
-        let peers = members.iter().filter(|peer| !log.has_conflict_with(*peer));
-        let is_confirmed = peers.count() + own_count >= epoch.network.quorum;
-        epoch.confirmed_at = is_confirmed.then(|| epoch.confirmed_at.unwrap_or(now));
-        let delay = epoch.network.get_delay(HEADER_TIMEOUT.0) * epoch.is_restored.into();
-        if epoch.confirmed_at.is_none_or(|time| now < time + delay) {
+        let has_departed = epoch.configuration.change.has_departed(self.setup.member);
+        let peers = (epoch.share_holders.iter()).filter(|peer| !log.has_conflict_with(*peer));
+        // A departed member may know the addresses of no more than quorum - 1 members.
+        if peers.count() + usize::from(has_share || has_departed) < epoch.network.quorum {
             return;
         }
         if epoch.erased_with_share.replace(has_share) != Some(has_share) {

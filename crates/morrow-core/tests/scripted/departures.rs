@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use morrow_core::{Input, Sender};
+use morrow_crypto::Digest;
 use morrow_storage::VoteLog;
 use morrow_types::*;
 
@@ -124,6 +125,14 @@ fn send_from_next_epoch(cluster: &mut Cluster, from: usize, message: Message) {
     cluster.run_for(500);
 }
 
+/// Returns the status of a member that has a share of the configuration with `digest`, if any.
+fn create_status(digest: Option<Digest>) -> Message {
+    Message::EpochStatus(Arc::new(EpochStatus {
+        share_configuration: digest,
+        ..EpochStatus::default()
+    }))
+}
+
 /// Cuts member 0 off, and returns a certified handover that keeps all members.
 fn isolate_before_handover(cluster: &mut Cluster) -> Handover {
     start_validators(cluster);
@@ -161,17 +170,15 @@ fn isolated_member_erases_its_share_only_once_a_quorum_is_in_the_next_epoch() {
     offer_handover(&mut cluster, &handover);
     cluster.run_for(30_000);
     assert_eq!(cluster.get_status(0).epoch, 1);
-    send_from_next_epoch(&mut cluster, 3, Message::Heartbeat(Progress::default()));
-    // This is how a member without a share polls.
-    let progress = Progress {
-        view: View(u64::MAX),
-        finalized_view: View(u64::MAX),
-        durable_height: Height(0),
-    };
-    send_from_next_epoch(&mut cluster, 2, Message::Heartbeat(progress));
-    assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
-    let heartbeat = Message::Heartbeat(Progress::default());
-    send_from_next_epoch(&mut cluster, 2, heartbeat);
+    let digest = handover.configuration.compute_digest();
+    send_from_next_epoch(&mut cluster, 3, create_status(Some(digest)));
+    // A member without a share, and one in another epoch of the same number.
+    for other in [None, Some(Digest::ZERO)] {
+        send_from_next_epoch(&mut cluster, 2, create_status(other));
+        send_from_next_epoch(&mut cluster, 2, Message::Heartbeat(Progress::default()));
+        assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+    }
+    send_from_next_epoch(&mut cluster, 2, create_status(Some(digest)));
     assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
 }
 
@@ -216,6 +223,10 @@ fn restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number()
             lane_indexes: handover.lane_indexes,
         };
         send_from_next_epoch(&mut cluster, 2, Message::DurableHeader(Arc::new(block)));
+        let digest = handover.configuration.compute_digest();
+        for from in [2, 3] {
+            send_from_next_epoch(&mut cluster, from, create_status(Some(digest)));
+        }
         cluster.run_for(30_000);
         let has_erased_keys = cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed);
         assert_eq!(has_erased_keys, !is_abandoned);
@@ -238,14 +249,63 @@ fn member_without_the_share_of_its_epoch_erases_only_once_peers_vote_in_it() {
     cluster.run_for(30_000);
     assert_eq!(cluster.get_status(0).epoch, 1);
     assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
-    let mut messages = cluster.sent.iter().map(|(_, _, message)| message);
-    let query = messages
-        .find(|it| matches!(it, Message::HealthQuery { .. }))
-        .unwrap()
-        .clone();
+    let status = create_status(Some(handover.configuration.compute_digest()));
     for from in [1, 2, 3] {
         assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
-        send_from_next_epoch(&mut cluster, from, query.clone());
+        send_from_next_epoch(&mut cluster, from, status.clone());
     }
     assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+}
+
+/// A message names only the number of its epoch, and a header can be delayed for any time.
+#[test]
+fn restored_epoch_erases_no_share_while_no_peer_names_its_configuration() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    let handover = isolate_before_handover(&mut cluster);
+    offer_handover(&mut cluster, &handover);
+    cluster.cut_power(0);
+    cluster.start(0);
+    let mut header = handover.certified.header;
+    header.height = header.height.plus(1);
+    for from in [2, 3, 1] {
+        let message = Message::Certificate(cluster.certify(header.to_subject()));
+        send_from_next_epoch(&mut cluster, from, message);
+        send_from_next_epoch(&mut cluster, from, Message::Heartbeat(Progress::default()));
+    }
+    cluster.run_for(30_000);
+    assert_eq!(cluster.get_status(0).network_height, header.height);
+    assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+}
+
+#[test]
+fn member_repeats_its_status_until_it_has_erased_and_then_only_answers() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    let handover = isolate_before_handover(&mut cluster);
+    let digest = Some(handover.configuration.compute_digest());
+    let request = Message::EpochStatus(Arc::new(EpochStatus {
+        packages: Vec::new(),
+        share_configuration: digest,
+        expects_answer: true,
+    }));
+    let count_sent = |cluster: &Cluster, recipient, expected: &Message| {
+        (cluster.sent.iter())
+            .filter(|(from, to, message)| (*from, *to, message) == (0, recipient, expected))
+            .count()
+    };
+    offer_handover(&mut cluster, &handover);
+    cluster.run_for(10_000);
+    assert!(count_sent(&cluster, None, &request) >= 5);
+    for from in [2, 3] {
+        send_from_next_epoch(&mut cluster, from, request.clone());
+    }
+    assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+
+    cluster.run_for(30_000);
+    cluster.sent.clear();
+    for status in [request.clone(), create_status(digest)] {
+        send_from_next_epoch(&mut cluster, 1, status);
+        cluster.run_for(5_000);
+    }
+    assert_eq!(count_sent(&cluster, Some(1), &create_status(digest)), 1);
+    assert_eq!(count_sent(&cluster, None, &request), 0);
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use morrow_core::{Input, Keyring, Participation, Sender};
+use morrow_core::{Input, Keyring, Sender};
 use morrow_crypto::PublicKey;
 use morrow_types::{
     Configuration, Envelope, Handover, MemberId, Message, encode, get_branch_threshold,
@@ -121,7 +121,7 @@ impl DepartureNotices {
     }
 
     /// Returns the owner of `identity` and the first handover without it, once a later block is durable.
-    /// A member that lacks its share returns `None`, because it may have restored an abandoned epoch.
+    /// Returns `None` if this validator's shares suggest that its epoch is abandoned.
     fn find_removal(&self, identity: PublicKey) -> Option<(MemberId, Arc<Handover>)> {
         let snapshot = self.snapshot.get();
         let handovers = &snapshot.membership.handovers;
@@ -135,8 +135,8 @@ impl DepartureNotices {
         let handover = (handovers.iter())
             .find(|handover| handover.configuration.change.has_departed(member.id))?;
         (snapshot.status.durable_height > handover.certified.header.height
-            && snapshot.status.participation != Participation::MissingShare)
-            .then(|| (member.id, handover.clone()))
+            && self.setup.keyring.matches_current_epoch())
+        .then(|| (member.id, handover.clone()))
     }
 
     fn reserve_notice(&self, member: MemberId) -> bool {

@@ -3,6 +3,7 @@
 use morrow_node::Config;
 use rustix::process::Signal;
 
+use super::ERASURE_TIMEOUT;
 use crate::support::{TestNetwork, wait_until};
 
 const JOINER: usize = 4;
@@ -18,6 +19,11 @@ fn start_network_with_joiner() -> TestNetwork {
 
 /// Completes the resharing of a change in which the joiner replaces member 0, without member 0.
 fn reshare_to_joiner(network: &TestNetwork, channel: &str) {
+    approve_joiner(network, channel);
+    network.complete_resharing(1..5, channel);
+}
+
+fn approve_joiner(network: &TestNetwork, channel: &str) {
     let address = network.get_address(JOINER, 0);
     network.run_members(1..4, "card --directory . --output {id}.json");
     network.run_members(
@@ -26,7 +32,6 @@ fn reshare_to_joiner(network: &TestNetwork, channel: &str) {
     );
     network.read_output(&format!("reconfigure propose --directory . --channel {channel} --remove 0 1.json 2.json 3.json 4.json"));
     network.approve_change(1..4, channel);
-    network.complete_resharing(1..5, channel);
 }
 
 fn activate_change(network: &mut TestNetwork, channel: &str) {
@@ -135,4 +140,37 @@ fn joiner_prepares_after_pruning_while_a_skipped_member_is_stopped() {
     });
     network.signal_validator(JOINER, Signal::HUP);
     network.wait_for_metric(JOINER, "morrow_voting", 1.0);
+}
+
+#[test]
+fn joiner_keeps_its_current_share_in_an_abandoned_epoch_with_a_pending_change() {
+    let mut network = start_network_with_joiner();
+    network.change_parameters("abandoned");
+    reshare_to_joiner(&network, "pending");
+    network.run_members(1..5, "finish --channel pending");
+    network.run_members(1..5, "ready --channel pending");
+    network.read_output("reconfigure submit --directory . --channel pending");
+    for id in 1..4 {
+        network.wait_for_status_field(id, "/packages/0/members/3", JOINER.into());
+    }
+    network.terminate_validators(0..4);
+    network.run_script("for id in 0 1 2 3; do mv validator-$id/data backup-$id; done");
+    network.resume_with_lost_votes();
+
+    // The new card keeps the identity key of the abandoned share.
+    approve_joiner(&network, "current");
+    network.run_script("rm -r validator-?/epochs");
+    network.complete_resharing(1..5, "current");
+    activate_change(&mut network, "current");
+    (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.terminate_validators(0..5);
+    network.run_script(
+        "rm -r validator-[1-4]/data; for id in 1 2 3; do mv backup-$id validator-$id/data; done",
+    );
+    for id in 1..5 {
+        network.spawn(id, network.create_validator_command(id));
+    }
+    network.wait_for_metric(JOINER, "morrow_epoch", 1.0);
+    std::thread::sleep(ERASURE_TIMEOUT);
+    assert_eq!(network.count_sharings(JOINER), 1);
 }

@@ -14,14 +14,35 @@ mod turnover;
 mod upgrade;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use morrow_ceremony::reconfigure::compute_confirmation_code;
 use morrow_dkg::ChangeFile;
 use morrow_node::ValidatorKeys;
+use rustix::process::Signal;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
+/// How long a test observes that a share stays. It exceeds the 5 s between departure notices.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(15);
+
 impl TestNetwork {
+    fn terminate_validators(&mut self, ids: Range<usize>) {
+        for id in ids {
+            self.stop_validator(id, Signal::TERM);
+        }
+    }
+
+    /// Starts the founders with `--accept-lost-votes`, and waits until all are ready.
+    fn resume_with_lost_votes(&mut self) {
+        for id in 0..4 {
+            let mut command = self.create_validator_command(id);
+            command.arg("--accept-lost-votes");
+            self.spawn(id, command);
+        }
+        (0..4).for_each(|id| self.wait_until_ready(id));
+    }
+
     /// Runs `reconfigure LINE` for each member, with its id for `{id}`. Returns the last output.
     pub fn run_members(&self, ids: Range<usize>, line: &str) -> String {
         let run_member = |id: usize| {

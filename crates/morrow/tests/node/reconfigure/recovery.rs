@@ -327,3 +327,38 @@ async fn recover_refuses_an_abandoned_epoch_and_resumes_below_it() {
     resume_network(&mut network);
     network.submit_transfers(5, 0).await;
 }
+
+/// The quorum's files are the same as if every disk had failed before `submit`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_key_backups_from_before_a_handover_resume_no_retired_shares() {
+    let network = resume_under_retired_shares();
+    assert_eq!(
+        network.get_metric(0, "morrow_epoch"),
+        1.0,
+        "known issue: the retired shares certify blocks"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_that_a_recovery_has_abandoned_activates_again() {
+    let network = resume_under_retired_shares();
+    network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.submit_transfers(5, 0).await;
+}
+
+/// Activates a resharing, and then resumes without data from key backups that precede its `submit`.
+fn resume_under_retired_shares() -> TestNetwork {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.run_script("for id in 0 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
+    network.read_output("reconfigure submit --directory . --channel changes/1-1 --wait 90");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.terminate_validators(0..4);
+    network.run_script(
+        "for id in 0 1 2 3; do rm -r validator-$id/data; mv $id.key validator-$id/validator.key; done",
+    );
+    network.resume_with_lost_votes();
+    network
+}

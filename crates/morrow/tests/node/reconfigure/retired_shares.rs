@@ -1,13 +1,10 @@
 //! Shares that outlive their sharing, or that reach somebody who must not hold them.
 
-use std::time::Duration;
-
 use rustix::process::Signal;
 
+use super::ERASURE_TIMEOUT;
 use crate::support::{TestNetwork, wait_until};
 
-/// How long a test observes that a share stays. It exceeds the 5 s between departure notices.
-const ERASURE_TIMEOUT: Duration = Duration::from_secs(15);
 const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1 --wait 90";
 
 /// Returns a network in which a change that replaces member 0 is ready for [`SUBMIT`].
@@ -69,6 +66,71 @@ fn known_issue_member_that_missed_two_removals_erases_its_share() {
 /// Peers without a share may have restored an epoch that a recovery has abandoned.
 #[test]
 fn removed_member_keeps_its_share_while_no_peer_has_one_of_the_next_epoch() {
+    let mut network = remove_member_and_next_shares();
+    for id in 0..4 {
+        network.spawn(id, network.create_validator_command(id));
+    }
+    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_missing_share", 1.0));
+    std::thread::sleep(ERASURE_TIMEOUT);
+    assert_eq!(network.count_sharings(0), 1);
+}
+
+#[test]
+fn peers_without_a_share_confirm_no_removal_below_their_min_epoch() {
+    let mut network = remove_member_and_next_shares();
+    network.spawn(0, network.create_validator_command(0));
+    for id in 1..4 {
+        let mut command = network.create_validator_command(id);
+        command.args(["--min-epoch", "2"]);
+        network.spawn(id, command);
+    }
+    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 1.0));
+    std::thread::sleep(ERASURE_TIMEOUT);
+    assert_eq!(network.count_sharings(0), 1);
+}
+
+/// A departed peer that still has a share may have restored an abandoned removal.
+#[test]
+fn departed_peers_that_hold_a_share_send_no_notice() {
+    let mut network = prepare_replacement();
+    network.stop_validator(0, Signal::KILL);
+    network.run_script("for id in 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
+    network.read_output(SUBMIT);
+    for id in 1..4 {
+        network.wait_for_metric(id + 3, "morrow_voting", 1.0);
+        network.read_output(&format!(
+            "reconfigure rehearse --directory . --add 1 --remove {id} --no-submit"
+        ));
+        network.spawn(id + 4, network.create_validator_command(id + 4));
+        network.read_output(&format!(
+            "reconfigure submit --directory . --channel changes/{}-1 --wait 90",
+            id + 1
+        ));
+        wait_until("the departed member erases its share", || {
+            network.count_sharings(id) == 0
+        });
+    }
+    network.terminate_validators(4..8);
+    // These peers have erased their shares, so their notices count.
+    network.run_script("cp -Rp validator-0 backup");
+    network.spawn(0, network.create_validator_command(0));
+    wait_until("the share is erased", || network.count_sharings(0) == 0);
+
+    network.terminate_validators(0..4);
+    network.run_script(
+        "rm -r validator-0; mv backup validator-0; for id in 1 2 3; do mv $id.key validator-$id/validator.key; done",
+    );
+    for id in 0..4 {
+        network.spawn(id, network.create_validator_command(id));
+    }
+    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_epoch", id as f64 + 1.0));
+    std::thread::sleep(ERASURE_TIMEOUT);
+    assert_eq!(network.count_sharings(0), 1);
+}
+
+/// Returns a stopped network that has removed member 0 in its absence. Members 1 to 3 have only the
+/// shares of genesis.
+fn remove_member_and_next_shares() -> TestNetwork {
     let mut network = prepare_replacement();
     network.stop_validator(0, Signal::KILL);
     network.run_script("for id in 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
@@ -80,12 +142,7 @@ fn removed_member_keeps_its_share_while_no_peer_has_one_of_the_next_epoch() {
     network.run_script(
         "for id in 1 2 3; do rm -r validator-$id/epochs; mv $id.key validator-$id/validator.key; done",
     );
-    for id in 0..4 {
-        network.spawn(id, network.create_validator_command(id));
-    }
-    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_missing_share", 1.0));
-    std::thread::sleep(ERASURE_TIMEOUT);
-    assert_eq!(network.count_sharings(0), 1);
+    network
 }
 
 #[test]
