@@ -19,8 +19,8 @@ That first check had four holes:
 | With one of two holders down, the index counted as lost, and `propose` let the other one leave. That was shown on real processes. | The check assumes the worst about members that do not answer. |
 | It saw only the range above each member's highest gap. | The status has all ranges, in `indexed_heights`. |
 
-**Cost.** Maintenance waits for the transfer. The check believes what members claim. On a pruned network, a change of members can no longer be submitted through one `--node`.
-A model that tested this fix found that the refusal then suggested `--allow-history-loss`; it now asks for the node list. A disk that fails after `submit` still counts toward f.
+**Cost.** Maintenance waits for the transfer. The check believes what members claim. At first it also [refused a change through one `--node`](bug-submit-through-one-node-is-refused.md).
+A disk that fails after `submit` still counts toward f.
 
 **Tests.** Ceremony `change_must_leave_enough_holders_of_the_sender_index`, `member_that_is_down_may_hold_the_sender_index` and `heights_below_a_gap_need_holders_too`;
 core `wipe_leaves_enough_holders_of_the_index_for_a_pending_change`, and the check of `lacks_sender_index` in `wipe_ignores_the_start_of_an_incomplete_index_that_no_peer_can_fetch`;

@@ -10,6 +10,6 @@ In an archive, one that conflicts with a block of its epoch counts as missing. I
 
 **Options.** Treating such an archive as invalid would also refuse its blocks and receipts, which are right.
 
-**Cost.** That survey takes up to 2 s if nodes are silent. If no branch has a majority, `reconfigure` still takes the highest epoch. An observer that has already stored such a handover needs an empty directory.
+**Cost.** That survey takes up to 2 s if nodes are silent. If no branch has a majority, `reconfigure` [fails](bug-reconfigure-takes-disputed-handover.md). An observer that has already stored such a handover needs an empty directory.
 
 **Tests.** `handover_of_another_branch_counts_as_missing_and_is_not_imported` and `reconfigure_ignores_the_handover_of_an_abandoned_branch`.

@@ -63,10 +63,18 @@ pub(super) fn check_sender_index(
             .filter(|it| it.validator_index == u32::from(id.0) && it.durable_height > 0);
         let claim = own_statuses.find_map(|status| {
             let indexed = borsh::from_slice(&status.indexed_heights).ok()?;
-            first_height = first_height.min(status.first_height);
+            // The blocks of a removed member do not replace the index after the change.
+            if change.find_member(id).is_some() {
+                first_height = first_height.min(status.first_height);
+            }
             Some(indexed)
         });
         claims.insert(id, claim);
+    }
+    // A relayed claim can be seconds old, so it does not stand in for a listed member that is down.
+    let is_list_short = network.connectors.len() < claims.len();
+    if is_list_short && claims.values().flatten().count() < get_quorum(claims.len()) {
+        add_relayed_claims(network, &mut claims);
     }
     check_index_holders(
         &claims,
@@ -75,9 +83,33 @@ pub(super) fn check_sender_index(
     )
 }
 
+/// Fills in each unknown claim that all answering validators have received from its member, as a
+/// short node list needs. One correct validator in the list therefore prevents a false entry.
+fn add_relayed_claims(
+    network: &RunningNetwork,
+    claims: &mut BTreeMap<MemberId, Option<RangeList>>,
+) {
+    let answers = network.call_validators(async |connector| {
+        let members = connector.get_membership().await?.members;
+        Ok(BTreeMap::from_iter(members.iter().filter_map(|member| {
+            let indexed: RangeList = borsh::from_slice(&member.indexed_heights).ok()?;
+            Some((member.id, indexed))
+        })))
+    });
+    // Observers do not answer this call. The claims then stay unknown.
+    let answers = answers.unwrap_or_default();
+    for (id, claim) in claims.iter_mut().filter(|(_, claim)| claim.is_none()) {
+        let mut relayed = answers.iter().map(|answer| answer.get(&id.0.into()));
+        let first = relayed.next().flatten();
+        *claim = first
+            .filter(|_| relayed.all(|other| other == first))
+            .cloned();
+    }
+}
+
 /// Only f + 1 holders of the index of pruned blocks can confirm a listing, or supply a joiner.
 /// `claims` has the indexed heights of each current member, or `None` if they are unknown, and
-/// `first_height` is the lowest stored block.
+/// `first_height` is the lowest block that a next member stores.
 fn check_index_holders(
     claims: &BTreeMap<MemberId, Option<RangeList>>,
     first_height: u64,

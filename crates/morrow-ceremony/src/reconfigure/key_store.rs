@@ -147,8 +147,9 @@ impl KeyStore {
         };
         ensure!(
             !change.is_active() || has_current_shares(),
-            "the change in {} is superseded: it would start epoch {epoch}, but another change has started epoch {}",
+            "the change in {} would start epoch {epoch}, but in {} another change has started epoch {}. Either the change is superseded, or a recovery has abandoned that epoch. `morrow reconfigure status` says which; if it shows a pending or active change, start the validator with an empty data directory",
             channel.display(),
+            self.config.data_directory.display(),
             change.latest_epoch
         );
         Ok(change)

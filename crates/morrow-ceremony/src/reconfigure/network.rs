@@ -56,7 +56,7 @@ impl RunningNetwork {
     }
 
     /// Returns each validator's handover into `epoch`, or without it the latest one. If they differ,
-    /// it leaves out those that a recovery has abandoned.
+    /// it leaves out those that a recovery has abandoned, and fails if the nodes cannot settle that.
     pub(super) fn fetch_handovers(&self, epoch: Option<u64>) -> Result<Vec<Arc<Handover>>> {
         let network = self.genesis.to_network();
         let answers = self.call_validators(async |connector| {
@@ -69,7 +69,14 @@ impl RunningNetwork {
         if !are_equal {
             let verifier = Arc::new(GroupVerifier::new(&self.genesis.threshold.get_group_key())?);
             let survey = BranchSurvey::new(network, verifier, self.connectors.clone());
-            run_future(async { Ok(survey.confirm_height(&network, Height(0)).await) })?;
+            run_future(async {
+                anyhow::ensure!(
+                    survey.confirm_height(&network, Height(0)).await
+                        || !survey.has_disputed_handover(&handovers).await,
+                    "the listed nodes are on different branches, and none of those has a majority or a new block. Complete the recovery, or list more of the members"
+                );
+                Ok(())
+            })?;
             let recoveries = survey.get_recoveries().unwrap_or_default();
             handovers.retain(|handover| !handover.is_abandoned_by(&network, &recoveries));
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    BranchPosition, Height, Network, RecoveryHistory, get_fault_count, hash_lane_indexes,
+    BranchPosition, Handover, Height, Network, RecoveryHistory, get_fault_count, hash_lane_indexes,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -102,6 +102,20 @@ impl BranchSurvey {
             self.latest.send_replace(Some(result));
         }
         is_confirmed()
+    }
+
+    /// Returns whether the latest block of any node is on another branch than one of `handovers`.
+    pub async fn has_disputed_handover(&self, handovers: &[Arc<Handover>]) -> bool {
+        let network = &self.nodes.network;
+        let mut answers = (self.nodes).hedge_requests(|it| self.fetch_report(it, network));
+        while let Some(answer) = answers.next().await {
+            if let Some(report) = answer
+                && (handovers.iter()).any(|it| it.conflicts_with(network, &report.position))
+            {
+                return true;
+            }
+        }
+        false
     }
 
     pub(super) async fn check_block(

@@ -142,9 +142,15 @@ impl Membership for MembershipService {
     ) -> Result<Response<proto::GetMembershipResponse>> {
         let snapshot = self.api.snapshot.get();
         let change = &snapshot.membership.configuration.change;
+        let encode_indexed_heights = |id: MemberId| {
+            let peer = snapshot.status.peers.get(id.as_usize())?;
+            let claim = peer.claim.as_ref().filter(|_| peer.is_healthy)?;
+            Some(encode(&claim.inventory.indexed).into())
+        };
         let members = change.members.iter().map(|member| proto::Member {
             id: member.id.0.into(),
             name: member.name.clone(),
+            indexed_heights: encode_indexed_heights(member.id).unwrap_or_default(),
         });
         let packages = snapshot
             .status

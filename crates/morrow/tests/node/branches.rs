@@ -98,8 +98,8 @@ async fn observer_that_was_paused_during_a_recovery_takes_no_abandoned_block() {
     assert!(network.read_blocks(OBSERVER, 3) == expected);
 }
 
-#[test]
-fn reconfigure_ignores_the_handover_of_an_abandoned_branch() {
+/// Returns a network that has resumed from genesis, and whose observer serves an abandoned epoch 1.
+fn serve_abandoned_handover() -> TestNetwork {
     let mut network = TestNetwork::start(&[]);
     network.run_script("for id in 0 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
     network.read_output("reconfigure rehearse --directory .");
@@ -112,25 +112,43 @@ fn reconfigure_ignores_the_handover_of_an_abandoned_branch() {
     network.run_script("for id in 0 1 2 3; do mv $id.key validator-$id/validator.key; done");
     recover_from_genesis(&mut network);
     network.start_observer(&network.get_node_flag(OBSERVER));
-
-    let fetch_epoch = |indexes: &[usize]| {
-        let (genesis, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
-        let urls = indexes
-            .iter()
-            .map(|index| format!("http://{}", network.get_address(*index, 1)));
-        let connectors = urls
-            .map(|url| Connector::new(&url, None).unwrap())
-            .collect();
-        let configuration = RunningNetwork {
-            genesis,
-            verifier,
-            connectors,
-        }
-        .fetch_configuration();
-        configuration.ok().map(|it| it.change.epoch)
-    };
     wait_until("the observer serves the abandoned handover", || {
-        fetch_epoch(&[OBSERVER]) == Some(1)
+        fetch_epoch(&network, &[OBSERVER]) == Ok(1)
     });
-    assert_eq!(fetch_epoch(&[OBSERVER, 0, 1, 2, 3]), Some(0));
+    network
+}
+
+/// Returns the epoch that `reconfigure` takes from the nodes at `indexes`, or its error.
+fn fetch_epoch(network: &TestNetwork, indexes: &[usize]) -> Result<u64, String> {
+    let (genesis, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
+    let urls = indexes
+        .iter()
+        .map(|index| format!("http://{}", network.get_address(*index, 1)));
+    let connectors = urls
+        .map(|url| Connector::new(&url, None).unwrap())
+        .collect();
+    let configuration = RunningNetwork {
+        genesis,
+        verifier,
+        connectors,
+    }
+    .fetch_configuration();
+    (configuration.map(|it| it.change.epoch)).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn reconfigure_ignores_the_handover_of_an_abandoned_branch() {
+    let network = serve_abandoned_handover();
+    assert_eq!(fetch_epoch(&network, &[OBSERVER, 0, 1, 2, 3]), Ok(0));
+}
+
+#[test]
+fn reconfigure_refuses_a_disputed_handover_while_no_branch_has_a_majority() {
+    let mut network = serve_abandoned_handover();
+    stop_validators(&mut network);
+    network.spawn(0, network.create_validator_command(0));
+    // A call ignores a node that answers a second after the other, so it may have to be repeated.
+    wait_until("the handover is refused", || {
+        fetch_epoch(&network, &[OBSERVER, 0]).is_err_and(|it| it.contains("different branches"))
+    });
 }

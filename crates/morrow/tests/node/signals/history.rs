@@ -123,6 +123,55 @@ fn change_is_refused_if_index_holders_are_wiped_after_its_proposal() {
         .read_output("reconfigure submit --directory . --channel changes/1-1 --allow-history-loss");
 }
 
+#[test]
+fn removed_member_with_all_blocks_does_not_hide_a_lack_of_index_holders() {
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "1000"]);
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
+    for index in 0..3 {
+        network.stop_validator(index, Signal::TERM);
+        network.edit_config(index, |config| {
+            config.retention_hours = "0.001".parse().ok()
+        });
+    }
+    network.start_validators(0..3);
+    wait_until("the remaining members have pruned", || {
+        (0..3).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
+    });
+    for index in 1..3 {
+        network.stop_validator(index, Signal::TERM);
+    }
+    // Members 0 and 3 hold the index now, and only member 0 is certain to hold it afterwards.
+    let output = network.run_client("reconfigure submit --directory . --channel changes/1-1");
+    assert_failure(&output, 1, "sender index");
+}
+
+#[test]
+fn safe_change_of_a_pruned_network_is_submitted_through_one_node() {
+    let mut network = start_pruned_network(5);
+    network.stop_validator(0, Signal::TERM);
+    network.edit_config(0, |config| config.retention_hours = None);
+    network.start_validators(0..1);
+    wait_until("member 4 has pruned as far as member 0", || {
+        network.get_metric(4, "morrow_first_height") >= network.get_metric(0, "morrow_first_height")
+    });
+    network.read_output("reconfigure rehearse --directory . --remove 4 --no-submit");
+    let submit = format!(
+        "reconfigure submit --genesis genesis.json --channel changes/1-1 {}",
+        network.get_node_flag(1)
+    );
+
+    // Members that are down are no holders, although member 1 still has their last claims.
+    for index in [0, 2, 3] {
+        network.stop_validator(index, Signal::TERM);
+        network.wait_for_status_field(1, &format!("/peers/{index}/is_healthy"), false.into());
+    }
+    assert_failure(&network.run_client(&submit), 1, "sender index");
+    network.start_validators([0, 2, 3].into_iter());
+    wait_until("member 1 accepts the change", || {
+        network.run_client(&submit).status.success()
+    });
+}
+
 /// Starts five validators, and waits until the first `pruning_count` of them have pruned blocks.
 fn start_pruned_network(pruning_count: usize) -> TestNetwork {
     let mut network =
