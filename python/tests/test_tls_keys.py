@@ -81,6 +81,24 @@ def test_key_works_or_is_refused_by_name(
         assert isinstance(client.submit(transfer), Acknowledged)
 
 
+def test_authority_without_extensions_is_not_taken_for_a_pinned_certificate(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    for command in (
+        f"req -nodes -newkey {KEY_OPTIONS['P-521']} -subj /CN=ca -out ca.csr -keyout ca.key",
+        "x509 -req -in ca.csr -signkey ca.key -out ca.pem",
+    ):
+        subprocess.run(["openssl", *command.split()], cwd=tmp_path, check=True, capture_output=True)
+    create_certificate(tmp_path, "server", "P-256", "-CA ca.pem -CAkey ca.key")
+    create_certificate(tmp_path, "client", "P-256")
+    node = enable_tls(devnet, tmp_path, "ca.pem")
+    network = Network.load(devnet.directory / "genesis.json")
+    with Client(network, [node]) as client:
+        key = SigningKey.generate()
+        transfer = key.sign_transfer(network, receiver=bytes(32), amount=1, currency="EUR")
+        assert isinstance(client.submit(transfer), Acknowledged)
+
+
 @pytest.mark.parametrize("key_type", ["Ed25519", "P-521"])
 def test_failed_handshake_names_the_key_types(
     devnet: Devnet, tmp_path: Path, key_type: str

@@ -17,6 +17,8 @@ _UNSUPPORTED_KEYS = {
 }
 # The DER bytes of a basicConstraints extension with CA:TRUE, critical or not.
 _CA_EXTENSION = re.compile(rb"\x06\x03\x55\x1d\x13(\x01\x01.)?\x04.\x30.\x01\x01\xff", re.DOTALL)
+# The DER bytes of the object identifier of a subjectAltName extension.
+_ALT_NAME_OID = bytes.fromhex("0603551d11")
 _PEM_CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----([^-]*)-----END")
 _HANDSHAKE_ERRORS = ("NO_COMMON_SIGNATURE_ALGORITHMS", "ALERT_HANDSHAKE_FAILURE")
 
@@ -37,13 +39,18 @@ def _find_unsupported_key(node: Node) -> str | None:
         return None
     roots = _read_certificates(node.tls.ca_certificate)
     # Only a pinned certificate shows the server's own key.
-    pinned = [] if any(map(_CA_EXTENSION.search, roots)) else roots
+    pinned = roots if all(map(_is_server_certificate, roots)) else []
     own = _read_certificates(node.tls.certificate)[:1]
     for path, certificates in (node.tls.certificate, own), (node.tls.ca_certificate, pinned):
         key_types = [_find_unsupported_type(certificate) for certificate in certificates]
         if key_types and all(key_types):
             return f"{path} has a key of type {key_types[0]}"
     return None
+
+
+def _is_server_certificate(certificate: bytes) -> bool:
+    # An authority of X.509 version 1 has no extensions, so it also lacks CA:TRUE.
+    return _ALT_NAME_OID in certificate and not _CA_EXTENSION.search(certificate)
 
 
 def _find_unsupported_type(certificate: bytes) -> str | None:
