@@ -120,6 +120,13 @@ fn classify_text(text: &str) -> Option<Kind> {
     {
         return Some(Kind::Month);
     }
+    // A spreadsheet takes any number up to 9999 beside the name of a month as its year.
+    if get_regex!(r"^([0-9]{1,2}[-/. ]*)?\p{L}+[-/. ]*[0-9]{3,4}$|^[0-9]{3,4}[-/. ]*\p{L}+$")
+        .is_match(text)
+        && iter_words(text).any(|it| find_month(it).is_some())
+    {
+        return Some(Kind::Month);
+    }
     // A day, several words and a year are a long date in any language.
     if has_date_fields
         && word_count > 1
@@ -165,6 +172,12 @@ fn format_notation_key(text: &str) -> String {
     // Rounding changes only the length of a decimal.
     if text.len() > MAX_DISPLAYED_DIGITS + 1 && get_regex!(r"^-?[0-9]+[.,][0-9]+$").is_match(text) {
         key.push_str(&format!(" {}", text.len()));
+    }
+    // The same holds for the fraction of a second.
+    if text.contains(':')
+        && let Some(groups) = get_regex!(r":[0-9]+[.,]([0-9]+)").captures(text)
+    {
+        key.push_str(&format!(" {}", groups[1].len()));
     }
     key
 }

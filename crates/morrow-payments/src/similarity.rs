@@ -3,6 +3,7 @@
 //! Equal contents cannot decide that, because a recurring payment has them too, and because the
 //! spreadsheet rewrites the memo as well.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
@@ -69,7 +70,8 @@ impl Similarity {
         rewritings.retain(|rewriting| *rewriting != text);
         let (mut stored_keys, mut search_keys) = list_encoding_keys(reference.as_str());
         stored_keys.extend_from_slice(&rewritings);
-        if let Some(date) = Date::parse(&text) {
+        let date = Date::parse(&text);
+        if let Some(date) = &date {
             let fields = &date.fields[..];
             stored_keys.push(format_date_key(fields));
             search_keys.push(format_date_key(fields));
@@ -88,6 +90,15 @@ impl Similarity {
             let key = format!("{DIGITS_PREFIX}{}", digits.trim_matches('0'));
             stored_keys.extend((kind == Kind::Numeric).then(|| key.clone()));
             search_keys.push(key);
+        }
+        // A spreadsheet pads or trims each field, also in a duration such as `148:02:009`.
+        if date.is_none()
+            && notation.as_ref().is_some_and(|it| it.kind == Kind::Numeric)
+            && let Cow::Owned(unpadded) = get_regex!(r"\b0+([0-9])").replace_all(&text, "$1")
+        {
+            for keys in [&mut rewritings, &mut stored_keys, &mut search_keys] {
+                keys.push(unpadded.clone());
+            }
         }
         if text.contains(['.', ',']) && get_regex!(r"^[0-9]+[.,][0-9]*[1-9]$").is_match(&text) {
             rewritings.extend(["0", "00"].map(|zeros| format!("{text}{zeros}")));
@@ -214,9 +225,9 @@ fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
 
 /// Text that a spreadsheet may read as a date or a time.
 struct Date {
-    /// In the order of the text, without centuries.
+    /// In the order of the text, without the centuries from 1900 to 2199.
     written_fields: Vec<u32>,
-    /// The same without zeros and seconds, and with the hour on a 12-hour clock.
+    /// The same without any century, zeros and seconds, and with the hour on a 12-hour clock.
     fields: Vec<u32>,
     /// The text with each field replaced by a letter for its kind.
     format: String,
@@ -260,7 +271,21 @@ impl Date {
     }
 
     fn is_distinct(&self, other: &Self) -> bool {
-        self.format == other.format && self.written_fields != other.written_fields
+        self.format == other.format
+            && self.written_fields != other.written_fields
+            && !self.is_same_in_other_order(other)
+    }
+
+    /// A field above 12 is the day wherever it stands, so `31/1/2027` and `1/31/2027` are one date.
+    fn is_same_in_other_order(&self, other: &Self) -> bool {
+        match (&*self.written_fields, &*other.written_fields) {
+            (&[first, second, ref rest @ ..], [other_first, other_second, other_rest @ ..]) => {
+                (&second, &first, rest) == (other_first, other_second, other_rest)
+                    && matches!((first, second), (13..=31, 1..=12) | (1..=12, 13..=31))
+                    && get_regex!(r"^N([-/]|\. ?)N").is_match(&self.format)
+            }
+            _ => false,
+        }
     }
 
     /// Reads the number that a spreadsheet shows for a date from 2009 to 2064 in a plain cell.
@@ -293,6 +318,7 @@ impl Date {
                 }
                 (_, Ok(year @ 1900..=2199)) if token.len() == 4 => (year % 100, 'Y'),
                 (_, Ok(number)) if token.len() <= 2 => (number, 'N'),
+                (_, Ok(year)) if token.len() <= 4 && has_distant_year(text) => (year, 'Y'),
                 _ => (find_month(token)?, 'M'),
             };
             fields.push(field);
@@ -302,6 +328,7 @@ impl Date {
             return None;
         }
         let written_fields = fields.clone();
+        fields.iter_mut().for_each(|field| *field %= 100);
         // The field before the first colon is the hour.
         if let Some((prefix, _)) = format.split_once(':') {
             fields[prefix.matches(char::is_uppercase).count().checked_sub(1)?] %= 12;
@@ -315,6 +342,15 @@ impl Date {
             format,
         })
     }
+}
+
+/// Spreadsheets accept years up to 9999. Most such numbers are running numbers, so they count only
+/// beside a day and a month, or from 2200 on beside the name of a month.
+fn has_distant_year(text: &str) -> bool {
+    let numeric =
+        get_regex!(r"^(([0-3]?[0-9][-/.]){2}[0-9]{3,4}|[0-9]{3,4}([-/.][0-3]?[0-9]){2})$");
+    let named = get_regex!(r"^([0-3]?[0-9][-/. ]*)?\p{L}+[-/. ]*(2[2-9]|[3-9][0-9])[0-9]{2}$");
+    numeric.is_match(text) || named.is_match(text)
 }
 
 pub fn find_month(word: &str) -> Option<u32> {

@@ -1,0 +1,25 @@
+# A running number that a spreadsheet read as a year was paid again
+
+Found by a model that tested a bank's daily use, with round trips through LibreOffice and Gnumeric. Release 0.3.0 has it too.
+`SEP-428` came back as `09/01/28`, `4/2/6135` as `04/02/35`, `148:02:009` as `148:02:09`, and a time lost digits of its fraction of a second. Each was paid again.
+
+## Cause
+
+The [rules](bug-csv-rewritten-numbers.md) took only 1900 to 2199 as a year, and spreadsheets take any number up to 9999. Other fields were compared without their leading zeros only in a date.
+
+## Fix
+
+- The name of a month with a number of up to four digits has a notation.
+- Such a number is a year beside a day and a month, or from 2200 on beside the name of a month. Two of them in one format are different unless they are equal.
+- References without words are similar if their numbers differ only in leading zeros.
+- The length of a fraction of a second is part of the notation.
+
+Taking every number of three or four digits as a year would refuse ordinary series, such as `1/99` and `1/199`, or `SEP-11` and `SEP-111`.
+
+## Cost
+
+With equal receiver, amount and currency, `SEP-11` and `SEP-4711` need `--allow-repeat`, as does the first `SEP-428` after a numeric reference.
+
+## Test
+
+`rewriting_is_refused_in_both_directions_and_after_a_restore`. `ordinary_references_are_paid_in_one_file_or_in_several` has the series.
