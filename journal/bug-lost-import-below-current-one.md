@@ -13,6 +13,7 @@ An import contacts no validator. The next comparison with the log covered only t
 ## Fix
 
 The file lists the height and the timestamp of each block from which it has imported a new payment. Linked blocks of an archive need one entry, and none if the cursor follows them.
+An import also adds the block of the file's previous last transfer, which it may replace as the highest.
 The next comparison checks each entry against the header, or if that is pruned, against the timestamp that f + 1 members sign. A mismatch refuses the file permanently.
 If the members lack the timestamp and the block is above a recovery that the file has not seen, it is refused until `--archive` or `--skip-pruned`.
 A checked entry is removed, because the highest transfer is then on the same branch.
@@ -31,3 +32,4 @@ One header request and one commit for each entry, once, and a request to each no
 ## Test
 
 `lost_import_is_noticed_below_a_current_one`, for both orders of two receipts and for an archive, each before and after pruning.
+`imported_receipt_does_not_hide_the_loss_of_the_previous_transfer` covers the file's own last transfer.

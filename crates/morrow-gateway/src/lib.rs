@@ -20,8 +20,9 @@ mod token_member;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 pub use credentials::{Credentials, Token, load_tls_server};
 pub use error::ApiError;
 use morrow_client::Client;
@@ -29,10 +30,14 @@ use morrow_payments::Payer;
 pub use request::{MAX_BATCH_COUNT, parse_batch, parse_block_range, parse_order};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::capacity::Capacity;
 use crate::metrics::Metrics;
+
+/// How long a stop waits for the state file to read the block of the last payment.
+const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a reload replaces.
 pub struct Settings {
@@ -119,6 +124,16 @@ impl Server {
         self.get_gateway().shutdown.cancel();
         server.await?;
         monitor.abort();
+        let gateway = self.get_gateway();
+        let read = timeout(FINAL_READ_TIMEOUT, gateway.payer.read_past_payments()).await;
+        if let Err(error) = read
+            .context("the state file has not read the block of its last payment")
+            .flatten()
+        {
+            tracing::warn!(
+                "{error:#}; run `morrow reconcile` before validators prune these payments"
+            );
+        }
         Ok(())
     }
 

@@ -151,16 +151,7 @@ impl Payer {
         run.pay_orders(Instant::now() - stall.min(self.get_timeout()))
             .await?;
         self.stall_ms.store(0, Ordering::Relaxed);
-        for status in &run.statuses {
-            if let Some(PaymentStatus::Paid {
-                settlement,
-                is_recorded: false,
-            }) = status
-            {
-                self.paid_height
-                    .fetch_max(settlement.height.0, Ordering::Relaxed);
-            }
-        }
+        self.raise_paid_height(&run);
         Ok(run.statuses.into_iter().flatten().collect())
     }
 
@@ -173,6 +164,7 @@ impl Payer {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         run.receipts.resize(run.statuses.len(), None);
         run.pay_orders(Instant::now()).await?;
+        self.raise_paid_height(&run);
         Ok(run
             .statuses
             .into_iter()
@@ -245,7 +237,7 @@ impl Payer {
         Ok(())
     }
 
-    /// Reads the log past the payments of [`Self::pay_orders`]. A command does this before it exits,
+    /// Reads the log past the payments that this payer has sent. A process does this before it exits,
     /// so that its next run needs none of those blocks, which may be pruned by then.
     pub async fn read_past_payments(&self) -> Result<()> {
         let paid_height = self.paid_height.load(Ordering::Relaxed);
@@ -273,6 +265,19 @@ impl Payer {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
         }
         Ok(height > next_height)
+    }
+
+    fn raise_paid_height(&self, run: &Run) {
+        for status in &run.statuses {
+            if let Some(PaymentStatus::Paid {
+                settlement,
+                is_recorded: false,
+            }) = status
+            {
+                self.paid_height
+                    .fetch_max(settlement.height.0, Ordering::Relaxed);
+            }
+        }
     }
 
     fn is_valid(&self, receipt: &Receipt) -> bool {

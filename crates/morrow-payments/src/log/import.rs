@@ -120,6 +120,12 @@ impl<'a> LogImport<'a> {
         let commit = self.record.execute(move |tables| {
             (tables.get_cursor()).trust_archived_blocks(first.height, &last, recoveries)?;
             let mut anchor = previous_anchor;
+            let cursor = tables.get_cursor();
+            if !transfers.is_empty()
+                && first.height > cursor.next_height.max(cursor.anchors.last_transfer_height)
+            {
+                cursor.anchors.retain_last_transfer();
+            }
             for receipt in &transfers {
                 if tables.settle_transfer(receipt, tables.stores_receipts())? {
                     let header = &receipt.certified.header;

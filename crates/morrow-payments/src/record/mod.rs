@@ -167,6 +167,7 @@ impl Record {
             tables
                 .get_cursor()
                 .set_flag(summary::STORES_RECEIPTS, stores_receipts);
+            tables.get_cursor().finish_rebuild();
             Ok(())
         })
         .await
@@ -194,6 +195,7 @@ impl Record {
         self.execute(move |tables| {
             let header = &receipt.certified.header;
             tables.get_cursor().check_receipt_header(header)?;
+            tables.get_cursor().anchors.retain_last_transfer();
             tables.put_receipt(&receipt)?;
             let is_new = tables.settle_transfer(&receipt, false)?;
             if is_new {

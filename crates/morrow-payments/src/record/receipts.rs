@@ -4,7 +4,7 @@ use anyhow::Result;
 use morrow_types::{Receipt, encode};
 use rusqlite::OptionalExtension;
 
-use super::summary::STORES_RECEIPTS;
+use super::summary::{IS_REBUILDING, STORES_RECEIPTS};
 use super::{Settlement, Tables};
 
 pub struct StoredReceipt {
@@ -14,10 +14,10 @@ pub struct StoredReceipt {
 }
 
 impl Tables<'_> {
-    /// Returns whether a gateway relies on this file for the receipts in the log.
+    /// Returns whether a gateway may rely on this file for the receipts in the log.
     pub fn stores_receipts(&self) -> bool {
         self.get_network(self.network_number)
-            .has_flag(STORES_RECEIPTS)
+            .has_flag(STORES_RECEIPTS | IS_REBUILDING)
     }
 
     /// Stores a verified receipt.

@@ -24,6 +24,9 @@ pub(super) const HAS_TIMESTAMP_HEIGHT: u32 = 2;
 pub(super) const HAS_LOST_BLOCKS: u32 = 4;
 /// Format 4 did not record the block with `timestamp_ms`, which is assumed to be the last one read.
 pub(super) const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
+/// The file was adopted without entries, and has not reached the end of the log since. It may
+/// replace that of a gateway, which reads no block below the cursor, so it stores the receipts.
+pub(super) const IS_REBUILDING: u32 = 16;
 
 /// Starts a row in which the fields with `borsh(skip)` precede the others. Format 4 lacks them.
 const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
@@ -119,6 +122,13 @@ impl Anchors {
             self.recovered_ms = self.recovered_ms.min(header.timestamp_ms);
         } else if !self.recoveries.extends_history(&recoveries) {
             (self.recoveries, self.recovered_ms) = (recoveries, header.timestamp_ms);
+        }
+    }
+
+    /// Adds the block of the last transfer to `imported_blocks`, before an import replaces it.
+    pub fn retain_last_transfer(&mut self) {
+        if self.last_transfer_ms > 0 && self.last_transfer_height >= self.trusted_height {
+            (self.imported_blocks).insert((self.last_transfer_height, self.last_transfer_ms));
         }
     }
 
@@ -224,6 +234,11 @@ impl NetworkState {
             header.height
         );
         Ok(())
+    }
+
+    /// Records that the file has reached the end of the log.
+    pub fn finish_rebuild(&mut self) {
+        self.set_flag(IS_REBUILDING, false);
     }
 
     /// Accepts the blocks below the cursor without a confirmation by the validators.

@@ -31,6 +31,24 @@ fn receipt_is_stored_after_another_process_has_settled_its_transfer() {
     });
 }
 
+#[tokio::test]
+async fn imported_receipt_does_not_hide_the_loss_of_the_previous_transfer() {
+    let fixture = Fixture::load(4);
+    let (mut header, receipt) = fixture.run_transaction(|tables| {
+        let [mut lost, mut later] = ["a", "b"].map(|it| send_order(tables, &create_order(it, 1)));
+        lost.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 10;
+        later.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 30;
+        tables.settle_transfer(&lost, false).unwrap();
+        (lost.certified.header, later)
+    });
+    let record = fixture.open_record().unwrap();
+    assert!(record.add_receipt(receipt).await.unwrap());
+    record.check_headers(vec![header]).await.unwrap();
+    header.timestamp_ms += 10;
+    let error = record.check_headers(vec![header]).await.unwrap_err();
+    assert!(error.to_string().contains("has replaced blocks"), "{error}");
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_first_block_of_a_slot_can_order_a_new_payment() {

@@ -153,13 +153,14 @@ impl Arguments {
             },
         };
         let payer = Payer::new(client.clone(), record, config);
-        pay(&payer).await?;
+        // A command that fails may still have paid.
+        let result = pay(&payer).await;
         if let Err(error) = payer.read_past_payments().await {
             tracing::warn!(
                 "{error:#}; run `morrow reconcile` before validators prune these payments"
             );
         }
-        Ok(())
+        result
     }
 
     fn get_timeout(&self) -> Option<Duration> {

@@ -3,7 +3,8 @@
 use rusqlite::{Connection, OpenFlags};
 
 use super::*;
-use crate::payments::sources::{restore_backups, start_with_backups};
+use crate::payments::SHORT_LIFETIME;
+use crate::payments::sources::{prune_blocks, restore_backups, start_with_backups};
 
 /// Takes a backup as docs/payments.md describes.
 pub fn back_up_state(path: &std::path::Path) -> Vec<u8> {
@@ -133,6 +134,52 @@ fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
         let connection = Connection::open(&account.state_path).unwrap();
         let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
         assert_eq!(count, Ok(expected_count));
+    }
+}
+
+#[test]
+fn rebuilt_file_stores_the_receipts_of_the_earlier_payments() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.write_rows(&network, 1..=3));
+    fs::remove_file(&account.state_path).unwrap();
+    network.run_json(&account.format_command("reconcile", "--adopt-state"));
+    network.run_json(&account.write_rows(&network, 4..=5));
+    let connection = Connection::open(&account.state_path).unwrap();
+    let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
+    assert_eq!(count, Ok(3));
+}
+
+/// A receipt usually arrives before the state file has read its block. On a loaded machine, that
+/// read can time out, which the process must then report.
+#[test]
+fn key_pays_after_the_block_of_a_payment_just_before_an_exit_is_pruned() {
+    const WARNING: &str = "before validators prune these payments";
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let mut accounts = Vec::new();
+    for index in 0..4 {
+        let account = Account::generate(&network, &format!("gateway-{index}"));
+        let mut gateway = GatewayProcess::start(&network, &account, "");
+        gateway.client.pay_until_acknowledged(1..=1);
+        assert!(gateway.stop(Signal::TERM).success());
+        accounts.extend((!gateway.read_log().contains(WARNING)).then_some(account));
+
+        let account = Account::generate(&network, &format!("submit-{index}"));
+        let mut command = network.create_client_command(&account.format_single("r1", 1));
+        let output = command
+            .stdout(File::create("/dev/full").unwrap())
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        let has_warned = String::from_utf8_lossy(&output.stderr).contains(WARNING);
+        accounts.extend((!has_warned).then_some(account));
+    }
+    assert!(!accounts.is_empty());
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
+    network.read_blocks(0, height);
+    prune_blocks(&mut network, 4, height);
+    for account in accounts {
+        network.run_json(&account.format_single("r2", 2));
     }
 }
 

@@ -427,7 +427,7 @@ fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u
 }
 
 /// Makes the first `validator_count` validators prune every block up to `height`.
-fn prune_blocks(network: &mut TestNetwork, validator_count: usize, height: u64) {
+pub fn prune_blocks(network: &mut TestNetwork, validator_count: usize, height: u64) {
     // Retention keeps the duplicate window, which is 40 s here, and is applied at a start.
     wait_for_time(get_unix_ms() + 45_000);
     for index in 0..validator_count {
