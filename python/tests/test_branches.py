@@ -79,6 +79,18 @@ def test_old_block_that_only_f_nodes_hold_is_withheld(
         next(mock.create_client().follow(2, unavailable_timeout_s=1))
 
 
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_one_unready_node_of_a_short_list_confirms_no_old_block(
+    mock: MockNetwork, node_count: int
+) -> None:
+    append_old_blocks(mock, 5)
+    serve_blocks(mock.validators, mock.log.blocks, False)
+    for validator in mock.validators[1:]:
+        validator.server.stop(None).wait()
+    with pytest.raises(UnavailableError, match="too few listed nodes"):
+        next(mock.create_client(node_count).follow(2, unavailable_timeout_s=1))
+
+
 def test_one_reachable_node_of_a_running_network_suffices(mock: MockNetwork) -> None:
     append_old_blocks(mock, 5)
     mock.log.start_ms += HOUR_MS

@@ -144,8 +144,10 @@ def _choose_branch(reports: Sequence[_TipReport], node_count: int) -> _SurveyRes
     fault_count, halted = get_fault_count(node_count), None
     if tips := _find_majority([it for it in reports if it.is_ready], fault_count):
         return _create_result(tips[0])
-    if tips := _find_majority(reports, fault_count):
-        halted = _create_result(tips[0], tips[fault_count].header.height)
+    # One unready node may have missed a recovery, even if the list is too short for a fault.
+    threshold = max(fault_count, int(node_count > 1))
+    if tips := _find_majority(reports, threshold):
+        halted = _create_result(tips[0], tips[threshold].header.height)
     recoveries = halted.recoveries if halted else ()
     for tip in sorted(reports, key=lambda it: -it.header.timestamp_ms):
         if tip.is_recent and not excludes_block(recoveries, tip.header.height, tip.recoveries):

@@ -241,8 +241,10 @@ fn choose_branch(reports: &[TipReport], node_count: usize) -> Option<SurveyResul
     if let Some(result) = find_ready_majority(reports, fault_count) {
         return Some(result);
     }
-    let halted = find_majority(reports.iter(), fault_count).map(|tips| SurveyResult {
-        max_height: tips[fault_count].height,
+    // One unready node may have missed a recovery, even if the list is too short for a fault.
+    let threshold = fault_count.max(usize::from(node_count > 1));
+    let halted = find_majority(reports.iter(), threshold).map(|tips| SurveyResult {
+        max_height: tips[threshold].height,
         ..SurveyResult::from_tip(tips[0])
     });
     let recent_tip = (reports.iter())

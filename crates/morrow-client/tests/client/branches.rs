@@ -89,6 +89,25 @@ async fn old_block_that_only_f_nodes_hold_is_withheld() {
 }
 
 #[tokio::test]
+async fn one_unready_node_of_a_short_list_confirms_no_old_block() {
+    for node_count in [2, 3] {
+        let mut mock = MockNetwork::start(&[ISOLATED, Unavailable, Unavailable, Unavailable]).await;
+        mock.nodes.nodes.truncate(node_count);
+        append_old_blocks(&mock, 5);
+        recover_from(&mock, 1);
+        let config = FollowConfig {
+            unavailable_timeout: Duration::from_secs(1),
+            ..FollowConfig::new(Height(2))
+        };
+        let result = mock.create_follower(config).next_block().await;
+        assert!(
+            matches!(result, Err(ClientError::BlockUnavailable { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn one_reachable_node_of_a_running_network_suffices() {
     let mock = MockNetwork::start(&[Honest, Unavailable, Unavailable, Unavailable]).await;
     append_old_blocks(&mock, 5);
