@@ -84,12 +84,14 @@ def test_key_works_or_is_refused_by_name(
 def test_authority_without_extensions_is_not_taken_for_a_pinned_certificate(
     devnet: Devnet, tmp_path: Path
 ) -> None:
+    (tmp_path / "extensions").write_text("subjectAltName=IP:127.0.0.1")
     for command in (
         f"req -nodes -newkey {KEY_OPTIONS['P-521']} -subj /CN=ca -out ca.csr -keyout ca.key",
         "x509 -req -in ca.csr -signkey ca.key -out ca.pem",
+        f"req -nodes -newkey {KEY_OPTIONS['P-256']} -subj /CN=server -out csr -keyout server.key",
+        "x509 -req -in csr -CA ca.pem -CAkey ca.key -extfile extensions -out server.pem",
     ):
         subprocess.run(["openssl", *command.split()], cwd=tmp_path, check=True, capture_output=True)
-    create_certificate(tmp_path, "server", "P-256", "-CA ca.pem -CAkey ca.key")
     create_certificate(tmp_path, "client", "P-256")
     node = enable_tls(devnet, tmp_path, "ca.pem")
     network = Network.load(devnet.directory / "genesis.json")
