@@ -51,7 +51,7 @@ pub(crate) fn get_tip_relation(consensus: &Consensus, log: &Log) -> TipRelation 
     if consensus.get_view() <= tip.0 || consensus.voter.find_recovery_vote(tip).is_some() {
         TipRelation::Unresolved
     } else if log.is_tip_recovered() {
-        TipRelation::Recovered
+        TipRelation::Recovered(tip.0)
     } else {
         TipRelation::Passed
     }

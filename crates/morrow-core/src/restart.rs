@@ -41,8 +41,8 @@ pub(crate) enum TipRelation {
     Unresolved,
     /// Consensus has passed the block's view.
     Passed,
-    /// A quorum has certified that the log resumes from the block.
-    Recovered,
+    /// A quorum has certified in this recovery view that the log resumes from the block.
+    Recovered(View),
 }
 
 /// The check of a vote that `reporter` says this validator has cast.
@@ -63,6 +63,8 @@ struct Answer {
 pub(crate) struct Restart {
     nonce: [u8; 16],
     answers: Vec<Option<Answer>>,
+    /// The lowest certified view of each validator, including this one, since `nonce` was drawn.
+    min_certified_views: Vec<View>,
     /// Whether the vote in a peer's answer is being verified.
     is_checking: Vec<bool>,
     /// The view in which voting resumed.
@@ -83,6 +85,7 @@ impl Restart {
         let mut restart = Self {
             nonce: io.draw_bytes(),
             answers: vec![None; count],
+            min_certified_views: vec![View(u64::MAX); count],
             is_checking: vec![false; count],
             resumed_in: None,
             is_successor,
@@ -102,6 +105,7 @@ impl Restart {
             // Earlier answers predate this run's votes.
             self.nonce = io.draw_bytes();
             self.answers.fill(None);
+            self.min_certified_views.fill(View(u64::MAX));
             self.query_at = io.now;
         }
         voter.mark_lost(io);
@@ -155,12 +159,24 @@ impl Restart {
             .as_ref()
             .and_then(|c| c.subject.get_view())
             .unwrap_or_default();
+        self.record_certified_view(from, certified_view);
         self.answers[from.as_usize()] = Some(Answer {
             certified_view,
             is_recovering: answer.is_recovering,
             has_copied_log: answer.has_copied_log,
         });
         true
+    }
+
+    fn record_certified_view(&mut self, validator: ValidatorIndex, view: View) {
+        let min_view = &mut self.min_certified_views[validator.as_usize()];
+        *min_view = view.min(*min_view);
+    }
+
+    /// Returns whether every validator was below `recovery_view` after this one had lost its state.
+    /// An older recovery, as in a backup, can precede the forgotten votes.
+    fn is_recovery_new(&self, recovery_view: View) -> bool {
+        (self.min_certified_views.iter()).all(|view| *view < recovery_view)
     }
 
     /// If the network `has_recovery`, the vote may be from an abandoned branch. One peer that replays
@@ -274,14 +290,15 @@ impl Restart {
             _ if !self.accepts_lost_votes => true,
             TipRelation::Unresolved => false,
             TipRelation::Passed => intact_peers.count() >= io.network.get_honest_threshold(),
-            TipRelation::Recovered => true,
+            TipRelation::Recovered(_) => true,
         }
     }
 
     /// Enables the voter once enough peers have answered, and queries the others.
     pub fn advance(&mut self, io: &mut Io, voter: &mut Voter, view: View, tip: TipRelation) {
-        let is_copy_recovered =
-            matches!(tip, TipRelation::Recovered) && self.is_network_copied(io, voter, view);
+        self.record_certified_view(io.index, view.minus(1));
+        let is_copy_recovered = matches!(tip, TipRelation::Recovered(recovery_view) if self.is_recovery_new(recovery_view))
+            && self.is_network_copied(io, voter, view);
         if is_copy_recovered
             || (self.resumed_in.is_none()
                 && self.has_required_answers(io, voter, view)
@@ -294,7 +311,7 @@ impl Restart {
             let floor = match tip {
                 _ if !self.accepts_lost_votes && !is_copy_recovered => floor,
                 // The recovery view still needs its finalize votes.
-                TipRelation::Recovered => floor.min(view.minus(2)),
+                TipRelation::Recovered(_) => floor.min(view.minus(2)),
                 _ => floor.min(view.minus(1)),
             };
             voter.enable(io, floor);

@@ -821,6 +821,78 @@ fn move_network(cluster: &mut Cluster) {
     (0..4).for_each(|index| cluster.start(index));
 }
 
+/// Returns the lowest view of the sent votes of validator 0 that are not among `logged_votes`.
+fn find_first_vote_view(cluster: &Cluster, logged_votes: &[Subject]) -> View {
+    let votes = cluster.list_votes(0);
+    let new_votes = votes.iter().filter(|vote| !logged_votes.contains(vote));
+    new_votes.filter_map(|vote| vote.get_view()).min().unwrap()
+}
+
+/// Moves every validator, and stops it again after the recovery and before the next block. Returns
+/// the votes of validator 0.
+fn stop_after_recovery(cluster: &mut Cluster) -> Vec<Subject> {
+    cluster.set_filter(|_, _, message| {
+        !matches!(message, Message::Propose { .. } | Message::Ready(_))
+    });
+    move_network(cluster);
+    cluster.run_until(|it| (0..4).all(|index| it.get_status(index).voting == VotingState::Voting));
+    cluster.run_for(100);
+    stop_all(cluster);
+    cluster.heal();
+    cluster.list_votes(0)
+}
+
+#[test]
+fn backup_from_just_after_a_recovery_casts_no_vote_in_a_view_that_it_may_have_used() {
+    let mut cluster = start_cluster();
+    let logged_votes = stop_after_recovery(&mut cluster);
+    let backups = take_backups(&cluster);
+    (0..4).for_each(|index| cluster.start(index));
+    let before = wait_for_new_blocks(&mut cluster);
+    stop_and_copy(&mut cluster, 1);
+    cluster.cut_power(2);
+    cluster.run_for(4000);
+    let open_view = cluster.get_status(0).view;
+    cluster.cut_power(0);
+    cluster.nodes[0].disk.roll_back(&backups[0]);
+    // The backup's tip stays the last block until every peer has answered.
+    cluster.set_filter(|_, to, message| to != 0 || !matches!(message, Message::BlockChunk(_)));
+    cluster.start(0);
+    stop_and_copy(&mut cluster, 0);
+    cluster.sent.clear();
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.run_for(2000);
+    cluster.heal();
+    let after = wait_for_new_blocks(&mut cluster);
+    assert!(find_first_vote_view(&cluster, &logged_votes) > open_view.plus(1));
+    assert_eq!(cluster.read_log(0), [before.transfer, after.transfer]);
+}
+
+#[test]
+fn moves_between_a_recovery_and_its_first_block_resume_in_new_views() {
+    for move_count in 1..=4 {
+        let mut cluster = start_cluster();
+        let logged_votes = stop_after_recovery(&mut cluster);
+        for index in 0..move_count {
+            cluster.start(index);
+            stop_and_copy(&mut cluster, index);
+        }
+        (0..4).for_each(|index| cluster.start(index));
+        let open_view = cluster.get_status(0).view;
+        cluster.sent.clear();
+        let receipt = wait_for_new_blocks(&mut cluster);
+        cluster.run_for(3000);
+        let first_view = find_first_vote_view(&cluster, &logged_votes);
+        assert!(first_view > open_view.plus(1), "move_count={move_count}");
+        let has_recovery = receipt
+            .certified
+            .header
+            .view
+            .has_recovery_since(open_view.minus(1));
+        assert_eq!(has_recovery, move_count > 1);
+    }
+}
+
 fn repeat_moves(cluster: &mut Cluster, move_count: usize) {
     for _ in 0..move_count {
         move_network(cluster);
