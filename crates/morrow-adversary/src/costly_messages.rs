@@ -111,6 +111,16 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |_| Message::PauseLiveData(true),
     |_| Message::BatchPending(0),
     |_| Message::SequencingLate,
+    |factory| Message::GetAncestors {
+        view: factory.finality.proposal.view,
+        digest: factory.header.certified.header.proposal,
+        base_view: factory.finality.proposal.parent_view,
+    },
+    |factory| {
+        let proposal = factory.create_proposal();
+        let count = count_entries(Channel::Bulk, encode(&proposal).len());
+        Message::Ancestors(Arc::new(vec![proposal; count]))
+    },
 ];
 
 /// Real values that a member has seen.

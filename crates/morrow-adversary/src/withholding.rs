@@ -38,6 +38,7 @@ impl Withholding {
         match message {
             Message::GetCertificates { .. }
             | Message::GetProposal { .. }
+            | Message::GetAncestors { .. }
             | Message::GetBatch { .. }
             | Message::GetBlock { .. }
             // A peer serves one answer, and no more until its probe is acknowledged.

@@ -7,6 +7,7 @@ use morrow_types::{
     Finality, Message, Progress, Proposal, ProposalVersion, Subject, ValidatorIndex, View,
 };
 
+use super::ancestors::collect_chain;
 use super::state::Consensus;
 use crate::io::Io;
 use crate::policy::Policy;
@@ -166,9 +167,31 @@ impl Consensus {
         true
     }
 
+    pub fn answer_ancestor_request(&self, key: (View, Digest), base_view: View) -> Option<Message> {
+        let find_proposal = |(view, digest)| self.store.get_proposal(view, &digest);
+        let chain = collect_chain(key, base_view, find_proposal)?;
+        Some(Message::Ancestors(Arc::new(chain)))
+    }
+
+    /// Returns whether `proposals` were requested.
+    pub fn receive_ancestors(
+        &mut self,
+        io: &Io,
+        from: ValidatorIndex,
+        proposals: &[Arc<Proposal>],
+    ) -> bool {
+        let is_stored = (self.ancestor_fetcher).receive_chain(io, &mut self.store, from, proposals);
+        if is_stored {
+            (self.proposal_fetcher)
+                .retain(|(view, digest)| self.store.get_proposal(*view, digest).is_none());
+        }
+        is_stored
+    }
+
     pub fn poll_fetchers(&mut self, io: &mut Io) {
         self.proposal_fetcher
             .poll(io, |(view, digest)| Message::GetProposal { view, digest });
+        self.ancestor_fetcher.poll_request(io);
         self.certificate_fetcher
             .poll(io, |(first, last)| Message::GetCertificates { first, last });
     }
@@ -201,9 +224,13 @@ impl Consensus {
         let mut seed = finalization.signature.seed?;
         while view > parent_view {
             self.fetch_proposal(io, view, digest);
-            let proposal = Arc::clone(self.store.get_proposal(view, &digest)?);
+            let Some(proposal) = self.store.get_proposal(view, &digest).cloned() else {
+                (self.ancestor_fetcher).request_chain(io, (view, digest), parent_view);
+                return None;
+            };
             self.store.log_proposal(io, view, &digest);
             if proposal.parent == *parent {
+                self.ancestor_fetcher.cancel_request();
                 let lane_seed = match proposal.version {
                     ProposalVersion::V1 => proposal.seed,
                     ProposalVersion::V2 | ProposalVersion::V3 | ProposalVersion::V4 => seed,
@@ -228,6 +255,7 @@ impl Consensus {
         // The highest finalization stays, so that a restart never reopens a pruned view.
         let floor = floor.min(self.store.get_finalized_view());
         self.store.prune(floor);
+        self.ancestor_fetcher.raise_base_view(floor);
         self.voter.prune(io, floor);
     }
 }

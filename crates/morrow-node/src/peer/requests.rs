@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use morrow_types::{BatchId, Height, MAX_MEMBER_IDS, Message};
+use morrow_types::{BatchId, Height, MAX_MEMBER_IDS, Message, View};
 
 /// The latest requests that are kept for one peer, which is several times what it can have queued.
 const MAX_REQUEST_COUNT: usize = 256;
@@ -17,7 +17,12 @@ const UNREQUESTED_WEIGHT: usize = 8;
 #[derive(PartialEq, Eq)]
 enum Request {
     Batch(BatchId),
-    Chunk { height: Height, position: u32 },
+    /// With the view of the first proposal.
+    Ancestors(View),
+    Chunk {
+        height: Height,
+        position: u32,
+    },
     Tombstones,
     Snapshot,
 }
@@ -42,6 +47,7 @@ impl OpenRequests {
     pub fn record_send(&self, peer: usize, message: &Message) {
         let request = match *message {
             Message::GetBatch(id) => Request::Batch(id),
+            Message::GetAncestors { view, .. } => Request::Ancestors(view),
             Message::GetBlock { height, position } => Request::Chunk { height, position },
             Message::GetTombstones(_) => Request::Tombstones,
             Message::GetReports => Request::Snapshot,
@@ -59,6 +65,10 @@ impl OpenRequests {
     pub fn record_arrival(&self, peer: usize, message: &Message) -> usize {
         let (request, weight) = match message {
             Message::FetchedBatch(batch) => (Request::Batch(batch.id), 0),
+            Message::Ancestors(proposals) => match proposals.first() {
+                Some(proposal) => (Request::Ancestors(proposal.view), 0),
+                None => return UNREQUESTED_WEIGHT,
+            },
             Message::BlockChunk(chunk) => {
                 let (height, position) = (chunk.certified.header.height, chunk.first_position);
                 (Request::Chunk { height, position }, 0)
