@@ -21,6 +21,7 @@ Dropping a refused block in storage would have avoided the exit, but the machine
 Refusing every block without a hash chain would lose all history below one lost block.
 
 If a quorum lacks both the successor and the block that lists the branch, or no block lists it, nothing distinguishes two certified blocks, and the validator takes the first.
+`known_issue_backfill_below_a_lost_block_stores_no_block_of_an_unrecorded_fork` shows it for a fork from undeclared rollbacks of a quorum. It has not run on real processes.
 
 ## Cost
 

@@ -29,6 +29,8 @@ No rule can avoid that. If the same handover were current, the validator would g
 `known_issue_isolated_validator_ignores_an_abandoned_epoch_of_other_members` runs this case.
 
 A validator that keeps running, cut off, through a whole recovery makes no new survey. It can take blocks that are abandoned, just as it could a moment before the recovery, and then exits like any other holder.
+`known_issue_validator_that_is_cut_off_during_a_recovery_takes_no_abandoned_block` shows it, and it has not run on real processes. A new survey after each loss of contact was not built: it would delay the catch-up after every ordinary partition,
+and could not help a validator that gets the same blocks just before the restore.
 
 ## Cost
 

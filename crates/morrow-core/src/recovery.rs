@@ -48,7 +48,9 @@ pub(crate) fn count_reserved_recoveries(consensus: &Consensus, log: &Log) -> Opt
 
 pub(crate) fn get_tip_relation(consensus: &Consensus, log: &Log) -> TipRelation {
     let tip = log.get_tip_proposal();
-    if consensus.get_view() <= tip.0 || consensus.voter.find_recovery_vote(tip).is_some() {
+    if consensus.voter.find_recovery_vote(tip).is_some() {
+        TipRelation::RecoveryPending
+    } else if consensus.get_view() <= tip.0 {
         TipRelation::Unresolved
     } else if log.is_tip_recovered() {
         TipRelation::Recovered(tip.0)

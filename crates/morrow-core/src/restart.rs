@@ -37,8 +37,10 @@ pub enum VotingState {
 /// How the consensus state relates to the last sequenced block.
 #[derive(Clone, Copy)]
 pub(crate) enum TipRelation {
-    /// Consensus has not passed the block's view, or a vote to resume from the block is open.
+    /// Consensus has not passed the block's view.
     Unresolved,
+    /// This validator has voted to resume from the block, and sequences no successor from an earlier view.
+    RecoveryPending,
     /// Consensus has passed the block's view.
     Passed,
     /// A quorum has certified in this recovery view that the log resumes from the block.
@@ -288,7 +290,7 @@ impl Restart {
             .filter(|peer| self.is_counted(*peer, true, view) && !self.is_recovering(*peer));
         match tip {
             _ if !self.accepts_lost_votes => true,
-            TipRelation::Unresolved => false,
+            TipRelation::Unresolved | TipRelation::RecoveryPending => false,
             TipRelation::Passed => intact_peers.count() >= io.network.get_honest_threshold(),
             TipRelation::Recovered(_) => true,
         }
@@ -310,6 +312,8 @@ impl Restart {
             // If more than f abstained, no quorum could ever pass the floor.
             let floor = match tip {
                 _ if !self.accepts_lost_votes && !is_copy_recovered => floor,
+                // A finalization in the old views would keep the others from joining the recovery.
+                TipRelation::RecoveryPending => floor,
                 // The recovery view still needs its finalize votes.
                 TipRelation::Recovered(_) => floor.min(view.minus(2)),
                 _ => floor.min(view.minus(1)),

@@ -429,6 +429,37 @@ fn restarted_backfill_follows_the_hash_chain_past_an_unrecorded_fork() {
     }
 }
 
+/// No running validator supplies the successor of the abandoned block, so nothing names its digest.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_backfill_below_a_lost_block_stores_no_block_of_an_unrecorded_fork() {
+    let mut cluster = fork_without_recovery();
+    let disk = cluster.nodes[3].disk.clone();
+    let abandoned = morrow_storage::open_reader(disk, &cluster.network).unwrap();
+    let height = abandoned.get_height();
+    cluster.cut_power(0);
+    cluster.nodes[0].disk.wipe();
+    cluster.set_filter(move |_, _, message| {
+        !matches!(message, Message::GetBlock { height: other, .. } if *other <= height.plus(1))
+    });
+    cluster.start(0);
+    cluster.run_until(|cluster| read_header(cluster, 0, height.plus(2)).is_some());
+    let refusal = Message::BlockUnavailable {
+        height: height.plus(1),
+        held_height: height,
+        last_height: cluster.get_status(1).durable_height,
+    };
+    let chunk = Arc::new(abandoned.read_chunk(height, 0).unwrap().unwrap());
+    for _ in 0..2000 {
+        cluster.run_for(10);
+        (1..3).for_each(|from| cluster.inject(from, 0, refusal.clone()));
+        cluster.inject(2, 0, Message::BlockChunk(Arc::clone(&chunk)));
+    }
+    let expected = read_header(&cluster, 1, height);
+    let stored = read_header(&cluster, 0, height);
+    assert!(stored.is_none() || stored == expected, "known issue");
+}
+
 #[test]
 fn repair_follows_the_hash_chain_past_an_unrecorded_fork() {
     let mut cluster = fork_without_recovery();
@@ -600,6 +631,33 @@ fn wipe_beside_abandoned_branch(isolation_ms: u64) -> (Cluster, Receipt) {
     cluster.set_filter(|from, to, _| to != 6 || from == 0);
     cluster.run_for(10_000);
     (cluster, receipt)
+}
+
+/// Validator 0 keeps running, so it makes no survey before it follows validator 6.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_validator_that_is_cut_off_during_a_recovery_takes_no_abandoned_block() {
+    let mut cluster = start_validators(7);
+    cluster.set_filter(|from, to, _| from != 0 && to != 0);
+    cluster.run_for(5000);
+    let backups = take_backups(&cluster);
+    let kept_height = cluster.get_status(1).durable_height;
+    cluster.run_for(20_000);
+    cluster.set_filter(|from, to, _| ![from, to].iter().any(|it| [0, 6].contains(it)));
+    (1..6).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(100);
+    for (node, backup) in cluster.nodes.iter().zip(&backups).take(6).skip(1) {
+        node.disk.roll_back(backup);
+        VoteLog::mark_lost(node.disk.clone()).unwrap();
+    }
+    accept_lost_votes(&mut cluster, 1..6, None);
+    wait_for_new_blocks(&mut cluster);
+    cluster.set_filter(|from, to, _| [0, 6].contains(&from) == [0, 6].contains(&to));
+    cluster.run_for(10_000);
+    let height = kept_height.plus(5);
+    let stored = read_header(&cluster, 0, height);
+    let expected = read_header(&cluster, 1, height).unwrap();
+    assert!(stored.is_none_or(|it| it == expected), "known issue");
 }
 
 #[test]
@@ -794,6 +852,23 @@ fn blocks_resume_after_moves_beside_a_restarted_or_wiped_validator_that_abstains
             assert_eq!(cluster.read_log(index), transfers);
             let votes = cluster.list_votes(index);
             assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
+        }
+    }
+}
+
+#[test]
+fn blocks_resume_if_moved_validators_get_the_flag_at_any_stage_of_their_recovery() {
+    for (validator_count, fault_count) in [(4, 1), (7, 2)] {
+        for delay_ms in (500..16_000).step_by(1500) {
+            let mut cluster = start_validators(validator_count);
+            let before = order_transfer(&mut cluster);
+            start_abstentions(&mut cluster, fault_count);
+            stop_and_copy(&mut cluster, fault_count);
+            cluster.start(fault_count);
+            cluster.run_for(delay_ms);
+            accept_lost_votes(&mut cluster, 0..fault_count + 1, None);
+            let after = wait_for_new_blocks(&mut cluster);
+            assert_eq!(cluster.read_log(1), [before.transfer, after.transfer]);
         }
     }
 }
