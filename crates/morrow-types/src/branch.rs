@@ -69,6 +69,13 @@ impl RecoveryHistory {
         self.get_branch_id(height) == UNKNOWN_BRANCH_ID
     }
 
+    /// Returns whether these recoveries no longer show if their log has `block`. The height of the
+    /// first recovery is never evicted, so it still excludes a block that lists another.
+    pub fn is_block_undecidable(&self, block: &BranchPosition) -> bool {
+        self.is_branch_evicted(block.height)
+            && self.iter_heights().next() == block.recoveries.iter_heights().next()
+    }
+
     /// Returns the height of the first block after the evicted branches, if there are any.
     pub fn find_first_listed_height(&self) -> Option<Height> {
         let height = self.0.get(1)?.height;

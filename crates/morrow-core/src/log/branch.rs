@@ -143,7 +143,12 @@ impl Log {
             .is_open(io, peer_count.min(io.network.quorum - 1));
         let (filter, header) = (&self.sync.downloads.filter, &handover.certified.header);
         (!is_open || self.has_agreement(io, responders))
-            && !filter.is_abandoned(&io.network, header, &handover.lane_indexes)
+            && !filter.is_handover_abandoned(
+                &io.network,
+                header,
+                &handover.lane_indexes,
+                responders,
+            )
     }
 
     /// Returns the unverified certificate of the last `block` of `from`, if the log may follow it.
@@ -171,9 +176,10 @@ impl Log {
         let (network, downloads) = (&io.network, &self.sync.downloads);
         let position =
             BranchPosition::from_block(network, &block.certified.header, &block.lane_indexes);
-        // The handover into the current epoch can be above the tip.
+        // The handover into the current epoch can be above the tip, or precede many recoveries.
         let handover = (downloads.handover.iter())
-            .map(|it| BranchPosition::from_block(network, &it.certified.header, &it.lane_indexes));
+            .map(|it| BranchPosition::from_block(network, &it.certified.header, &it.lane_indexes))
+            .filter(|it| !position.recoveries.is_block_undecidable(it));
         let mut own_blocks = handover.chain([self.tip.to_position()]);
         let report = BranchReport {
             has_conflict: own_blocks.any(|own| own.conflicts_with(&position)),
@@ -225,6 +231,96 @@ impl Log {
             io.emit(Event::Diverged { height });
         } else if proves_recovery || reports.len() >= threshold {
             self.record_recovery(io);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Model;
+    use morrow_types::{
+        CertifiedHeader, ClockState, Configuration, Genesis, LogHeader, Parameters, Restored,
+        get_base_index,
+    };
+
+    use super::*;
+    use crate::io::Now;
+
+    /// Returns the uncertified block of epoch 1 at `height`, after recoveries at `recovery_heights`.
+    fn create_block(io: &Io, height: u64, recovery_heights: &[u64]) -> Checkpoint {
+        let (mut clock, mut lane_indexes) = (ClockState::default(), vec![get_base_index(1); 4]);
+        for &height in recovery_heights {
+            (clock.recoveries).add_recovery(Height(height), &Digest([height as u8; 32]));
+        }
+        clock.encode(&mut lane_indexes);
+        let header = LogHeader {
+            height: Height(height),
+            view: View::from_epoch(1).plus(height),
+            timestamp_ms: height,
+            proposal: Digest::ZERO,
+            previous: Digest::ZERO,
+            first_sequence: 1,
+            transfer_count: 0,
+            transfer_bytes: 0,
+            transfers_root: Digest::ZERO,
+            lanes_digest: hash_lane_indexes(&lane_indexes),
+        };
+        let certificate = io.network.initial_seed;
+        Checkpoint {
+            certified: CertifiedHeader {
+                header,
+                certificate,
+            },
+            lane_indexes,
+        }
+    }
+
+    /// Returns an empty log, a handover at height 25 after recoveries at `recovery_heights`, and the
+    /// last block of a branch with 17 recoveries, at the heights 10, 20, 30 and so on.
+    fn create_log(recovery_heights: &[u64]) -> (Io, Log, Handover, Checkpoint) {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let (network, index) = (genesis.to_network(), ValidatorIndex(0));
+        let mut io = Io::new(network, index, [0; 32], Duration::ZERO, Now::default());
+        let log = Log::new(&mut io, &mut Restored::default(), None, Default::default());
+        let block = create_block(&io, 25, recovery_heights);
+        let handover = Handover {
+            certified: block.certified,
+            lane_indexes: block.lane_indexes,
+            configuration: Arc::new(Configuration::from_genesis(&genesis)),
+        };
+        let last_block = create_block(&io, 200, &Vec::from_iter((10..=170).step_by(10)));
+        (io, log, handover, last_block)
+    }
+
+    #[test]
+    fn peer_that_has_evicted_the_branch_of_the_handover_has_no_conflict() {
+        for (recovery_heights, is_abandoned) in [(&[10, 20][..], false), (&[], true), (&[9], true)]
+        {
+            let (mut io, mut log, handover, last_block) = create_log(recovery_heights);
+            log.add_handover(&io, &handover);
+            log.receive_header(&mut io, ValidatorIndex(1), &last_block);
+            assert_eq!(log.has_conflict_with(ValidatorIndex(1)), is_abandoned);
+        }
+    }
+
+    #[test]
+    fn empty_log_accepts_a_handover_of_an_evicted_branch_if_its_peers_are_in_a_later_epoch() {
+        for (recovery_heights, is_abandoned) in [(&[10, 20][..], false), (&[], true), (&[9], true)]
+        {
+            let (mut io, mut log, handover, last_block) = create_log(recovery_heights);
+            let peers = ValidatorSet::from_iter((1..4).map(ValidatorIndex));
+            let report = BranchReport {
+                recoveries: ClockState::decode(&io.network, &last_block.lane_indexes).recoveries,
+                has_conflict: false,
+            };
+            for peer in peers.iter() {
+                log.record_report(&mut io, peer, Height(200), report.clone());
+            }
+            assert!(!log.accepts_handover(&io, &handover, ValidatorSet::default(), 2));
+            assert_eq!(
+                log.accepts_handover(&io, &handover, peers, 2),
+                !is_abandoned
+            );
         }
     }
 }

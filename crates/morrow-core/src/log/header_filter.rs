@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use morrow_crypto::Digest;
-use morrow_types::{BranchPosition, Height, LogHeader, Network, RecoveryHistory, ValidatorIndex};
+use morrow_types::{
+    BranchPosition, Height, LogHeader, Network, RecoveryHistory, ValidatorIndex, ValidatorSet,
+};
 
 /// What a member's latest header shows about its branch.
 #[derive(Clone, PartialEq, Eq)]
@@ -52,6 +54,18 @@ impl HeaderFilter {
         header: &LogHeader,
         lane_indexes: &[u64],
     ) -> bool {
+        self.is_handover_abandoned(network, header, lane_indexes, ValidatorSet::default())
+    }
+
+    /// Like [`Self::is_abandoned`]. A jump can skip the blocks of evicted branches, but no handover.
+    /// So `ahead_members`, which are in a later epoch, do not exclude one by an eviction.
+    pub fn is_handover_abandoned(
+        &self,
+        network: &Network,
+        header: &LogHeader,
+        lane_indexes: &[u64],
+        ahead_members: ValidatorSet,
+    ) -> bool {
         let (tip, block) = (
             &self.tip,
             BranchPosition::from_block(network, header, lane_indexes),
@@ -71,8 +85,12 @@ impl HeaderFilter {
             false => tip.has_other_branch(&block),
         };
         // The log alone decides the branch of the heights that it has passed.
-        let objections = (self.reports.values())
+        let objections = (self.reports.iter())
             .filter(|_| block.height > tip.height)
+            .filter(|(peer, it)| {
+                !ahead_members.contains(**peer) || !it.recoveries.is_block_undecidable(&block)
+            })
+            .map(|(_, it)| it)
             .filter(|it| !it.has_conflict && it.recoveries.excludes_block(&block));
         // No abandoned branch extends the current one, so one such proof is enough.
         let is_superseded =
