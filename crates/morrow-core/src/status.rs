@@ -204,6 +204,9 @@ pub struct Status {
     /// Whether it is caught up and lacks no block that a peer can supply. A follower can have this, but
     /// is never whole, because no quorum confirms its height.
     pub has_history: bool,
+    /// Whether peers may still count reports of batches that this validator may have lost.
+    #[serde(skip)]
+    pub has_lost_reports: bool,
     /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_whole`.
     pub missing_block_count: u64,
     /// The number of missing blocks that no reachable peer supplies.

@@ -19,6 +19,8 @@ const WRITE_STALL: &str = "the disk does not complete writes";
 const READ_STALL: &str = "the disk does not complete reads";
 const LATE_VOTES: &str = "this validator has not voted in time for most recent proposals; check its clock, disk and links";
 const MISSING_INDEX: &str = "this validator is still fetching the sender index of pruned blocks";
+const MISSING_HANDOVER: &str = "this validator is still fetching the handover of an earlier epoch";
+const LOST_REPORTS: &str = "no block is missing, but this validator may have lost batches, and waits until their leases have ended";
 const THREAD_STALL: &str = "the consensus thread is unresponsive";
 
 /// Returns the first reason whose condition holds.
@@ -157,11 +159,19 @@ impl Snapshot {
 
     /// Whole means that the disk holds every block that the validator should retain and can get.
     pub fn get_incomplete_reason(&self) -> Option<String> {
+        // The count is at least 1 while the validator is not whole, even if it lacks no block.
+        let has_all_blocks =
+            self.status.has_history && !self.is_outdated() && !self.is_disk_stalled();
         match (
             self.count_missing_blocks(),
             self.status.unavailable_block_count,
         ) {
             (0, _) => None,
+            (_, 0) if has_all_blocks => Some(match self.status.voting {
+                VotingState::Following => describe_participation(&self.status),
+                _ if self.status.has_lost_reports => LOST_REPORTS.to_owned(),
+                _ => MISSING_HANDOVER.to_owned(),
+            }),
             (count, 0) => Some(format!("blocks to fetch or sync: at least {count}")),
             (_, count) => Some(format!(
                 "missing blocks that no reachable peer provides: {count}"

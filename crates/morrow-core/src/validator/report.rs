@@ -112,6 +112,7 @@ impl Validator {
             is_whole: missing_block_count == 0,
             is_recovered: self.is_recovered(clocks),
             has_history: self.has_history(clocks),
+            has_lost_reports: !self.have_lost_reports_expired(),
             missing_block_count,
             unavailable_block_count: history.count_unavailable(&io.network),
             pruned_block_count: history.get_pruned_count(),

@@ -17,6 +17,19 @@ pub fn restart_with_empty_disk(network: &mut TestNetwork, index: usize) {
     network.spawn(index, network.create_validator_command(index));
 }
 
+#[test]
+fn wiped_validator_with_every_block_names_the_leases_as_its_unsafe_reason() {
+    let mut network = TestNetwork::start(&[]);
+    restart_with_empty_disk(&mut network, 0);
+    wait_until("/safez names the leases", || {
+        // On a busy machine, the leases can end before the validator has caught up.
+        if matches!(network.get_http(0, "/safez"), Some((200, _))) {
+            restart_with_empty_disk(&mut network, 0);
+        }
+        network.is_probe_failing(0, "/safez", "waits until their leases have ended")
+    });
+}
+
 /// Wipes every validator, each as soon as `wait_for_signal` returns for the previous one.
 async fn check_wipes_in_turn(wait_for_signal: impl Fn(&TestNetwork, usize)) {
     let mut network = TestNetwork::initialize(&[]);
