@@ -891,6 +891,63 @@ fn wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f() {
     wait_for_new_blocks(&mut cluster);
 }
 
+/// The moved validators 0 and 1 vote for a recovery. A delayed finalization then reaches the others
+/// before they have joined it.
+fn finalize_during_recovery() -> (Cluster, Receipt) {
+    let mut cluster = start_cluster();
+    let receipt = order_transfer(&mut cluster);
+    cluster.set_filter(|_, _, message| {
+        !matches!(message, Message::Vote(vote) if matches!(vote.subject, Subject::Finalize { .. }))
+    });
+    let view = cluster.get_status(0).view;
+    cluster.run_until(|it| (0..4).all(|index| it.get_status(index).view > view));
+    cluster.run_for(5);
+    (0..2).for_each(|index| stop_and_copy(&mut cluster, index));
+    (0..2).for_each(|index| cluster.start(index));
+    let is_recovery_vote = |vote: &Subject| {
+        vote.get_view()
+            .is_some_and(|it| it.has_recovery_since(view))
+    };
+    cluster.run_until(|it| (0..2).all(|index| it.list_votes(index).iter().any(is_recovery_vote)));
+    cluster.heal();
+    let mut votes = cluster.list_votes(2).into_iter();
+    let subject = votes.rfind(|it| matches!(it, Subject::Finalize { .. }));
+    cluster.inject_to_all(3, Message::Certificate(cluster.certify(subject.unwrap())));
+    cluster.run_for(30_000);
+    (cluster, receipt)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_blocks_resume_after_a_finalization_during_a_recovery() {
+    let (cluster, receipt) = finalize_during_recovery();
+    let height = receipt.certified.header.height;
+    assert!(
+        cluster.get_status(2).durable_height > height.plus(5),
+        "known issue"
+    );
+}
+
+#[test]
+fn recovery_that_a_finalization_has_blocked_ends_without_the_vote_logs_of_its_voters() {
+    let (mut cluster, before) = finalize_during_recovery();
+    for index in 0..2 {
+        cluster.cut_power(index);
+        let disk = &cluster.nodes[index].disk;
+        disk.remove_file(VOTE_LOG_NAME).unwrap();
+        disk.sync_directory().unwrap();
+    }
+    accept_lost_votes(&mut cluster, 0..2, None);
+    let after = wait_for_new_blocks(&mut cluster);
+    for index in 0..4 {
+        assert_eq!(
+            cluster.read_log(index),
+            [&before, &after].map(|it| it.transfer.clone())
+        );
+        assert!(!has_diverged(&cluster, index));
+    }
+}
+
 fn move_network(cluster: &mut Cluster) {
     (0..4).for_each(|index| stop_and_copy(cluster, index));
     (0..4).for_each(|index| cluster.start(index));
