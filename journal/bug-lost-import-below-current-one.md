@@ -18,6 +18,9 @@ The next comparison checks each entry against the header, or if that is pruned, 
 If the members lack the timestamp and the block is above a recovery that the file has not seen, it is refused until `--archive` or `--skip-pruned`.
 A checked entry is removed, because the highest transfer is then on the same branch.
 
+The first version also failed whenever too few members answered for a timestamp. A model that tested it found that this stopped a client that reached only one of its nodes, with no recovery at all.
+Such an entry now stays for a later comparison, unless it is above a recovery that the file has not seen.
+
 ## Options
 
 | Option | Verdict |
@@ -33,3 +36,4 @@ One header request and one commit for each entry, once, and a request to each no
 
 `lost_import_is_noticed_below_a_current_one`, for both orders of two receipts and for an archive, each before and after pruning.
 `imported_receipt_does_not_hide_the_loss_of_the_previous_transfer` covers the file's own last transfer.
+`client_that_reaches_one_node_pays_after_importing_a_pruned_receipt` guards the other side.

@@ -39,14 +39,24 @@ async fn compare_with_log(
             (height > branch_end).then_some(&recoveries),
         )
     };
+    let mut is_unanswered = false;
     for &(height, timestamp_ms) in &anchors.imported_blocks {
+        // Without a recovery below it, a block that too few members answer for stays listed for a
+        // later comparison. A client that reaches only one node must still pay.
+        let is_optional = height <= branch_end;
+        if is_optional && is_unanswered {
+            continue;
+        }
         if !compare_block(height).await? {
-            match client.check_block_timestamp(height, timestamp_ms).await? {
-                SenderHistory::Contradicted => record.report_lost_blocks().await?,
-                SenderHistory::Unavailable if height > branch_end => {
-                    bail!(UnconfirmedCursor(height))
+            match client.check_block_timestamp(height, timestamp_ms).await {
+                Ok(SenderHistory::Contradicted) => record.report_lost_blocks().await?,
+                Ok(SenderHistory::Unavailable) => ensure!(is_optional, UnconfirmedCursor(height)),
+                Ok(SenderHistory::Confirmed) => {}
+                Err(_) if is_optional => {
+                    is_unanswered = true;
+                    continue;
                 }
-                SenderHistory::Unavailable | SenderHistory::Confirmed => {}
+                Err(error) => return Err(error.into()),
             }
         }
         // From now on, a loss of this block is also one of the last transfer.

@@ -213,6 +213,29 @@ fn lost_import_is_noticed_below_a_current_one() {
     }
 }
 
+#[test]
+fn client_that_reaches_one_node_pays_after_importing_a_pruned_receipt() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let backup = account.read_state();
+    let output = network.run_json(&(account.format_single("r1", 1) + " --receipt r1.json"));
+    account.restore_state(&backup);
+    prune_blocks(
+        &mut network,
+        VALIDATOR_COUNT,
+        output[0]["height"].as_u64().unwrap(),
+    );
+    for flags in ["--skip-pruned", "--receipt r1.json"] {
+        network.run_json(&account.format_command("reconcile", flags));
+    }
+    let mut nodes = network.read_nodes();
+    for (port_offset, node) in (0..).zip(&mut nodes.nodes[1..]) {
+        node.url = format!("http://{}", network.get_address(TWIN, port_offset));
+    }
+    network.write_file("lone.json", serde_json::to_vec(&nodes).unwrap());
+    network.run_json(&(account.format_single("r2", 2) + " --nodes lone.json --validator 0"));
+}
+
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
 #[test]
 fn hostile_member_cannot_hide_the_loss_of_a_block() {
