@@ -111,10 +111,18 @@ impl Scenario {
             pruned_step_count +=
                 u32::from(self.network.get_metric(0, "morrow_first_height") > 20.0);
             self.run_step(step);
+            // A file that has missed pruned blocks would never give a missing kind of answer.
+            if step % MIN_STEP_COUNT == 0 && self.count_answers().len() < 6 {
+                self.pay_with_each_file(&format!("step-{step}"));
+            }
         }
+        self.pay_with_each_file("last");
+    }
+
+    fn pay_with_each_file(&mut self, prefix: &str) {
         let create_request = |copy_index| Request {
             copy_index,
-            reference: format!("last-{copy_index}"),
+            reference: format!("{prefix}-{copy_index}"),
             amount: Some(1),
             is_batch: false,
         };
