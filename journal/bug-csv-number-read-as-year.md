@@ -5,12 +5,13 @@ Found by a model that tested a bank's daily use, with round trips through LibreO
 
 ## Cause
 
-The [rules](bug-csv-rewritten-numbers.md) took only 1900 to 2199 as a year, and spreadsheets take any number up to 9999. Other fields were compared without their leading zeros only in a date.
+The [rules](bug-csv-rewritten-numbers.md) took only 1900 to 2199 as a year, and spreadsheets take longer numbers too. Other fields were compared without their leading zeros only in a date.
 
 ## Fix
 
-- The name of a month with a number of up to four digits has a notation.
-- Such a number is a year beside a day and a month, or from 2200 on beside the name of a month. Two of them in one format are different unless they are equal.
+- The name of a month with a number of up to six digits has a notation.
+- A date with a year of five or six digits has a notation of its own, because LibreOffice reduces such a year modulo 65,536.
+- A number of up to four digits is a year beside a day and a month, or from 2200 on beside the name of a month. Two of them in one format are different unless they are equal.
 - References without words are similar if their numbers differ only in leading zeros.
 - The length of a fraction of a second is part of the notation.
 

@@ -120,8 +120,8 @@ fn classify_text(text: &str) -> Option<Kind> {
     {
         return Some(Kind::Month);
     }
-    // A spreadsheet takes any number up to 9999 beside the name of a month as its year.
-    if get_regex!(r"^([0-9]{1,2}[-/. ]*)?\p{L}+[-/. ]*[0-9]{3,4}$|^[0-9]{3,4}[-/. ]*\p{L}+$")
+    // A spreadsheet takes any number of up to six digits beside the name of a month as its year.
+    if get_regex!(r"^([0-9]{1,2}[-/. ]*)?\p{L}+[-/. ]*[0-9]{3,6}$|^[0-9]{3,6}[-/. ]*\p{L}+$")
         .is_match(text)
         && iter_words(text).any(|it| find_month(it).is_some())
     {
@@ -173,7 +173,13 @@ fn format_notation_key(text: &str) -> String {
     if text.len() > MAX_DISPLAYED_DIGITS + 1 && get_regex!(r"^-?[0-9]+[.,][0-9]+$").is_match(text) {
         key.push_str(&format!(" {}", text.len()));
     }
-    // The same holds for the fraction of a second.
+    // A year of this length can overflow, and then has no digit in common with the original.
+    if get_regex!(r"^(([0-9]{1,2}[-/.]){2}[0-9]{5,6}|[0-9]{5,6}([-/.:][0-9]{1,2}){2})$")
+        .is_match(text)
+    {
+        key.push_str(" LONG");
+    }
+    // Rounding also changes the length of the fraction of a second.
     if text.contains(':')
         && let Some(groups) = get_regex!(r":[0-9]+[.,]([0-9]+)").captures(text)
     {

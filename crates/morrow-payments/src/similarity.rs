@@ -92,7 +92,7 @@ impl Similarity {
             search_keys.push(key);
         }
         // A spreadsheet pads or trims each field, also in a duration such as `148:02:009`.
-        if date.is_none()
+        if (date.is_none() || text.contains(':'))
             && notation.as_ref().is_some_and(|it| it.kind == Kind::Numeric)
             && let Cow::Owned(unpadded) = get_regex!(r"\b0+([0-9])").replace_all(&text, "$1")
         {

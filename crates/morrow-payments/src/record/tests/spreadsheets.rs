@@ -38,6 +38,10 @@ DEC-6756|6756/12/01
 MAR-0061|1961/03/01
 4/2/6135|04/02/35|04/02/6135
 3931-11-7|3931-11-07
+SEP-16329|09/01/29
+02/9/85009|02/09/73
+71728-4-24|6192-04-24
+0091:3:11|91:03:11
 148:02:009|148:02:09|148:2:9
 2027-01-05 10:00:00.123456|2027-01-05 10:00:00.123
 TRUE|WAHR|VRAI|ИСТИНА|DOĞRU|1
@@ -229,6 +233,21 @@ fn known_issue_rewriting_that_looks_like_a_new_reference_is_refused() {
         })
     });
     assert_ne!(decisions, ["new"; 2], "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_reference_without_its_accents_is_refused_after_a_restore() {
+    let fixture = Fixture::load(4);
+    let receipt = run_on_empty_record(&fixture, |it| pay_order(it, &create_row("Müller-1001", 1)));
+    let decision = run_on_empty_record(&fixture, |tables| {
+        tables.settle_transfer(&receipt, false).unwrap();
+        describe_decision(tables, &create_row("Muller-1001", 1))
+    });
+    assert_ne!(
+        decision, "new",
+        "known issue: the log has only a hash of the reference"
+    );
 }
 
 #[test]
