@@ -31,7 +31,8 @@ pub enum LogRecord {
     /// The network has had a recovery, so certified blocks may be abandoned. It is never pruned.
     Recovery,
     /// Counts as `VoteFloor(None)`. The log is a copy of one that a clean stop had closed, so it
-    /// lacks votes only if the original has run again.
+    /// lacks votes only if the original has run again. A handover also writes it in place of a
+    /// floor that the network has not passed.
     CopiedLog,
 }
 

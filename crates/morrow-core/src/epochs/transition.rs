@@ -143,8 +143,13 @@ impl EpochManager {
             .vote
             .is_some_and(|floor| floor > View(0) && floor.get_epoch() < io.network.get_epoch())
         {
-            floors.vote = (!self.is_loss_unresolved(*floors)).then_some(View(0));
-            io.write_log(LogRecord::VoteFloor(floors.vote));
+            // As within an epoch, a validator that gives up its floor counts as a clean copy.
+            floors.is_log_copied = self.is_loss_unresolved(*floors);
+            floors.vote = (!floors.is_log_copied).then_some(View(0));
+            io.write_log(match floors.vote {
+                None => LogRecord::CopiedLog,
+                floor => LogRecord::VoteFloor(floor),
+            });
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use morrow_core::{Input, Sender};
+use morrow_core::{Input, Sender, VotingState};
 use morrow_crypto::Digest;
 use morrow_storage::VoteLog;
 use morrow_types::*;
@@ -180,6 +180,33 @@ fn isolated_member_erases_its_share_only_once_a_quorum_is_in_the_next_epoch() {
     }
     send_from_next_epoch(&mut cluster, 2, create_status(Some(digest)));
     assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
+}
+
+/// More than f clean copies resume by themselves only if every recovering validator is one.
+#[test]
+fn validator_that_abstains_at_a_handover_still_answers_as_a_clean_copy() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    let handover = isolate_before_handover(&mut cluster);
+    cluster.heal();
+    cluster.cut_power(0);
+    VoteLog::mark_lost(cluster.nodes[0].disk.clone()).unwrap();
+    cluster.start(0);
+    cluster.run_until(|it| matches!(it.get_status(0).voting, VotingState::Abstaining { .. }));
+    cluster.set_filter(|from, to, _| from != 0 && to != 0);
+    offer_handover(&mut cluster, &handover);
+    for nonce in [[1; 16], [2; 16]] {
+        assert_eq!(cluster.get_status(0).epoch, 1);
+        send_from_next_epoch(&mut cluster, 3, Message::RestartQuery { nonce });
+        let flags = cluster.sent.iter().find_map(|sent| match sent {
+            (0, _, Message::RestartAnswer(answer)) if answer.nonce == nonce => {
+                Some((answer.is_recovering, answer.has_copied_log))
+            }
+            _ => None,
+        });
+        assert_eq!(flags, Some((true, true)));
+        cluster.cut_power(0);
+        cluster.start(0);
+    }
 }
 
 #[test]

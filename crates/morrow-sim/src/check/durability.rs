@@ -54,7 +54,8 @@ impl SyncedRecords {
             LogRecord::VoteFloor(floor) => {
                 (self.has_vote_floor, self.has_lost_votes) = (true, floor.is_none())
             }
-            LogRecord::Vote(_) | LogRecord::Recovery | LogRecord::CopiedLog => {}
+            LogRecord::CopiedLog => (self.has_vote_floor, self.has_lost_votes) = (true, true),
+            LogRecord::Vote(_) | LogRecord::Recovery => {}
         }
     }
 
