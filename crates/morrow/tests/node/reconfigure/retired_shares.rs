@@ -154,6 +154,22 @@ fn member_that_was_down_at_its_removal_erases_its_share() {
     network.wait_for_metric(0, "morrow_retired_keys", 0.0);
 }
 
+/// Restoring the key file has the effect of a stop between the handover and the erasure.
+#[test]
+fn member_that_restarts_after_its_removal_erases_its_share() {
+    let mut network = prepare_replacement();
+    network.run_script("cp -p validator-0/validator.key 0.key");
+    network.read_output(SUBMIT);
+    wait_until("the share is erased", || network.count_sharings(0) == 0);
+    network.stop_validator(0, Signal::KILL);
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    network.run_script("mv 0.key validator-0/validator.key");
+    network.spawn(0, network.create_validator_command(0));
+    wait_until("the share is erased again", || {
+        network.count_sharings(0) == 0
+    });
+}
+
 /// Returns how many card secrets member 3 has after a cancellation. `flags` are those of its `card`.
 fn count_restored_cards(flags: &str) -> usize {
     let network = TestNetwork::start(&[]);
