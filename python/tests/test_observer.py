@@ -270,5 +270,16 @@ def test_recent_block_without_a_ready_source_is_not_ready(
         wait_until("the observer is ready", lambda: get_status(address).is_ready)
 
 
+def test_whole_source_that_takes_no_transfers_confirms_readiness(
+    devnet: Devnet, mock: MockNetwork, tmp_path: Path
+) -> None:
+    source = mock.validators[0]
+    source.streamer = create_forger(get_address(devnet, 0), lambda _: None)
+    # This is the status of a validator whose peers have full disks.
+    source.status.is_ready, source.status.is_whole = False, True
+    with start_observer(devnet, tmp_path / "observer", f"--node={source.node.url}") as address:
+        wait_until("the observer is ready", lambda: get_status(address).is_ready)
+
+
 def has_passed(address: str, height: int) -> bool:
     return get_status(address).durable_height > height

@@ -51,7 +51,8 @@ impl Observer {
                 .await
                 .ok()?
                 .ok()?;
-            status.is_ready.then_some(Height(status.durable_height))
+            // A whole validator has caught up, even if full disks make it refuse transfers.
+            (status.is_ready || status.is_whole).then_some(Height(status.durable_height))
         };
         let claims = join_all(self.get_sources().iter().map(get_height)).await;
         let ignored_count = get_fault_count(claims.len()).max(1);

@@ -171,11 +171,18 @@ impl Connector {
         network: &Network,
         verifier: &dyn CertificateVerifier,
     ) -> Result<BlockChunk, ClientError> {
+        // Each request opens a connection, so each needs a whole timeout on a distant link.
+        let height = match height {
+            Some(height) => height,
+            None => {
+                let status = timeout(REQUEST_TIMEOUT, self.get_status()).await;
+                let status = status.map_err(|_| {
+                    self.create_error(format!("no status within {REQUEST_TIMEOUT:?}"))
+                })?;
+                Height(status?.durable_height.max(1))
+            }
+        };
         let request = async {
-            let height = match height {
-                Some(height) => height,
-                None => Height(self.get_status().await?.durable_height.max(1)),
-            };
             let chunk = request_first_chunk(self, network, verifier, height).await?;
             Some(chunk)
                 .filter(|chunk| chunk.certified.header.height == height)

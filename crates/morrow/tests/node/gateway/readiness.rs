@@ -5,6 +5,10 @@ use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::Duration;
 
+use morrow_client::{Connector, NodeList};
+use morrow_types::Genesis;
+use tokio::runtime::Runtime;
+
 use super::*;
 use crate::peer_connections::proxy::Proxies;
 
@@ -52,6 +56,21 @@ fn gateway_with_slow_handshakes_reaches_the_end_of_the_log() {
     proxies.handshake_delay_ms.store(1_600, Ordering::Relaxed);
     let gateway = GatewayProcess::start(&network, &account, "--nodes slow.json");
     gateway.client.pay_until_acknowledged(2..=2);
+}
+
+/// The latest header takes two connections, which together exceed the timeout of one request.
+#[test]
+fn latest_header_arrives_although_each_handshake_takes_half_a_timeout() {
+    let network = TestNetwork::start(&[]);
+    let proxies = start_api_proxies(&network);
+    proxies.handshake_delay_ms.store(2_600, Ordering::Relaxed);
+    let nodes: NodeList = serde_json::from_slice(&network.read_file("slow.json")).unwrap();
+    let connector = Connector::from_node(&nodes.nodes[0]).unwrap();
+    let (genesis, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
+    let (runtime, values) = (Runtime::new().unwrap(), genesis.to_network());
+    wait_until("a header arrives", || {
+        (runtime.block_on(connector.fetch_header(None, &values, &verifier))).is_ok()
+    });
 }
 
 #[test]
