@@ -12,10 +12,14 @@ The [rules](bug-csv-rewritten-numbers.md) took only 1900 to 2199 as a year, and 
 - The name of a month with a number of up to six digits has a notation.
 - A date with a year of five or six digits has a notation of its own, because LibreOffice reduces such a year modulo 65,536.
 - A number of up to four digits is a year beside a day and a month, or from 2200 on beside the name of a month. Two of them in one format are different unless they are equal.
-- References without words are similar if their numbers differ only in leading zeros.
-- The length of a fraction of a second is part of the notation.
+- Durations with colons are similar if their numbers differ only in leading zeros.
+- A time that is more precise than milliseconds has a notation of its own.
 
 Taking every number of three or four digits as a year would refuse ordinary series, such as `1/99` and `1/199`, or `SEP-11` and `SEP-111`.
+
+Models that tested the first version found false refusals: `SEPA-1001` counted as a month by its prefix, `4711.01` lost its zero and so matched `4711.10`, and each length of a fraction of a second was a notation.
+
+Of 2,020 rewritings by LibreOffice and Gnumeric, 452 were paid twice before the fix, and 176 after its first version.
 
 ## Cost
 

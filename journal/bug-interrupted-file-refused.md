@@ -13,7 +13,7 @@ The [rules against rewritten references](bug-csv-rewritten-numbers.md) compare a
 |---|---|
 | Exempt a row whose counterpart is in the same file | A file that merges a paid row with its rewriting has the same rows and the same record, and would be paid twice. |
 | Refuse such pairs in a new file too | The verdict would be stable, but ordinary files with daily dates or mixed references would need flags. |
-| Record the digest of each checked file | Another file can pay a rewriting before the first resumes, so every other payment must clear the record. Not built. |
+| Record the digest of each checked file | Another file can pay a rewriting before the first resumes, so the exemption may apply only while every entry since that check is a row of the file. That looks sound, but fails beside a gateway, and adds an exemption to a guard against double payments to avoid a refusal. Not built. |
 
 The refusal pays nothing and names `--allow-repeat`, with which the file completes.
 

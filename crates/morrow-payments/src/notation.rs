@@ -5,7 +5,7 @@
 //! whatever its numbers are.
 
 use crate::get_regex;
-use crate::similarity::find_month;
+use crate::similarity::{find_month, has_month_name};
 
 /// The numbers that a plain cell shows for the dates from 2000 to 2099.
 const SERIAL_NUMBERS: std::ops::Range<u64> = 36_526..73_051;
@@ -123,7 +123,7 @@ fn classify_text(text: &str) -> Option<Kind> {
     // A spreadsheet takes any number of up to six digits beside the name of a month as its year.
     if get_regex!(r"^([0-9]{1,2}[-/. ]*)?\p{L}+[-/. ]*[0-9]{3,6}$|^[0-9]{3,6}[-/. ]*\p{L}+$")
         .is_match(text)
-        && iter_words(text).any(|it| find_month(it).is_some())
+        && has_month_name(text)
     {
         return Some(Kind::Month);
     }
@@ -179,11 +179,9 @@ fn format_notation_key(text: &str) -> String {
     {
         key.push_str(" LONG");
     }
-    // Rounding also changes the length of the fraction of a second.
-    if text.contains(':')
-        && let Some(groups) = get_regex!(r":[0-9]+[.,]([0-9]+)").captures(text)
-    {
-        key.push_str(&format!(" {}", groups[1].len()));
+    // Spreadsheets round a time to milliseconds.
+    if text.contains(':') && get_regex!(r":[0-9]+[.,][0-9]{4}").is_match(text) {
+        key.push_str(" PRECISE");
     }
     key
 }

@@ -36,6 +36,12 @@ const MONTH_PREFIXES: [&[&str]; 12] = [
     &["nov"],
     &["dec", "dez", "déc", "dic"],
 ];
+/// The names and abbreviations in those languages that are longer than their prefix.
+const LONG_MONTH_NAMES: &str = "january februari february march april june july august sept september \
+    october november december januar februar märz juni juli oktober dezember janv janvier févr \
+    février mars avril juillet août septembre octobre novembre décembre enero febrero marzo abril \
+    mayo junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile maggio \
+    giugno luglio settembre ottobre dicembre januari augustus";
 
 /// Each truth value as a number, and its names in the locales of common spreadsheets.
 const BOOLEAN_NAMES: [(&str, &str); 2] = [
@@ -70,8 +76,7 @@ impl Similarity {
         rewritings.retain(|rewriting| *rewriting != text);
         let (mut stored_keys, mut search_keys) = list_encoding_keys(reference.as_str());
         stored_keys.extend_from_slice(&rewritings);
-        let date = Date::parse(&text);
-        if let Some(date) = &date {
+        if let Some(date) = Date::parse(&text) {
             let fields = &date.fields[..];
             stored_keys.push(format_date_key(fields));
             search_keys.push(format_date_key(fields));
@@ -91,9 +96,9 @@ impl Similarity {
             stored_keys.extend((kind == Kind::Numeric).then(|| key.clone()));
             search_keys.push(key);
         }
-        // A spreadsheet pads or trims each field, also in a duration such as `148:02:009`.
-        if (date.is_none() || text.contains(':'))
-            && notation.as_ref().is_some_and(|it| it.kind == Kind::Numeric)
+        // A spreadsheet pads or trims each field of a duration such as `148:02:009`.
+        if text.contains(':')
+            && get_regex!(r"^[0-9:]+$").is_match(&text)
             && let Cow::Owned(unpadded) = get_regex!(r"\b0+([0-9])").replace_all(&text, "$1")
         {
             for keys in [&mut rewritings, &mut stored_keys, &mut search_keys] {
@@ -350,7 +355,18 @@ fn has_distant_year(text: &str) -> bool {
     let numeric =
         get_regex!(r"^(([0-3]?[0-9][-/.]){2}[0-9]{3,4}|[0-9]{3,4}([-/.][0-3]?[0-9]){2})$");
     let named = get_regex!(r"^([0-3]?[0-9][-/. ]*)?\p{L}+[-/. ]*(2[2-9]|[3-9][0-9])[0-9]{2}$");
-    numeric.is_match(text) || named.is_match(text)
+    numeric.is_match(text) || (named.is_match(text) && has_month_name(text))
+}
+
+/// Unlike [`find_month`], this accepts no other word that starts like a month, such as `sepa`.
+pub fn has_month_name(text: &str) -> bool {
+    let mut words = text.split(|it: char| !it.is_alphabetic());
+    words.any(|word| {
+        find_month(word).is_some_and(|month| {
+            MONTH_PREFIXES[month as usize - 1].contains(&word)
+                || LONG_MONTH_NAMES.split(' ').any(|name| name == word)
+        })
+    })
 }
 
 pub fn find_month(word: &str) -> Option<u32> {
