@@ -239,3 +239,44 @@ impl<C> Submitter<C> {
         );
     }
 }
+
+#[cfg(all(test, feature = "transport"))]
+mod tests {
+    use std::sync::Arc;
+
+    use morrow_crypto::{KeySet, Model, Signature};
+    use morrow_types::{Genesis, Parameters, TransferFields, TransferId, ValidatorIndex};
+
+    use super::*;
+    use crate::{Input, SubmitterConfig};
+
+    /// Each bank of a client has its own submitter, whose tags start at a large number.
+    #[test]
+    fn steady_load_has_no_pause_whatever_its_first_tag_is() {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let verifier = KeySet::<Model>::new(&genesis.threshold, &genesis.get_identities()).unwrap();
+        let (network, account) = (genesis.to_network(), Model::derive_public_key(1));
+        let config = SubmitterConfig::new(&network);
+        let first = Submitter::new(network, Arc::new(verifier), config, Duration::ZERO);
+        for first_tag in [0, 1 << 48] {
+            let mut submitter = first.create_sibling(Duration::ZERO, first_tag, |_| true);
+            for time_ms in (10..10_000).step_by(10) {
+                let fields = TransferFields {
+                    id: TransferId::new(time_ms, &[0; 10]),
+                    sender: account,
+                    receiver: account,
+                    amount: 1,
+                    currency: "EUR".parse().unwrap(),
+                    memo: Vec::new(),
+                };
+                let transfer = fields.sign_with(&network, |_| Signature([0; 64])).unwrap();
+                let now = Duration::from_millis(time_ms);
+                submitter.submit(now, time_ms, transfer, ValidatorIndex(0), ());
+                submitter.handle(now, Input::Tick);
+                let forgotten_at = submitter.load_pauses.forgotten_at;
+                assert!(forgotten_at <= now, "first_tag={first_tag} now={now:?}");
+            }
+            assert!(submitter.load_pauses.mean_rate > 50.0);
+        }
+    }
+}
