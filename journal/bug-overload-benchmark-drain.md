@@ -13,4 +13,5 @@ The plan needs those machines. It has not been rerun, so it still has 12 s. The 
 ## Test
 
 `budget-overload.toml` in `morrow-sim` offers 1.5 times the data budget of 16 validators for 30 s, and requires every outcome within 6 s of the end. With seeds 1 to 3, the slowest receipt took 4.1 s.
-It was not run before the fix.
+It fails without shedding, with 21,350 transfers unanswered. Release 0.3.0 passes it too, so it guards the limit and does not show the cause.
+Five variants also passed on both: 31 validators, twice the budget, slower processors, and links of 64 and 40 Mbit/s.

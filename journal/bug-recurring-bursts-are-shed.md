@@ -39,3 +39,5 @@ After a pause, an overload is shed at a wait of up to 7.4 s instead of 200 ms, w
 
 `recurring_bursts_that_drain_are_not_shed`, `bursts_out_of_phase_with_the_blocks_are_not_shed`, `bursts_that_drain_do_not_prolong_an_overload` and `overload_in_bursts_is_shed` in `morrow-client`,
 and `test_overload.py` in Python.
+
+The first version of the fix counted tags, which do not start at 0 for each bank. `steady_load_has_no_pause_whatever_its_first_tag_is` covers that.

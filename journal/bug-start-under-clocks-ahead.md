@@ -20,6 +20,9 @@ With the stored boot clock it would not, and receipts would be misdated for a da
 
 The answer `expired` stays true, and both clients, `submit` and the gateway date new ids by block time.
 
+The simulator's `early-expiry` check still exempts this case. Without the exemption, 11 of 86 `clock-step` runs failed, each after a quorum had restarted across the step.
+It now takes more than f validators that are hostile or have started under such clocks. Before, one start was enough while more than f clocks were ahead.
+
 ## Tests
 
 `restart_of_less_than_a_quorum_does_not_confirm_a_wrong_step` in `morrow-core`. `known_issue_start_of_a_quorum_under_clocks_ahead_expires_ids_of_the_true_time` is expected to fail.

@@ -44,6 +44,16 @@ fn start_of_f_validators_with_clocks_ahead_excuses_no_early_expiry() {
 }
 
 #[test]
+fn start_of_f_validators_excuses_no_early_expiry_although_every_clock_is_ahead() {
+    let mut scenario = parse_scenario(20, CLOCKS_AHEAD);
+    scenario.faults.extend(parse_scenario(20, RESTART).faults);
+    scenario.faults[1].validators = vec![0];
+    run_without_violation(&scenario);
+    scenario.weaken = Some(morrow_sim::Weakening::EagerExpiry);
+    assert!(has_failed_check(&run(&scenario).unwrap(), "early-expiry"));
+}
+
+#[test]
 fn step_before_the_first_block_expires_no_id_of_the_local_clock() {
     let mut scenario = parse_scenario(400, CLOCKS_AHEAD);
     run_without_violation(&scenario);

@@ -17,9 +17,14 @@ pub(crate) struct PaymentChecker {
     /// The least true age of an expired id.
     min_expiry_age_ms: u64,
     /// The most that a clock was ahead when its validator started, which looks like an outage.
-    /// It excuses nothing if at most f validators are hostile or ever have a clock that is ahead,
-    /// or for clients that ignore block time.
+    /// It excuses nothing for clients that ignore block time.
     start_lead_ms: Option<u64>,
+    /// The validators that are hostile or have started under a clock that is ahead. The lead excuses
+    /// nothing while they are at most `fault_count`.
+    ahead_validators: BTreeSet<u16>,
+    fault_count: usize,
+    /// The most that a clock without a fault is ahead.
+    clock_error_ms: i64,
     last_fault_end: Option<Micros>,
 }
 
@@ -33,18 +38,17 @@ impl PaymentChecker {
         };
         let lead_ms =
             step_ms + network.parameters.clock_skew_ms + u64::from(scenario.machine.clock_error_ms);
-        let is_ahead =
-            |fault: &&Fault| matches!(fault.kind, FaultKind::ClockSkew { offset_ms: 1.. });
-        let ahead = (scenario.faults.iter().filter(is_ahead)).flat_map(|fault| &fault.validators);
-        let faulty = BTreeSet::from_iter(ahead.chain(&scenario.byzantine).chain(&scenario.twins));
-        let allows_start_lead = faulty.len() > get_fault_count(network.validator_count)
-            && scenario.weaken != Some(crate::Weakening::LocalIdClock);
+        let allows_start_lead = scenario.weaken != Some(crate::Weakening::LocalIdClock);
+        let hostile = scenario.byzantine.iter().chain(&scenario.twins);
         Self {
             min_expiry_age_ms: network
                 .parameters
                 .transfer_lifetime_ms
                 .saturating_sub(lead_ms),
             start_lead_ms: allows_start_lead.then_some(0),
+            ahead_validators: hostile.copied().collect(),
+            fault_count: get_fault_count(network.validator_count),
+            clock_error_ms: scenario.machine.clock_error_ms.into(),
             last_fault_end: scenario
                 .faults
                 .iter()
@@ -53,17 +57,21 @@ impl PaymentChecker {
         }
     }
 
-    pub fn observe_start(&mut self, clock_offset_ms: i64) {
-        if let Some(lead_ms) = &mut self.start_lead_ms {
-            *lead_ms = (*lead_ms).max(clock_offset_ms.max(0) as u64);
+    pub fn observe_start(&mut self, validator: u16, clock_offset_ms: i64) {
+        if let Some(lead_ms) = &mut self.start_lead_ms
+            && clock_offset_ms > self.clock_error_ms
+        {
+            *lead_ms = (*lead_ms).max(clock_offset_ms as u64);
+            self.ahead_validators.insert(validator);
         }
     }
 
     /// Checks that `transfer`, which an honest validator calls expired, is that old.
     pub fn check_expiry_age(&self, now: Micros, transfer: &Transfer, violations: &mut Violations) {
         let id = transfer.to_ref().get_id();
-        let age_ms =
-            (to_unix_ms(now) + self.start_lead_ms.unwrap_or(0)).saturating_sub(id.get_created_ms());
+        let lead_ms =
+            (self.start_lead_ms).filter(|_| self.ahead_validators.len() > self.fault_count);
+        let age_ms = (to_unix_ms(now) + lead_ms.unwrap_or(0)).saturating_sub(id.get_created_ms());
         if age_ms < self.min_expiry_age_ms {
             let message = format!(
                 "transfer {id} expired at the age of {age_ms} ms, expected at least {}",

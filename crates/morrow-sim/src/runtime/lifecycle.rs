@@ -100,7 +100,9 @@ impl World<'_, '_> {
             has_writeback: false,
         });
         self.running[usize::from(process)] = Some(state.validator);
-        self.checkers.payments.observe_start(state.clock_offset_ms);
+        self.checkers
+            .payments
+            .observe_start(state.validator.0, state.clock_offset_ms);
         if state.is_on_backup {
             self.checkers.observe_undeclared_rollback(state.validator);
         }
