@@ -62,6 +62,11 @@ Those links have about a 25th of the default budget. With a budget of half the s
 | The same without a sign of a full link | 12 to 16 s | Too little |
 | Wait for a delivering owner whenever answers are slow | 2.4, 18 and 15 s | Unreliable, and hostile owners could choose that wait. |
 
+## The scaled flood
+
+Generated scenarios scale the flood's window by (f / 49)². Without that, `saturate-lanes`, `saturate-pulsed` and `saturate-withhold` broke no promise with 4, 7, 10 and 16 validators, in one run each of seed 0 and at most about 15 s.
+The scale stays for its cost: those runs took 3 to 37 s of CPU time in a debug build, and a sweep would store their blocks on every thread at once. `flood_with_the_unscaled_window_breaks_no_promise_at_the_default_budget` keeps one of them.
+
 ## Tests
 
 `saturated-link.toml`, `saturated-lanes.toml`, `link_below_the_rate_of_blocks_catches_up_after_the_flood` and `floods_that_use_their_whole_budget_leave_honest_lanes_their_share` in `morrow-sim`.
