@@ -179,7 +179,7 @@ impl BranchSurvey {
     }
 
     /// Adds the recoveries that `history` has evicted, as far as a node has the blocks that list them.
-    async fn restore_evicted(&self, history: &mut RecoveryHistory) {
+    pub(super) async fn restore_evicted(&self, history: &mut RecoveryHistory) {
         'blocks: while let Some(height) = history.find_first_listed_height() {
             let mut answers = (self.nodes).hedge_requests(|it| self.fetch_position(it, height));
             while let Some(answer) = answers.next().await {

@@ -74,6 +74,12 @@ impl Client {
         });
         answers.filter_map(std::future::ready).next().await
     }
+
+    /// Adds the recoveries that a block's `history` has evicted, as far as a node can show them.
+    pub async fn restore_evicted_recoveries(&self, history: &mut RecoveryHistory) {
+        let survey = &self.shared.epochs.branch_survey;
+        survey.restore_evicted(history).await;
+    }
 }
 
 /// Returns whether the local clock shows `header` to be one of the latest.

@@ -29,7 +29,10 @@ async fn compare_with_log(
     let latest = latest.context("no validator could be reached")?;
     // While the log is shorter than the record, only its latest header shows the loss.
     record.check_headers(vec![latest]).await?;
-    let recoveries = fetch_recoveries(client, &latest).await?;
+    let mut recoveries = fetch_recoveries(client, &latest).await?;
+    if recoveries.is_branch_evicted(read_height) {
+        Box::pin(client.restore_evicted_recoveries(&mut recoveries)).await;
+    }
     let branch_end = anchors.find_branch_end(&recoveries);
     let compare_block = |height| {
         compare_block(
@@ -169,6 +172,10 @@ async fn compare_block(
                 recoveries: fetch_recoveries(client, &header).await?,
                 ..BranchPosition::default()
             };
+            ensure!(
+                !latest.is_block_undecidable(&position),
+                UnconfirmedCursor(height)
+            );
             if latest.excludes_block(&position) {
                 record.report_lost_blocks().await?;
             }

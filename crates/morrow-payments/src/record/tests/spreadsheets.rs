@@ -258,6 +258,26 @@ fn known_issue_reference_without_its_accents_is_refused_after_a_restore() {
 
 #[test]
 #[should_panic(expected = "known issue")]
+fn known_issue_rare_rewritings_of_libreoffice_are_refused() {
+    let pairs = [
+        ["88591-05-08", "23055-05-08"],
+        ["006AM", "06:00:00"],
+        ["4/10/1", "10/04/01"],
+    ];
+    let decisions = pairs.map(|[paid, new]| {
+        run_on_empty_record(&Fixture::load(4), |tables| {
+            pay_order(tables, &create_row(paid, 1));
+            describe_decision(tables, &create_row(new, 1))
+        })
+    });
+    assert!(
+        decisions.iter().all(|it| it != "new"),
+        "known issue: {decisions:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
 fn known_issue_interrupted_file_with_swapped_dates_resumes() {
     let rows = ["01/02/2027", "02/01/2027"].map(|text| create_row(text, 1));
     run_on_empty_record(&Fixture::load(4), |tables| {

@@ -236,6 +236,29 @@ fn client_that_reaches_one_node_pays_after_importing_a_pruned_receipt() {
     network.run_json(&(account.format_single("r2", 2) + " --nodes lone.json --validator 0"));
 }
 
+/// A start of all validators on copies of their directories is a recovery that loses no block.
+#[test]
+fn idle_key_pays_after_the_latest_block_has_evicted_its_branch() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    for move_count in 1..=17 {
+        let height = network.get_metric(0, "morrow_durable_height") as u64;
+        for index in 0..VALIDATOR_COUNT {
+            network.stop_validator(index, Signal::TERM);
+        }
+        network.run_script(
+            "for path in validator-*; do (cd $path; cp -r data copy; rm -r data; mv copy data); done",
+        );
+        network.start_validators(0..VALIDATOR_COUNT);
+        network.read_blocks(0, height + 4);
+        if move_count == 1 {
+            network.run_json(&account.format_single("r1", 1));
+        }
+    }
+    network.run_json(&account.format_single("r2", 2));
+    account.assert_paid(&network, [1, 2]);
+}
+
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
 #[test]
 fn hostile_member_cannot_hide_the_loss_of_a_block() {
