@@ -4,13 +4,13 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 
 | Area | Suspicion |
 |---|---|
-| Members | A joiner that a pending change of an abandoned epoch lists counts members without shares before it erases. Departed peers still send notices. A quorum with key backups from before a handover can resume under retired shares. Without a majority branch, `reconfigure` takes the highest epoch. A leaving member that keeps all blocks may disable `check_sender_index`. |
-| Recovery | Below a block that a quorum lacks, a block of an unrecorded fork can be stored. A validator that is cut off through a whole recovery makes no new survey. After moves or `reconfigure recover`, `/safez` named "blocks to fetch or sync" at equal heights. |
-| Payments | `--assume-unpaid` cannot know a spelling that 0.3.0 sent under the same id. A file that has not seen a recovery can import a lost receipt before a current one. `submit` of an idle key with a pruned cursor had no result for 60 s after restarts, perhaps for lack of a quorum. |
-| Clients | `Driver::finish_expiries` restarts its timeout after a change of epoch. With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
-| Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. |
+| Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. |
+| Recovery | An observer whose last block is 16 recoveries old may be told that it is abandoned, if its sources have pruned the blocks between. `reconcile` may refuse two archives that are that far apart in one command. |
+| Payments | A killed conversion of a state file of 0.2.0 was seen to leave temporary copies, which no later run deletes. `'INV-1001` may be paid again without its quote after a restore. |
+| Clients | With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
+| Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. No test in `spreading.rs` fails without `shed_excess`. |
 | Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |
-| Storage | The transfer of the sender index has met liars only in a property test. `timestamps.bin` has not been tried on real processes. |
+| Storage | The transfer of the sender index has met liars only in a property test. |
 | API | Java's gRPC and Envoy have not met the header filter. 16,384 anonymous gateway connections took 0.6 to 1.6 GB. |
 
 These were refuted:
@@ -26,3 +26,7 @@ These were refuted:
 | A validator on a full core never catches up. | It did with 0.8 times the CPU time that the live load had used. |
 | An export during pruning writes a wrong archive. | Four such exports failed cleanly. |
 | Sealed keys do not survive an upgrade. | Eight upgrades from 0.2.0 and 0.3.0 worked. |
+| An idle key with a pruned cursor stalls after restarts. | 13 of 13 paid, beside restarts, kills and pauses. The stall needs the loss of a quorum. |
+| A forgotten vote raises a false twin. | None appeared in 27 recoveries. A recovery moves the views above every forgotten vote. |
+| Heartbeats of a block stream have no rate limit. | By reading, `limit_heartbeat_rate` allows 100 a second. |
+| `--assume-unpaid` misses a spelling that 0.3.0 sent under the same id. | By reading, not if the ledger lacks the id, which the flag now confirms. |
