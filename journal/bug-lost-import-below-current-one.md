@@ -19,7 +19,7 @@ If the members lack the timestamp and the block is above a recovery that the fil
 A checked entry is removed, because the highest transfer is then on the same branch.
 
 The first version also failed whenever too few members answered for a timestamp. A model that tested it found that this stopped a client that reached only one of its nodes, with no recovery at all.
-Such an entry now stays for a later comparison, unless it is above a recovery that the file has not seen.
+Such an entry now stays for a later comparison, unless a recovery may have abandoned it. That includes a recovery that an archive has shown the file since the import, which the same model found missing.
 
 ## Options
 

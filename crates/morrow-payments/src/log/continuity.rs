@@ -34,23 +34,23 @@ async fn compare_with_log(
         Box::pin(client.restore_evicted_recoveries(&mut recoveries)).await;
     }
     let branch_end = anchors.find_branch_end(&recoveries);
-    let compare_block = |height| {
-        compare_block(
-            client,
-            record,
-            height,
-            (height > branch_end).then_some(&recoveries),
-        )
-    };
     let mut is_unanswered = false;
     for &(height, timestamp_ms) in &anchors.imported_blocks {
         // Without a recovery below it, a block that too few members answer for stays listed for a
         // later comparison. A client that reaches only one node must still pay.
-        let is_optional = height <= branch_end;
+        // An archive can have shown the file a recovery since the import.
+        let is_optional = height <= branch_end && !anchors.may_be_abandoned(height, timestamp_ms);
         if is_optional && is_unanswered {
             continue;
         }
-        if !compare_block(height).await? {
+        if !compare_block(
+            client,
+            record,
+            height,
+            (!is_optional).then_some(&recoveries),
+        )
+        .await?
+        {
             match client.check_block_timestamp(height, timestamp_ms).await {
                 Ok(SenderHistory::Contradicted) => record.report_lost_blocks().await?,
                 Ok(SenderHistory::Unavailable) => ensure!(is_optional, UnconfirmedCursor(height)),
@@ -69,6 +69,14 @@ async fn compare_with_log(
         });
         removal.await?;
     }
+    let compare_block = |height| {
+        compare_block(
+            client,
+            record,
+            height,
+            (height > branch_end).then_some(&recoveries),
+        )
+    };
     // The user's word does not cover a later recovery.
     let trusted_height = anchors.trusted_height.clamp(Height(1), branch_end.plus(1));
     let transfer_height = Some(anchors.last_transfer_height).filter(|it| *it >= trusted_height);

@@ -132,6 +132,12 @@ impl Anchors {
         }
     }
 
+    /// Returns whether a recovery that the file knows of may have abandoned a block of unknown branch.
+    pub fn may_be_abandoned(&self, height: Height, timestamp_ms: u64) -> bool {
+        let fork_height = self.recoveries.iter_heights().next();
+        fork_height.is_some_and(|it| height > it) && timestamp_ms < self.recovered_ms
+    }
+
     /// Fails if a recovery that the file knows of has abandoned the archived `block`.
     pub fn check_archived_block(&self, block: &BranchPosition) -> Result<()> {
         ensure!(
@@ -226,10 +232,10 @@ impl NetworkState {
 
     /// Fails if the network may have lost the block of a receipt, whose `header` names no branch.
     pub(super) fn check_receipt_header(&self, header: &LogHeader) -> Result<()> {
-        let fork_height = self.anchors.recoveries.iter_heights().next();
         ensure!(
-            fork_height.is_none_or(|it| header.height <= it)
-                || header.timestamp_ms >= self.anchors.recovered_ms,
+            !self
+                .anchors
+                .may_be_abandoned(header.height, header.timestamp_ms),
             "the network has lost blocks, and block {} may be one of them. Pass an --archive of that height instead, exported after the loss",
             header.height
         );

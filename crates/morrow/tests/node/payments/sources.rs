@@ -174,12 +174,16 @@ fn lost_import_is_noticed_below_a_current_one() {
         let output = network.run_json(&(account.format_single(reference, 1) + &flags));
         output[0]["height"].as_u64().unwrap()
     };
-    network.read_blocks(0, 2);
+    network.read_blocks(
+        0,
+        network.get_metric(0, "morrow_durable_height") as u64 + 20,
+    );
     let lost_height = pay_reference(&network, "r1", "lost");
     export_archive(&network, "lost", lost_height, lost_height);
     restore_backups(&mut network);
     network.read_blocks(0, lost_height);
     let height = pay_reference(&network, "r2", "current");
+    export_archive(&network, "start", 1, lost_height - 1);
     let import_and_repeat = |network: &TestNetwork, state: &str, imports: &[&str], reference| {
         let flags = format!(" --state {state} --adopt-state ");
         for import in imports {
@@ -211,6 +215,27 @@ fn lost_import_is_noticed_below_a_current_one() {
         let output = import_and_repeat(&network, &format!("{is_pruned}"), &[current], reference);
         assert!(output.status.success(), "{output:?}");
     }
+    // The archive shows the file the recovery, and one node cannot confirm the pruned block.
+    write_lone_node_list(&network);
+    let state = "lone --nodes lone.json --validator 0";
+    for import in [lost, current, "--archive start"] {
+        let flags = format!("--state {state} --adopt-state {import}");
+        network.run_json(&account.format_command("reconcile", &flags));
+    }
+    let command = format!(
+        "{} --state {state} --timeout 5",
+        account.format_single("r1", 1)
+    );
+    assert_failure(&network.run_client(&command), 1, "have not confirmed");
+}
+
+/// Writes `lone.json`, in which only validator 0 is reachable.
+fn write_lone_node_list(network: &TestNetwork) {
+    let mut nodes = network.read_nodes();
+    for (port_offset, node) in (0..).zip(&mut nodes.nodes[1..]) {
+        node.url = format!("http://{}", network.get_address(TWIN, port_offset));
+    }
+    network.write_file("lone.json", serde_json::to_vec(&nodes).unwrap());
 }
 
 #[test]
@@ -228,11 +253,7 @@ fn client_that_reaches_one_node_pays_after_importing_a_pruned_receipt() {
     for flags in ["--skip-pruned", "--receipt r1.json"] {
         network.run_json(&account.format_command("reconcile", flags));
     }
-    let mut nodes = network.read_nodes();
-    for (port_offset, node) in (0..).zip(&mut nodes.nodes[1..]) {
-        node.url = format!("http://{}", network.get_address(TWIN, port_offset));
-    }
-    network.write_file("lone.json", serde_json::to_vec(&nodes).unwrap());
+    write_lone_node_list(&network);
     network.run_json(&(account.format_single("r2", 2) + " --nodes lone.json --validator 0"));
 }
 
