@@ -24,4 +24,4 @@ A rebuild takes about 1 KB for each earlier payment, also for a key without a ga
 
 ## Test
 
-`rebuilt_file_stores_the_receipts_of_the_earlier_payments`.
+`rebuilt_file_stores_the_receipts_of_the_earlier_payments`. `known_issue_backup_from_before_the_first_gateway_stores_its_receipts` is expected to fail.

@@ -150,6 +150,24 @@ fn rebuilt_file_stores_the_receipts_of_the_earlier_payments() {
     assert_eq!(count, Ok(3));
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_backup_from_before_the_first_gateway_stores_its_receipts() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.write_rows(&network, 1..=1));
+    let backup = account.read_state();
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    gateway.client.pay_until_acknowledged(2..=4);
+    gateway.stop(Signal::TERM);
+    account.restore_state(&backup);
+    network.run_json(&account.format_command("reconcile", ""));
+    let connection = Connection::open(&account.state_path).unwrap();
+    let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
+    let receipt_count: u32 = count.unwrap();
+    assert!(receipt_count >= 3, "known issue");
+}
+
 /// A receipt usually arrives before the state file has read its block. On a loaded machine, that
 /// read can time out, which the process must then report.
 #[test]
