@@ -258,26 +258,67 @@ fn client_that_reaches_one_node_pays_after_importing_a_pruned_receipt() {
 }
 
 /// A start of all validators on copies of their directories is a recovery that loses no block.
-#[test]
-fn idle_key_pays_after_the_latest_block_has_evicted_its_branch() {
+fn move_validators(network: &mut TestNetwork) {
+    let height = network.get_metric(0, "morrow_durable_height") as u64;
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    network.run_script(
+        "for path in validator-*; do (cd $path; cp -r data copy; rm -r data; mv copy data); done",
+    );
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.read_blocks(0, height + 4);
+}
+
+/// Returns an account that has paid `r1` on a branch that later recoveries have evicted.
+fn pay_on_evicted_branch() -> (TestNetwork, Account) {
     let mut network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
-    for move_count in 1..=17 {
-        let height = network.get_metric(0, "morrow_durable_height") as u64;
-        for index in 0..VALIDATOR_COUNT {
-            network.stop_validator(index, Signal::TERM);
-        }
-        network.run_script(
-            "for path in validator-*; do (cd $path; cp -r data copy; rm -r data; mv copy data); done",
-        );
-        network.start_validators(0..VALIDATOR_COUNT);
-        network.read_blocks(0, height + 4);
-        if move_count == 1 {
-            network.run_json(&account.format_single("r1", 1));
-        }
-    }
+    move_validators(&mut network);
+    network.run_json(&account.format_single("r1", 1));
+    (0..16).for_each(|_| move_validators(&mut network));
+    (network, account)
+}
+
+#[test]
+fn idle_key_pays_after_the_latest_block_has_evicted_its_branch() {
+    let (network, account) = pay_on_evicted_branch();
     network.run_json(&account.format_single("r2", 2));
     account.assert_paid(&network, [1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_file_on_an_evicted_branch_imports_a_current_archive() {
+    let (network, account) = pay_on_evicted_branch();
+    // With one block, the result does not depend on where the import commits.
+    let height = network.get_metric(0, "morrow_durable_height") as u64;
+    export_archive(&network, "current", height, height);
+    let output = network.run_client(&account.format_command("reconcile", "--archive current"));
+    assert!(output.status.success(), "known issue: {output:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_client_that_reaches_one_node_pays_after_a_move_and_an_import() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let reconcile = account.format_command("reconcile", "");
+    network.run_json(&reconcile);
+    move_validators(&mut network);
+    let other = " --state other.state --adopt-state";
+    let output = network.run_json(&(account.format_single("r1", 1) + other));
+    let height = output[0]["height"].as_u64().unwrap();
+    network.read_blocks(0, height + 5);
+    network.run_json(&reconcile);
+    prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    network.run_json(&reconcile);
+    network.run_json(&(account.format_single("r2", 2) + other + " --receipt r2.json"));
+    network.run_json(&account.format_command("reconcile", "--receipt r2.json"));
+    write_lone_node_list(&network);
+    let command = account.format_single("r3", 3) + " --nodes lone.json --validator 0 --timeout 10";
+    let output = network.run_client(&command);
+    assert!(output.status.success(), "known issue: {output:?}");
 }
 
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
