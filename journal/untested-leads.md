@@ -5,7 +5,7 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 | Area | Suspicion |
 |---|---|
 | Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. |
-| Recovery | An observer whose last block is 16 recoveries old may be told that it is abandoned, if its sources have pruned the blocks between. `reconcile` may refuse two archives that are that far apart in one command. |
+| Recovery | An observer whose last block is 16 recoveries old may be told that it is abandoned, if its sources have pruned the blocks between. `reconcile` may refuse two archives that are that far apart in one command. A copy that was made after a SIGTERM during a start once did not count as stopped cleanly. |
 | Payments | A killed conversion of a state file of 0.2.0 was seen to leave temporary copies, which no later run deletes. `'INV-1001` may be paid again without its quote after a restore. |
 | Clients | With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
 | Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. No test in `spreading.rs` fails without `shed_excess`. |
