@@ -50,13 +50,15 @@ impl VoteLog {
         directory.sync()
     }
 
-    /// Replaces the file with one that holds `records`, which are durable on return.
+    /// Replaces the file with one that holds `records`, which are durable on return. If
+    /// `is_closed`, it still ends with a clean stop, because a start can end before its first record.
     pub(crate) fn create(
         directory: Directory,
         records: Vec<LogRecord>,
+        is_closed: bool,
         file_bytes: u32,
     ) -> Result<Self> {
-        let file = write_file(&directory, &records, file_bytes)?;
+        let file = write_file(&directory, &records, is_closed, file_bytes)?;
         if !records.iter().any(is_vote_floor) && directory.open_file(LOST_MARKER_NAME)?.is_some() {
             directory.remove_file(LOST_MARKER_NAME)?;
             directory.sync()?;
@@ -132,7 +134,7 @@ impl Writer {
     fn compact_above(&mut self, threshold_bytes: u32) -> Result<()> {
         // Waiting for the file to double keeps the total cost linear while nothing is pruned.
         if self.file.get_end() > threshold_bytes.max(self.compacted_bytes.saturating_mul(2)) {
-            self.file = write_file(&self.directory, &self.records, self.file_bytes)?;
+            self.file = write_file(&self.directory, &self.records, false, self.file_bytes)?;
             self.compacted_bytes = self.file.get_end();
         }
         Ok(())
@@ -148,13 +150,21 @@ fn append_creation_time(file: &mut LogFile) -> Result<()> {
     Ok(())
 }
 
-fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> Result<LogFile> {
+fn write_file(
+    directory: &Directory,
+    records: &[LogRecord],
+    is_closed: bool,
+    file_bytes: u32,
+) -> Result<LogFile> {
     LogFile::create(directory, VOTE_LOG_NAME, 0, file_bytes.into(), |file| {
         if !records.iter().all(is_vote_floor) {
             append_creation_time(file)?;
         }
         for record in records {
             file.append_value(FrameKind::LogRecord, record)?;
+        }
+        if is_closed {
+            file.append_value(FrameKind::LogRecord, &CLEAN_STOP_TAG)?;
         }
         Ok(())
     })
@@ -164,11 +174,11 @@ fn is_vote_floor(record: &LogRecord) -> bool {
     matches!(record, LogRecord::VoteFloor(_) | LogRecord::CopiedLog)
 }
 
-/// Returns the unpruned records. They include no `VoteFloor` if the file is missing, damaged,
-/// a copy, or marked as lost.
-pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
+/// Returns the unpruned records, and whether the file ends with a clean stop. The records include
+/// no `VoteFloor` if the file is missing, damaged, a copy, or marked as lost.
+pub(crate) fn read_vote_log(directory: &Directory) -> Result<(Vec<LogRecord>, bool)> {
     let Some((entries, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)? else {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), false));
     };
     let file = directory.open_file(VOTE_LOG_NAME)?;
     let actual_ns = file.map_or(Ok(None), |file| file.get_creation_time_ns())?;
@@ -193,7 +203,7 @@ pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
         records.extend((was_intact && is_closed && !is_lost).then_some(LogRecord::CopiedLog));
     }
     prune_records(&mut records);
-    Ok(records)
+    Ok((records, is_closed))
 }
 
 /// Keeps the latest `VoteFloor`, the highest `PruneFloor`, and the records at or above that floor.
