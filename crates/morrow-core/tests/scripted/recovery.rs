@@ -1127,6 +1127,85 @@ fn outdated_copies_wait_for_every_vote_log() {
     }
 }
 
+/// Moves validators 0 to 4 of seven, `delay_ms` after a submission. Validator 6 is hostile: it reports
+/// lost state if `has_answers`, and sends nothing else. Returns the longest earlier log.
+fn move_beside_hostile_member(has_answers: bool, delay_ms: u64) -> (Cluster, Vec<Transfer>) {
+    let mut cluster = start_validators(7);
+    order_transfer(&mut cluster);
+    let transfer = cluster.create_transfer();
+    cluster.submit(0, &transfer);
+    cluster.run_for(delay_ms);
+    let logs = (0..7).map(|index| cluster.read_log(index));
+    let transfers = logs.max_by_key(Vec::len).unwrap();
+    (0..5).for_each(|index| stop_and_copy(&mut cluster, index));
+    cluster.cut_power(6);
+    VoteLog::mark_lost(cluster.nodes[6].disk.clone()).unwrap();
+    cluster.set_filter(move |from, _, message| {
+        from != 6 || (has_answers && matches!(message, Message::RestartAnswer(_)))
+    });
+    cluster.run_for(100);
+    (0..5).chain([6]).for_each(|index| cluster.start(index));
+    cluster.run_for(20_000);
+    (cluster, transfers)
+}
+
+/// Checks that the validators below `honest_count` have kept `transfers` and contradicted no vote.
+fn check_honest_logs(cluster: &Cluster, honest_count: usize, transfers: &[Transfer]) {
+    for index in 0..honest_count {
+        assert!(cluster.read_log(index).starts_with(transfers) && !has_diverged(cluster, index));
+        let mut votes = cluster.list_votes(index);
+        votes.retain(|vote| vote.get_view().is_some());
+        assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_moved_validators_resume_beside_a_hostile_member() {
+    let has_resumed = [true, false].map(|has_answers| {
+        let (cluster, _) = move_beside_hostile_member(has_answers, 0);
+        cluster.get_status(0).voting == VotingState::Voting
+    });
+    assert!(has_resumed.contains(&true), "known issue");
+}
+
+#[test]
+fn flag_resumes_moved_validators_without_a_hostile_member_or_a_loss() {
+    for has_answers in [true, false] {
+        // The next block is proposed, finalized and stored in this range.
+        for delay_ms in (740..=810).step_by(10) {
+            let (mut cluster, transfers) = move_beside_hostile_member(has_answers, delay_ms);
+            accept_lost_votes(&mut cluster, 0..5, None);
+            wait_for_new_blocks(&mut cluster);
+            check_honest_logs(&cluster, 6, &transfers);
+        }
+    }
+}
+
+/// Validator 3 is hostile, and answers only validator 1. That one continues the old views, after
+/// validator 0 has voted for a recovery.
+#[test]
+fn discard_height_resumes_moved_validators_that_a_hostile_member_has_split() {
+    let mut cluster = start_cluster();
+    let transfers = [order_transfer(&mut cluster).transfer];
+    (0..2).for_each(|index| stop_and_copy(&mut cluster, index));
+    cluster.set_filter(|from, _, _| from != 3);
+    cluster.start(1);
+    accept_lost_votes(&mut cluster, 0..1, None);
+    cluster.run_for(10_000);
+    cluster.set_filter(|from, to, message| {
+        from != 3 || (to == 1 && matches!(message, Message::RestartAnswer(_)))
+    });
+    accept_lost_votes(&mut cluster, 1..2, None);
+    let height = cluster.get_status(0).durable_height;
+    cluster.run_for(30_000);
+    assert_eq!(cluster.get_status(1).voting, VotingState::Voting);
+    assert_eq!(cluster.get_status(1).durable_height, height);
+    accept_lost_votes(&mut cluster, 0..3, Some(height));
+    wait_for_new_blocks(&mut cluster);
+    check_honest_logs(&cluster, 3, &transfers);
+}
+
 /// The peers that hold the forgotten votes restart too, so no answer reveals the rollback.
 #[test]
 #[should_panic(expected = "known issue")]
