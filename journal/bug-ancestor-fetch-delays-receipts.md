@@ -32,3 +32,4 @@ The validator still sequences every missed block, so the delay still grows with 
 ## Test
 
 `missed-proposals.toml` in `morrow-sim`, and `crates/morrow-core/tests/scripted/ancestors.rs`.
+That file also has forged, unlinked, oversized, unrequested and repeated answers, and a flood of requests. They found no bug.

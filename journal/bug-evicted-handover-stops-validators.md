@@ -21,3 +21,4 @@ A validator whose log ends before the first recovery can take an abandoned hando
 ## Tests
 
 `peer_that_has_evicted_the_branch_of_the_handover_has_no_conflict` and `empty_log_accepts_a_handover_of_an_evicted_branch_if_its_peers_are_in_a_later_epoch` in `morrow-core`.
+`download_of_an_excluded_handover_keeps_its_failures` checks that the failures add up, which lets the log jump past such a handover.

@@ -96,6 +96,18 @@ fn lasting_overload_fills_the_lanes_and_refuses_the_rest_at_once() {
     assert!(refusals.all(|(_, delay_ms)| *delay_ms <= 400));
 }
 
+/// A frozen validator may still order the transfers that it holds, so the client keeps those.
+#[test]
+fn excess_is_refused_at_once_behind_transfers_that_a_frozen_validator_holds() {
+    let mut model = create_model(4);
+    model.run_load(10, 8 * LANE_RATE, |_| 0);
+    model.behaviors[3] = Behavior::Frozen;
+    model.run_load(10, 8 * LANE_RATE, |_| 0);
+    let refusals = (model.refusals_ms.iter()).filter(|(at_ms, _)| *at_ms >= 10_000);
+    let max_delay_ms = refusals.map(|(_, delay_ms)| *delay_ms).max().unwrap();
+    assert!(max_delay_ms <= 400, "max_delay_ms={max_delay_ms}");
+}
+
 #[test]
 fn backlog_of_an_outage_waits_in_the_client_and_drains_promptly() {
     let mut model = Model::with_shedding(150, true);

@@ -304,6 +304,30 @@ mod tests {
     }
 
     #[test]
+    fn download_of_an_excluded_handover_keeps_its_failures() {
+        let (mut io, mut log, handover, last_block) = create_log(&[10, 20]);
+        let (height, peers) = (handover.certified.header.height, (1..4).map(ValidatorIndex));
+        log.add_handover(&io, &handover);
+        let report = BranchReport {
+            recoveries: ClockState::decode(&io.network, &last_block.lane_indexes).recoveries,
+            has_conflict: false,
+        };
+        for peer in peers.clone() {
+            log.record_report(&mut io, peer, Height(200), report.clone());
+        }
+        let downloads = &mut log.sync.downloads;
+        for expected_count in 1..=3 {
+            downloads.update(&mut io, &[height], true);
+            for peer in peers.clone() {
+                downloads.receive_unavailable(peer, height);
+            }
+            downloads.update(&mut io, &[height], true);
+            assert!(downloads.take_block(|_| true).is_none());
+            assert_eq!(downloads.get_failure_count(height), expected_count);
+        }
+    }
+
+    #[test]
     fn empty_log_accepts_a_handover_of_an_evicted_branch_if_its_peers_are_in_a_later_epoch() {
         for (recovery_heights, is_abandoned) in [(&[10, 20][..], false), (&[], true), (&[9], true)]
         {

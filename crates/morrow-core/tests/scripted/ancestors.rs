@@ -133,3 +133,94 @@ fn answer_ends_at_the_base_view_or_at_a_limit() {
         assert_eq!(request_chain(Digest::ZERO, 0), None);
     }
 }
+
+fn has_proposal(cluster: &mut Cluster, proposal: &Arc<Proposal>) -> bool {
+    let (view, digest) = (proposal.view, proposal.compute_digest());
+    cluster.inject(1, 0, Message::GetProposal { view, digest });
+    let expected = Message::Proposal(Arc::clone(proposal));
+    cluster.iter_sent(0).any(|message| *message == expected)
+}
+
+#[test]
+fn unlinked_chain_stores_nothing_and_another_peer_is_asked() {
+    let (mut cluster, chain) = start_with_finalization(40, 0);
+    let (source, _) = get_latest_request(&cluster);
+    let mutations: [fn(&mut Vec<Arc<Proposal>>); 6] = [
+        |chain| chain.reverse(),
+        |chain| chain.swap(20, 21),
+        |chain| drop(chain.remove(20)),
+        |chain| *chain = vec![Arc::clone(&chain[0]); 64],
+        |chain| Arc::make_mut(&mut chain[1]).parent_view = View(0),
+        |chain| Arc::make_mut(&mut chain[1]).parent_view = View(u64::MAX),
+    ];
+    for mutate_chain in mutations {
+        let mut forged = chain.clone();
+        mutate_chain(&mut forged);
+        inject_chain(&mut cluster, source, &forged);
+        assert!(!forged.iter().any(|it| has_proposal(&mut cluster, it)));
+    }
+    (1..4).for_each(|from| cluster.inject(from, 0, Message::Probe(0)));
+    cluster.run_until(|cluster| get_latest_request(cluster).0 != source);
+    let (source, _) = get_latest_request(&cluster);
+    inject_chain(&mut cluster, source, &chain);
+    assert!(chain.iter().all(|it| has_proposal(&mut cluster, it)));
+}
+
+#[test]
+fn oversized_or_repeated_answer_stores_only_the_requested_proposals() {
+    for (tip_count, max_length) in [(0, 64), (150, 21)] {
+        let (mut cluster, chain) = start_with_finalization(100, tip_count);
+        for from in [1, 2, 3, 1, 2, 3] {
+            inject_chain(&mut cluster, from, &chain);
+        }
+        assert!(has_proposal(&mut cluster, &chain[max_length - 1]));
+        assert!(!has_proposal(&mut cluster, &chain[max_length]));
+        let (source, view) = get_latest_request(&cluster);
+        assert_eq!(view, chain[max_length].view);
+        inject_chain(&mut cluster, source, &chain[max_length..]);
+        assert!(has_proposal(&mut cluster, &chain[max_length]));
+    }
+}
+
+#[test]
+fn chain_without_an_open_request_is_ignored() {
+    // Up to 8 views are fetched only with `GetProposal`.
+    let (mut cluster, chain) = start_with_finalization(8, 0);
+    (1..4).for_each(|from| inject_chain(&mut cluster, from, &chain));
+    assert!(!chain.iter().any(|it| has_proposal(&mut cluster, it)));
+}
+
+#[test]
+fn flood_of_ancestor_requests_uses_only_the_budget_of_its_sender() {
+    let (mut cluster, chain) = start_with_finalization(100, 0);
+    let (source, view) = get_latest_request(&cluster);
+    inject_chain(&mut cluster, source, &chain);
+    let digest = chain[0].compute_digest();
+    let mut count_answers = |from, view, request_count| {
+        cluster.sent.clear();
+        let base_view = View(0);
+        for _ in 0..request_count {
+            cluster.inject(
+                from,
+                0,
+                Message::GetAncestors {
+                    view,
+                    digest,
+                    base_view,
+                },
+            );
+        }
+        let is_answer = |message: &&Message| matches!(message, Message::Ancestors(_));
+        cluster.iter_sent(0).filter(is_answer).count()
+    };
+    // A request costs 128 KiB, and answers leave until 16 MiB of the budget are used.
+    let answer_count = count_answers(2, view, 10_000);
+    assert!(
+        (100..=128).contains(&answer_count),
+        "answer_count={answer_count}"
+    );
+    for wrong_view in [View(0), view.minus(1), View(u64::MAX)] {
+        assert_eq!(count_answers(3, wrong_view, 1), 0);
+    }
+    assert_eq!(count_answers(3, view, 1), 1);
+}
